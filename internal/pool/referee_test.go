@@ -104,7 +104,7 @@ func TestAFullQuorumIsChosenAmongFewCandidates(t *testing.T) {
 	m := newMatch(t, 100, strangers)
 	m.count(m.stamped(m.block.Assign(m.machines[0]), "right")) // with no budget
 	m.recount()
-	for _, want := range []int{5, 1, 1} {
+	for _, want := range []int{6, 1, 1} {
 		if got := len(slices.Collect(m.draw(nobody).Sample(50))); got != want {
 			t.Errorf("a draw offers %d candidates, want %d", got, want)
 		}

@@ -41,7 +41,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	attach|detach|pause WORKER…   forget WORKER loses its leases first
 //	answer WORKER SPAN VALUE [twice]   a value of times-out abstains
 //	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named
-//	release WORKER SPAN, wait SECONDS, why
+//	release WORKER SPAN, wait SECONDS, skip HOURS, why
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	for _, path := range paths {
@@ -174,6 +174,8 @@ func (s *script) dispatch(verb string, args []string) {
 		s.release(s.ids[args[0]], parseSpan(args[1]))
 	case "wait":
 		s.wait(time.Duration(number(args[0])) * time.Second)
+	case "skip":
+		s.now += time.Duration(number(args[0])) * time.Hour
 	case "work":
 		s.work(args)
 		s.sent = nil

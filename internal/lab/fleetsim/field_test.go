@@ -39,12 +39,16 @@ func TestPausesLoseNoWork(t *testing.T) {
 
 func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	t.Parallel()
+	var stretches []float64
 	for _, seed := range []int64{0, 1, 5, 18, 26} { // the first shards once stood still on these
-		checkRisingCosts(t, seed)
+		stretches = append(stretches, checkRisingCosts(t, seed))
+	}
+	if slices.Sort(stretches); stretches[2] > 2.2 || stretches[4] > 2.25 {
+		t.Errorf("the stretches are %.3f", stretches)
 	}
 }
 
-func checkRisingCosts(t *testing.T, seed int64) {
+func checkRisingCosts(t *testing.T, seed int64) (stretch float64) {
 	const shards, looks = 40_000, 8
 	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, 8 })
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
@@ -57,9 +61,7 @@ func checkRisingCosts(t *testing.T, seed int64) {
 		}
 		last = finished
 	}
-	if finish(t, s, j).Stretch() > 2.25 {
-		t.Errorf("the stretch is %.2f", j.Stretch())
-	}
+	return finish(t, s, j).Stretch()
 }
 
 func TestAFifthOfAJobCanBeLookedAtByHalfOfItsWait(t *testing.T) {
@@ -76,9 +78,7 @@ func TestAFifthOfAJobCanBeLookedAtByHalfOfItsWait(t *testing.T) {
 
 func TestThreeUnequalOwnersAreNearTheirFloor(t *testing.T) {
 	t.Parallel()
-	s := warmPool(fleet.Full(), 300, 1, func(p *fleet.Profile) {
-		p.Offices, p.Platforms = fleet.Offices{Count: 3, Share: 1, Largest: 0.7}, 8
-	})
+	s := warmPool(fleet.Full(), 300, 1, func(p *fleet.Profile) { p.Offices = fleet.Offices{Count: 3, Share: 1, Largest: 0.7} })
 	others, all := 0.0, 0.0
 	for _, seat := range s.seats {
 		if all += seat.Speed; seat.Office != 1 {

@@ -139,14 +139,14 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 // Each upset is tried with liars and without. Liars who spend a job's risk budget cost it a third run, whatever else befalls it.
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
-	checkUpsets(t, 1)
-	checkUpsets(t, 8)
+	checkUpsets(t, 1, 2.6)
+	checkUpsets(t, 8, 2.6+1)
 }
 
-func checkUpsets(t *testing.T, seed int64) {
+func checkUpsets(t *testing.T, seed int64, mostWithLiars float64) {
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
 		race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
-		for _, most := range []float64{2.6 + 1, 2.6} {
+		for _, most := range []float64{mostWithLiars, 2.6} {
 			laps, err := race.Repeat(t.Context(), seed, 1)
 			if err != nil {
 				t.Fatal(err)
@@ -175,7 +175,7 @@ func TestAnalystsGetEqualShares(t *testing.T) {
 			meanP99 += shares.SmallP99 / 6
 		}
 	}
-	if meanP99 > 11 {
+	if meanP99 > 10 {
 		t.Errorf("small jobs take %.1f median shard times at p99", meanP99)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
 // Fleet sums up the agents that are attached to the leader.
@@ -148,6 +149,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
 	if j.Order().Group != "" {
 		why += fmt.Sprintf(" in group %q", j.Order().Group)
+	}
+	if len(owners) >= quorum.Trusted {
+		why += w.trust.Absentees()
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)

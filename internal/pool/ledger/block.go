@@ -53,7 +53,7 @@ type vote struct {
 	Worker, Answer, Spent, Stake, Class, Maker uint32
 	Seconds                                    float32
 
-	Trusted, Judged, Dominant, Vouched, ArbiterAtHand, Slipped, Doubted bool
+	Trusted, Judged, Dominant, Vouched, ArbiterAtHand, Slipped, Doubted, SmallPool bool
 }
 
 func newBlock(span reduce.Block) *block {
@@ -96,7 +96,7 @@ func blockFrom(r *schema.PageBlock) *block {
 	for _, v := range r.Votes {
 		b.Votes = append(b.Votes, vote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
-			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted,
+			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
 		})
 	}
 	return b
@@ -117,7 +117,7 @@ func (b *block) fill(r *schema.PageBlock) {
 	for _, v := range b.Votes {
 		*extend(&r.Votes) = schema.PageVote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
-			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted,
+			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: counter.budgetFor(j, v),
-			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0,
+			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 			SetAside: v.Index < b.Closing.GetRerunAt() && v.Index > counter.voter(v).voidThrough(),
 		})

@@ -147,6 +147,7 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Worker: v.Worker, Answer: uint32(answer), Index: book.index, Drawn: v.Drawn,
 		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
+		SmallPool: v.SmallPool,
 	}
 	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
 	book.noteVote(p, added)

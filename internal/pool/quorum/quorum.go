@@ -25,6 +25,8 @@ type Tally struct {
 	// If Budget is positive, so few will do only if one is from a trusted worker
 	// whom the block's draws found within it.
 	Budget int
+	// MixedPairs is that of its first vote.
+	MixedPairs bool
 	// OneClass says that the backers' votes are all from one class, and NeedsClass that this will not do.
 	OneClass, NeedsClass bool
 	// NeedsFreshDraw says that enough have agreed, but none was drawn after the last dissent.
@@ -76,7 +78,7 @@ func firstVotes(places []int, votes []Vote) []int {
 func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	s := weigh(votes, place)
 	t := Tally{First: place, Backers: s.backers, Dissenters: s.dissenters, OneClass: !s.twoClasses, Vouched: s.vouchedLead > 0}
-	t.NeedsClass = t.OneClass && !s.dominant
+	t.NeedsClass, t.MixedPairs = t.OneClass && !s.dominant, votes[place].MixedPairs
 	owed, wished := s.vouchedLacking(terms)
 	t.MissingVouched = max(owed, wished)
 

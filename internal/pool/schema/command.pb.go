@@ -897,6 +897,8 @@ type Vote struct {
 	Stake uint32 `protobuf:"varint,29,opt,name=stake,proto3" json:"stake,omitempty"`
 	// Stands for the maker of its worker's processor, or is zero if that is not known.
 	Maker uint32 `protobuf:"varint,40,opt,name=maker,proto3" json:"maker,omitempty"`
+	// Its job's pool had so few owners and machines that two of one class may be a quorum.
+	SmallPool bool `protobuf:"varint,41,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
 	// Takes the place of value for one that is in a batch.
 	Batch         uint64 `protobuf:"fixed64,50,opt,name=batch,proto3" json:"batch,omitempty"`
 	Offset        uint32 `protobuf:"varint,51,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1080,6 +1082,13 @@ func (x *Vote) GetMaker() uint32 {
 		return x.Maker
 	}
 	return 0
+}
+
+func (x *Vote) GetSmallPool() bool {
+	if x != nil {
+		return x.SmallPool
+	}
+	return false
 }
 
 func (x *Vote) GetBatch() uint64 {
@@ -2464,7 +2473,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xae\x05\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xcd\x05\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -2489,7 +2498,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12\x1b\n" +
 	"\x06budget\x18\x1c \x01(\rH\x00R\x06budget\x88\x01\x01\x12\x14\n" +
 	"\x05stake\x18\x1d \x01(\rR\x05stake\x12\x14\n" +
-	"\x05maker\x18( \x01(\rR\x05maker\x12\x14\n" +
+	"\x05maker\x18( \x01(\rR\x05maker\x12\x1d\n" +
+	"\n" +
+	"small_pool\x18) \x01(\bR\tsmallPool\x12\x14\n" +
 	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x184 \x01(\rR\x06lengthB\t\n" +

@@ -478,6 +478,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.ArbiterAtHand = m.ArbiterAtHand
 	r.Stake = m.Stake
 	r.Maker = m.Maker
+	r.SmallPool = m.SmallPool
 	r.Batch = m.Batch
 	r.Offset = m.Offset
 	r.Length = m.Length
@@ -1934,6 +1935,18 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.SmallPool {
+		i--
+		if m.SmallPool {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Maker != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Maker))
@@ -3867,6 +3880,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Maker != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Maker))
+	}
+	if m.SmallPool {
+		n += 3
 	}
 	if m.Batch != 0 {
 		n += 10
@@ -6554,6 +6570,26 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPool = bool(v != 0)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
@@ -11591,6 +11627,26 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPool = bool(v != 0)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)

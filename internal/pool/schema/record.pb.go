@@ -2958,6 +2958,7 @@ type PageVote struct {
 	Slipped       bool   `protobuf:"varint,40,opt,name=slipped,proto3" json:"slipped,omitempty"`
 	Doubted       bool   `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	Maker         uint32 `protobuf:"varint,42,opt,name=maker,proto3" json:"maker,omitempty"`
+	SmallPool     bool   `protobuf:"varint,43,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3103,13 @@ func (x *PageVote) GetMaker() uint32 {
 		return x.Maker
 	}
 	return 0
+}
+
+func (x *PageVote) GetSmallPool() bool {
+	if x != nil {
+		return x.SmallPool
+	}
+	return false
 }
 
 type AuditEntry struct {
@@ -3427,7 +3435,7 @@ const file_record_proto_rawDesc = "" +
 	"\bpromised\x18\x05 \x01(\bR\bpromised\x12\x14\n" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\b \x01(\rR\x06length\"\x9c\x03\n" +
+	"\x06length\x18\b \x01(\rR\x06length\"\xbb\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -3445,7 +3453,9 @@ const file_record_proto_rawDesc = "" +
 	"\x05stake\x18\r \x01(\rR\x05stake\x12\x18\n" +
 	"\aslipped\x18( \x01(\bR\aslipped\x12\x18\n" +
 	"\adoubted\x18) \x01(\bR\adoubted\x12\x14\n" +
-	"\x05maker\x18* \x01(\rR\x05maker\"N\n" +
+	"\x05maker\x18* \x01(\rR\x05maker\x12\x1d\n" +
+	"\n" +
+	"small_pool\x18+ \x01(\bR\tsmallPool\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +

@@ -879,6 +879,7 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Slipped = m.Slipped
 	r.Doubted = m.Doubted
 	r.Maker = m.Maker
+	r.SmallPool = m.SmallPool
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3370,6 +3371,18 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SmallPool {
+		i--
+		if m.SmallPool {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Maker != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Maker))
 		i--
@@ -4598,6 +4611,9 @@ func (m *PageVote) SizeVT() (n int) {
 	}
 	if m.Maker != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Maker))
+	}
+	if m.SmallPool {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11244,6 +11260,26 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPool = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18051,6 +18087,26 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SmallPool", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SmallPool = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

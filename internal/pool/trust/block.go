@@ -23,7 +23,8 @@ type Block struct {
 	freshFrom  uint64
 	firstOwner uint32
 	firstModel draw.Model
-	// budget is how much may be spent to find the second of only two voters.
+	// budget is how much may be spent to find the second of only two voters, who with mixedPairs must be of another class.
+	mixedPairs                               bool
 	budget                                   int
 	missing, missingOwners, missingVouched   int
 	needsClass, oneMaker, contested, vouched bool
@@ -56,7 +57,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	if c.FirstIndex != b.firstIndex || c.Contested() {
 		b.freshFrom = b.job.referee.ledger.Pool().Applied
 	}
-	b.firstIndex, b.firstModel, b.budget = c.FirstIndex, c.FirstModel, c.Budget
+	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.closable, b.closeAgainAt, b.voters = 0, 0, b.voters[:0]

@@ -12,7 +12,7 @@ import (
 const mostArbiters = 3
 
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
-const fullQuorumChoice = 5
+const fullQuorumChoice = 6
 
 // A Request is the scheduler's side of one draw.
 type Request struct {

@@ -13,6 +13,8 @@ import (
 const (
 	// A machine is present for presentFor seconds after it last offered a slot, and keeps its leases for rememberedFor.
 	presentFor, rememberedFor = 10, 600
+	// Its owner counts as one of the pool's for forgottenAfter days, which outlasts a weekend.
+	forgottenAfter, day = 3, 24 * 3600
 	// closeRetry is how many seconds a proposed closing may take to be applied.
 	closeRetry = 1
 )
@@ -108,12 +110,12 @@ func (b *Block) twoWillDo() bool {
 
 // isSmall reports whether the job's pool has at most [draw.FewOwners], but for banned workers and those that are left out.
 //
-// Owners count however long they have been away. A larger pool withstands two who are wrong alike, and those
-// must not win by outlasting the others, or by having a gateway hide them.
+// A larger pool withstands two who are wrong alike, and those must not win just because the others
+// are away. So owners count until this leader has seen nothing of them for days.
 func (j *Job) isSmall(leftOut func(*ledger.Worker) bool) bool {
 	owners := map[uint32]bool{}
 	for _, w := range j.referee.ledger.Workers() {
-		if j.shows(w) && !w.Banned() && !leftOut(w) {
+		if j.shows(w) && !w.Banned() && !leftOut(w) && j.referee.remembers(w) {
 			owners[w.Owner()] = true
 		}
 		if len(owners) > draw.FewOwners {
@@ -121,6 +123,19 @@ func (j *Job) isSmall(leftOut func(*ledger.Worker) bool) bool {
 		}
 	}
 	return true
+}
+
+func (r *Referee) remembers(w *ledger.Worker) bool {
+	m := r.machine(w.ID())
+	return r.clock() < r.startedAt+forgottenAfter*day || m != nil && r.offeredWithin(m, forgottenAfter*day)
+}
+
+// Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.
+func (j *Job) Absentees() string {
+	if j.odds(); !j.shrunk || j.job.Strict() {
+		return ""
+	}
+	return fmt.Sprintf("; two can decide only once the pool's other owners have been away for %d days, or if one is vouched for", forgottenAfter)
 }
 
 // Lacks says in words what the whole job waits for, if that is a vouched machine.
@@ -140,7 +155,7 @@ func (b *Block) Lacks() string {
 	case b.avoidsClass(nil) && !slices.ContainsFunc(b.job.fleet.machines, atWork):
 		return fmt.Sprintf("%v needs a vote from another class of machine, and none is at work", b.span)
 	case b.contested:
-		return fmt.Sprintf("its voters disagree on %v, and it needs agents of more owners to decide", b.span)
+		return fmt.Sprintf("its voters disagree on %v, and it needs agents of more owners to decide%s", b.span, b.job.Absentees())
 	}
 	return ""
 }

@@ -26,7 +26,7 @@ func (g Grant) Counts() bool { return g.purpose.Drawn >= g.block.firstIndex }
 // MakesPair reports whether that vote and the first would be enough.
 func (g Grant) MakesPair() bool {
 	b := g.block
-	return b.SeeksPair() && int(g.purpose.Spent) <= b.budget && (g.machine.model.Class != b.firstModel.Class || !b.job.job.MixedPairs())
+	return b.SeeksPair() && int(g.purpose.Spent) <= b.budget && (g.machine.model.Class != b.firstModel.Class || !b.mixedPairs)
 }
 
 func (b *Block) grantDrawn(m *Machine, spent int) Grant {
@@ -132,6 +132,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
+	v.SmallPool = job.MixedPairs() && c.Job.small
 	v.ArbiterAtHand = slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other) && !c.GaveUp(other))
 	})

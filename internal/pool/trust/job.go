@@ -16,6 +16,8 @@ const (
 	// A paused machine counts towards its class's share for classPatience seconds, so
 	// that a coffee break elsewhere does not leave one class to confirm itself.
 	classPatience = 300
+	// Among fewer than manyMachines, one in 500 does not make two.
+	manyMachines = 1000
 )
 
 // A Job says which machines may run one of the ledger's jobs, and at what odds they are drawn.
@@ -39,6 +41,9 @@ type Job struct {
 	offerChanges int
 	// shrunk says that the survey met only a few owners of a larger pool. Two of those must not pass for a fair draw from it.
 	shrunk bool
+	// small says that the pool has few owners and machines. It withstands only one who is wrong,
+	// so two of one class are a quorum. A third vote would tie its pace to that of its smallest owner.
+	small bool
 }
 
 // NewJob takes a job on. With a crew, only the machines that [Job.Recruit] lets in may run it.
@@ -78,7 +83,7 @@ func (j *Job) PairShare() float64 {
 	switch odds := j.odds(); {
 	case j.shrunk:
 		return 0
-	case j.job.MixedPairs():
+	case j.job.MixedPairs() && !j.small:
 		return odds.MixedShare()
 	}
 	return 1
@@ -92,6 +97,7 @@ func (j *Job) odds() *draw.Odds {
 	}
 	j.survey, j.surveyedAt, j.offerChanges = j.surveyOf(j.roster.machines), r.clock(), r.offerChanges
 	j.shrunk = j.survey.Owners <= draw.FewOwners && !j.isSmall(func(w *ledger.Worker) bool { return !w.MayVote() })
+	j.small = j.survey.Owners <= draw.FewOwners && !j.shrunk && j.fleet.Size() < manyMachines
 	if j.crew != nil {
 		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
 		j.survey.TakeDominant(j.surveyOf(j.fleet.machines))
