@@ -4,6 +4,7 @@ package fleetsim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
@@ -26,9 +27,23 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	}
 }
 
-// TestALeaderThatKeepsUpCutsNoLargerBlocks passes on its own seed, and fails on about one in eight.
+// Two of the three machines slip on one block. Package pool has a test of the same name, for a recheck.
+func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
+	for seed := range int64(160) {
+		if j, failure := noisyJob(3, 1000, 0.002, seed); !j.Done() {
+			t.Fatalf("with seed %d, the job did not end: %q", seed, failure)
+		}
+	}
+}
+
+// These limits hold on some seeds only.
 func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
-	for _, seed := range []int64{7, 8, 25, 26} {
+	for _, seed := range []int64{1, 7, 8, 25, 26} {
 		checkKeepsUp(t, seed)
+		s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
+		s.config.Delays.Vote = 40 * 60 * time.Microsecond
+		if j := finish(t, s, s.Submit(Order{Shards: 50_000})); j.Stretch() > 3.5 || s.answerCount > 75_000 {
+			t.Errorf("seed %d: behind a slow leader the stretch is %.2f, with %d votes", seed, j.Stretch(), s.answerCount)
+		}
 	}
 }

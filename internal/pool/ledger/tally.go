@@ -37,7 +37,6 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: counter.budgetFor(j, v),
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
-			SetAside: v.Index < b.Closing.GetRerunAt() && v.Index > counter.voter(v).voidThrough(),
 		})
 	}
 	return votes
@@ -95,39 +94,20 @@ func (counter *voteCounter) spotChecked(j *Job, b *block) bool {
 	return binary.BigEndian.Uint64(text[:])%counter.rules.SpotCheckEvery == 0
 }
 
-// closeVote lets a block's leading answer win, or has the block run again, since the leader has found nobody else who could vote.
+// closeVote lets a block's leading answer win, since the leader has found nobody else who could vote.
 func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
 	b, _ := j.lookup(span)
 	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
 		return ErrStale
 	}
-	t, allowed := book.tally(j, b), book.MayRerun(Block{j, b})
-	if !request.Rerun {
-		allowed = t.Closable
-	}
-	if !allowed || t.First < 0 || t.Reached() {
+	t := book.tally(j, b)
+	if !t.Closable || t.Reached() {
 		return ErrStale
 	}
 	book.thaw(j.pageOf(span.Start))
 	b, _ = j.lookup(span)
-	if was := b.Closing; request.Rerun {
-		b.Closing = &schema.Closing{Reruns: was.GetReruns() + 1, RerunAt: book.index}
-		for place := range b.Votes {
-			b.Votes[place].Slipped = true
-		}
-	} else {
-		b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
-		b.Closing.Reruns, b.Closing.RerunAt = was.GetReruns(), was.GetRerunAt()
-	}
+	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
 	book.toReview = append(book.toReview, BlockRef{j, span})
 	return nil
-}
-
-// A quarrel that outlasts mostReruns is no passing fault.
-const mostReruns = 3
-
-// MayRerun reports whether a block's votes may be set aside if no answer can win, so that its voters run it again.
-func (counter *voteCounter) MayRerun(b Block) bool {
-	return counter.RulesVersion() >= 4 && b.job.Running() && b.record.Closing.GetReruns() < mostReruns
 }

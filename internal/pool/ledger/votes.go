@@ -63,12 +63,12 @@ func voteBy(b *block, w *Worker) *vote {
 }
 
 // lapsed reports whether a void vote gives way to a new one by its worker. Blocks that only that worker can complete
-// would otherwise wait for ever, once its ban is lifted or a vouched machine has served its probation, or after a rerun.
+// would otherwise wait for ever, once its ban is lifted or a vouched machine has served its probation.
 // The vote that it was caught on stays, as the evidence.
 func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
 	w := book.voter(v)
-	pardoned := v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched()) && w.MayVote() && book.RulesVersion() >= 4
-	return (pardoned || v.Index < b.Closing.GetRerunAt()) && w.verdictOn(j, spanOf(b)) < 0
+	return v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched()) && w.MayVote() && book.RulesVersion() >= 4 &&
+		w.verdictOn(j, spanOf(b)) < 0
 }
 
 // bindingVote returns the earlier vote that keeps a new one from counting, or nil. No ticket from before a vote was voided confirms it again.

@@ -136,7 +136,7 @@ func weigh(votes []Vote, place int) (s support) {
 	backers, dissenters := backerSpace[:0], dissenterSpace[:0]
 	for at := range votes {
 		v := &votes[at]
-		if v.Void && !v.opposes(first.Answer) {
+		if v.Void {
 			continue
 		}
 		s.arbiterAtHand = v.ArbiterAtHand
@@ -172,14 +172,18 @@ func (s *support) vouchedLacking(terms Terms) (owed, wished int) {
 
 // strongestRival returns the most owners that any other answer has.
 func strongestRival(votes []Vote, answer uint32) (most int) {
-	owners := map[uint32][]uint32{}
-	for _, v := range votes {
-		if v.opposes(answer) {
-			owners[v.Answer] = append(owners[v.Answer], v.Owner)
+	for _, place := range firstVotes(nil, votes) {
+		first := &votes[place]
+		if first.Answer == answer {
+			continue
 		}
-	}
-	for _, backers := range owners {
-		most = max(most, distinct(backers))
+		var owners []uint32
+		for _, v := range votes[place:] {
+			if !v.Void && v.Answer == first.Answer {
+				owners = append(owners, v.Owner)
+			}
+		}
+		most = max(most, distinct(owners))
 	}
 	return most
 }

@@ -31,8 +31,6 @@ func parse(text string) (votes []Vote) {
 				v.Class, v.Dominant = uint32(option[0]), false
 			case "dominant":
 				v.Dominant = true
-			case "aside":
-				v.Void, v.SetAside = true, true
 			case "mixed":
 				v.MixedPairs = true
 			case "vouched":
@@ -86,11 +84,6 @@ func TestWhatTheLeadingAnswerLacks(t *testing.T) {
 		{"a vouched pair of one class", "ax:mixed vx:vouched", Terms{}, 1},
 		{"a vouched pair of two classes", "ax:mixed:novice vx:vouched:arm", Terms{}, 0},
 		{"a vouched pair of one class against a crowd, closed", "ay by cy vx:mixed:vouched ex", closed(2, 6), 0},
-
-		{"a backer that was set aside", "ax:aside bx", Terms{}, 1},
-		{"a pair against two that were set aside", "ay:aside by:aside cx dx", Terms{}, 2},
-		{"the same, closed", "ay:aside by:aside cx dx", closed(2, 5), 2},
-		{"three against a vouched vote that was set aside", "vy:vouched:aside ax bx cx", closed(3, 5), 2},
 
 		{"vouched alone", "vx:vouched", Terms{}, 1},
 		{"one vouched owner twice", "vx:vouched vx:vouched", Terms{}, 1},

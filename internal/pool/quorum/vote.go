@@ -8,9 +8,6 @@ type Vote struct {
 	Owner uint32
 	// Void is set if its worker has since been caught or banned. A void vote counts for nothing.
 	Void bool
-	// SetAside says that it is void only because its block is being run again. It still counts against
-	// other answers until its worker replaces it, or a rerun would rid liars of those who had dissented.
-	SetAside bool
 	// Trusted says whether its worker was trusted when it voted.
 	Trusted bool
 	// Doubted matters for a first vote. Its worker may have gambled before, so it needs one backer more than a full quorum.
@@ -64,9 +61,6 @@ type Vote struct {
 	// vote was cast. While that holds of the latest vote, a contested block waits for one.
 	ArbiterAtHand bool
 }
-
-// opposes reports whether v counts against an answer.
-func (v *Vote) opposes(answer uint32) bool { return v.Answer != answer && (!v.Void || v.SetAside) }
 
 // confirms reports whether v backs the first vote for its answer.
 func (v *Vote) confirms(first *Vote) bool { return v.Answer == first.Answer && v.Drawn >= first.Index }

@@ -2279,9 +2279,7 @@ type Close struct {
 	Start uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Level uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
 	// The log index at which the leader saw that. A later vote makes it stale.
-	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
-	// No answer can win, so the votes are set aside and the block is run again.
-	Rerun         bool `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Seen          uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2342,13 +2340,6 @@ func (x *Close) GetSeen() uint64 {
 		return x.Seen
 	}
 	return 0
-}
-
-func (x *Close) GetRerun() bool {
-	if x != nil {
-		return x.Rerun
-	}
-	return false
 }
 
 // Starts a pool. It does nothing to one that has started.
@@ -2584,13 +2575,12 @@ const file_command_proto_rawDesc = "" +
 	"\x06banned\x18\x02 \x01(\bR\x06banned\"9\n" +
 	"\x05Vouch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\avouched\x18\x02 \x01(\bR\avouched\"o\n" +
+	"\avouched\x18\x02 \x01(\bR\avouched\"Y\n" +
 	"\x05Close\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"k\n" +
+	"\x04seen\x18\x04 \x01(\x04R\x04seen\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +

@@ -2757,13 +2757,10 @@ func (x *PageBlock) GetClosing() *Closing {
 
 // A block's answer won with so many backers, when no other owner could vote.
 type Closing struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Answer  uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	Backers uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
-	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// How often no answer could win, so that the votes were set aside, and the log index of the last time.
-	Reruns        uint32 `protobuf:"varint,4,opt,name=reruns,proto3" json:"reruns,omitempty"`
-	RerunAt       uint64 `protobuf:"varint,5,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Backers       uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2815,20 +2812,6 @@ func (x *Closing) GetBackers() uint32 {
 func (x *Closing) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
-	}
-	return 0
-}
-
-func (x *Closing) GetReruns() uint32 {
-	if x != nil {
-		return x.Reruns
-	}
-	return 0
-}
-
-func (x *Closing) GetRerunAt() uint64 {
-	if x != nil {
-		return x.RerunAt
 	}
 	return 0
 }
@@ -3419,13 +3402,11 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"Q\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06reruns\x18\x04 \x01(\rR\x06reruns\x12\x19\n" +
-	"\brerun_at\x18\x05 \x01(\x04R\arerunAt\"\x83\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +

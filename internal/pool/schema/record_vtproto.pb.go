@@ -817,8 +817,6 @@ func (m *Closing) CloneVT() *Closing {
 	r.Answer = m.Answer
 	r.Backers = m.Backers
 	r.Index = m.Index
-	r.Reruns = m.Reruns
-	r.RerunAt = m.RerunAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3217,16 +3215,6 @@ func (m *Closing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RerunAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RerunAt))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.Reruns != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reruns))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -4510,12 +4498,6 @@ func (m *Closing) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
-	if m.Reruns != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reruns))
-	}
-	if m.RerunAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RerunAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10628,44 +10610,6 @@ func (m *Closing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reruns", wireType)
-			}
-			m.Reruns = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Reruns |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RerunAt", wireType)
-			}
-			m.RerunAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RerunAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17458,44 +17402,6 @@ func (m *Closing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reruns", wireType)
-			}
-			m.Reruns = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Reruns |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RerunAt", wireType)
-			}
-			m.RerunAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RerunAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,26 +39,17 @@ func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	j, r := b.job, b.job.referee
 	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) && !unable(m) }
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) && !gaveUp(m) }
-	rerun := b.needsRerun()
 	switch {
-	case b.closable == 0 && !rerun || r.clock() < b.closeAgainAt:
+	case b.closable == 0 || r.clock() < b.closeAgainAt:
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
-	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
+	case b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
 	case r.clock() < r.startedAt+presentFor && !b.heardEveryWorker(): // a new leader waits for machines to return
-	case rerun || b.closable >= quorum.Full || b.vouched || b.twoWillDo():
+	case b.closable >= quorum.Full || b.vouched || b.twoWillDo():
 		b.closeAgainAt = r.clock() + closeRetry
-		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied, Rerun: rerun}
+		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied}
 	}
 	return nil
-}
-
-// needsRerun reports whether the block is stuck if nobody else can vote, and may be run again. A passing fault
-// or two would otherwise stop a small pool's job. In a larger pool, a rerun would give colluders another try.
-func (b *Block) needsRerun() bool {
-	isVoided := func(v voter) bool { return v.role == quorum.Voided }
-	return b.closable == 0 && len(b.voters) >= quorum.Full && b.firstIndex != 0 && (b.contested || slices.ContainsFunc(b.voters, isVoided)) &&
-		b.job.referee.ledger.MayRerun(b.counted()) && b.job.isSmall(func(*ledger.Worker) bool { return false })
 }
 
 // otherClassesAreOutvoted reports whether every machine of another class has voted on the block, and they
@@ -89,7 +80,7 @@ func (b *Block) heardEveryWorker() bool {
 // IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
 func (b *Block) IsDeadlocked() bool {
 	unheard := func(w *ledger.Worker) bool { return !w.Banned() && b.job.shows(w) && !b.hasHeardWorker(w) }
-	return b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+	return b.closable == 0 && len(b.voters) >= quorum.Full && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
 // twoWillDo reports whether two backers may close the block.
