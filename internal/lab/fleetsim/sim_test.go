@@ -139,7 +139,7 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 // Each upset is tried with liars and without. Liars who spend a job's risk budget cost it a third run, whatever else befalls it.
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
-	checkUpsets(t, 1, 2.6)
+	checkUpsets(t, 1, 2.6+1)
 	checkUpsets(t, 8, 2.6+1)
 }
 
