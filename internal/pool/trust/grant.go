@@ -132,7 +132,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
-	v.SmallPool = job.MixedPairs() && c.Job.small
+	v.SmallPool = c.Job.small && r.ledger.RulesVersion() >= 4
 	v.ArbiterAtHand = slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other) && !c.GaveUp(other))
 	})
