@@ -1,10 +1,13 @@
 package flood
 
 import (
+	"math"
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 func TestRunoffIsNoFlood(t *testing.T) {
@@ -40,6 +43,47 @@ func TestRainDoesNotDryAHouseInShallowRiverWater(t *testing.T) {
 	for cell, chance := range fair.WetChance {
 		if rainy.WetChance[cell] < chance-0.01 {
 			t.Errorf("cell %d is wet in %v of the years, and in %v with a drizzle", cell, chance, rainy.WetChance[cell])
+		}
+	}
+}
+
+func TestRainDoesNotDryTheMapsOfASubgrid(t *testing.T) {
+	t.Parallel()
+	wetCells := func(mode, rain string) (counts [3]float64) {
+		site := madeUp(24, 20, 20, func(x, y float64) float64 {
+			if y > 100 && y < 140 {
+				return 8.5 - x/1000
+			}
+			return 10 - x/1000 + math.Abs(y-120)/500
+		}, "house,245,235,RES,0,1000000,0\n", `years = 100
+hydraulics = { series = "series.csv", subgrid = 2 }
+inflow = { edge = "west", from = 100, to = 140, hydrograph = "q_m3s" }
+outflow = [{ edge = "east", from = 0, to = 400, slope = 0.001 }]
+flows = { unit = "m3/s", log_mean = 1.7, log_sd = 0.15, log_skew = 0 }
+`+rain).Append("series.csv", "hours,q_m3s,rain_mm_h\n0,0.1,0.1\n2,1,0.1\n3,1,0\n6,0.1,0\n")
+		s, dir := load(t, site, func(f *study.File) { f.Mode = mode }), t.TempDir()
+		results := run(t, s, dir, nil)
+		one, err := Solve(t.Context(), s, &s.Scenarios[0], s.Scenarios[0].Site.Draws.Likeliest(110), nil, dir, Local{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		chances := results.WetChances(0)
+		for cell := range 24 * 20 {
+			for i, depths := range []grid.Field{results.Depths(0, results.Scenarios[0].DepthMaps[3]), one.Depths} {
+				if depths.At(cell) > 0 {
+					counts[i]++
+				}
+			}
+			counts[2] += chances.At(cell)
+		}
+		return counts
+	}
+	for _, mode := range []string{"fast", "full"} {
+		fair, rainy := wetCells(mode, ""), wetCells(mode, "rain = { rate = 'rain_mm_h' }")
+		for i, figure := range []string{"the 100-year map", "one flood", "an average year"} {
+			if math.Abs(rainy[i]/fair[i]-1) > 0.02 {
+				t.Errorf("in %s mode, %s has %v wet cells, and %v in a drizzle", mode, figure, fair[i], rainy[i])
+			}
 		}
 	}
 }

@@ -49,6 +49,9 @@ type ScenarioJobs struct {
 
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
+	// shallow is the years jobs whose marks were too low, and deeper the reference that each asked for.
+	shallow []*Job
+	deeper  []sim.Map
 }
 
 // Solved returns the jobs that come before the years.
@@ -140,16 +143,26 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			if err = prepare[i](); err != nil {
 				return err
 			}
-			if err = findYears(); err != nil || jobs.Years != nil {
+			if err = findYears(); err != nil {
 				return err
 			}
-			if jobs.Years, err = yearsJob(plan.Study, &scenarios[i], p.dir, "-years", jobs); err != nil || !runYears {
-				return err
-			}
-			return p.runYears(ctx, &scenarios[i], jobs.Years)
+			return planner{plan.Study, p.dir, p.runner}.planYears(ctx, &scenarios[i], jobs, runYears)
 		})
 	}
 	return group.Wait()
+}
+
+// planYears writes a scenario's years job, unless a precision has left one, and perhaps runs it.
+func (p planner) planYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs, run bool) (err error) {
+	if jobs.Years == nil {
+		if jobs.Years, err = yearsJob(p.study, scenario, p.dir, "-years", jobs); err == nil && run {
+			err = p.runYears(ctx, scenario, jobs.Years)
+		}
+	}
+	if err != nil || !run {
+		return err
+	}
+	return p.coverDepths(ctx, scenario, jobs)
 }
 
 // shared runs jobs once for all the scenarios that have the same inputs. The first of those gives them their label.

@@ -66,6 +66,7 @@ func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
 	outputs := map[string]output{
 		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
 		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat},
+		sim.ReachedOutput: reachedOutput,
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
 		sim.ChanceOutput:  {Type: contract.F64, Length: 1, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
@@ -128,7 +129,7 @@ func sums(length int) output { return output{Type: contract.I64, Length: length,
 
 // solveYears adds what full mode needs to a years job.
 func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) error {
-	references, site := readReferences(earlier.Maps), &scenario.Site
+	references, site := earlier.references(), &scenario.Site
 	marks, err := references.marks(s, len(site.River.Terrain.Bed))
 	if err != nil {
 		return err
@@ -138,7 +139,7 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 	file.Args = append(file.Args, strconv.Itoa(perWord))
 	maps.Copy(file.Outputs, map[string]output{
 		sim.BalanceOutput:    {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
-		sim.UnrestOutput:     {Type: contract.F64, Length: sim.UnrestLength, Reduce: contract.Sum},
+		sim.UnrestOutput:     {Type: contract.F64, Length: sim.UnrestLength(len(site.Draws.Reaches)), Reduce: contract.Sum},
 		sim.DepthYearsOutput: sums((len(marks.Marks)/2 + perWord - 1) / perWord),
 		sim.FloodsOutput:     sums(1),
 		sim.ReachYearsOutput: sums(reaches),

@@ -32,23 +32,23 @@ type DepthMap struct {
 
 // Depths returns one of a scenario's maps on the terrain's cells, in the study's unit of heights. It is NaN where the terrain has no data.
 func (r *Results) Depths(scenario int, m DepthMap) grid.Field {
-	layout, wet := r.Scenarios[scenario].layout, r.Study.Scenarios[scenario].Site.WetDepth()
+	layout, film := r.Scenarios[scenario].layout, r.Scenarios[scenario].film
 	depth := func(cell int) float64 { return float64(m.Depths[cell]) }
 	if layout == nil || layout.Size == 1 {
 		return r.onLand(scenario, func(cell int) float64 { return depth(cell) / r.Study.Height.SI })
 	}
-	return r.onLand(scenario, func(cell int) float64 { return layout.Depth(cell, depth, wet) / r.Study.Height.SI })
+	return r.onLand(scenario, func(cell int) float64 { return film.depthAt(layout, cell, depth) / r.Study.Height.SI })
 }
 
 // WetChances returns a scenario's chance of flooding, likewise.
 func (r *Results) WetChances(scenario int) grid.Field {
-	s, wet := &r.Scenarios[scenario], r.Study.Scenarios[scenario].Site.WetDepth()
+	s := &r.Scenarios[scenario]
 	if s.layout == nil || s.layout.Size == 1 {
 		return r.onLand(scenario, func(cell int) float64 { return s.WetChance[cell] })
 	}
 	return r.onLand(scenario, func(cell int) float64 {
 		if owner := s.layout.Owner(cell); s.WetChance[owner] > 0 {
-			return s.passed.chance(owner, s.layout.WetAbove(cell, wet))
+			return s.passed.chance(owner, s.film.wetAbove(s.layout, cell))
 		}
 		return 0
 	})
@@ -71,23 +71,24 @@ func (p planner) solveReferences(ctx context.Context, scenario *study.Scenario) 
 	return p.runInParts(ctx, scenario.Name+"-maps", jobFile{
 		Args: []string{sim.Maps, p.study.Mode}, Seed: "none", Shards: uint64(len(sim.References(p.study.Mode, &site.Draws))), site: site,
 		Outputs: map[string]output{
-			sim.MapOutput: {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
+			sim.ReachedOutput: reachedOutput,
+			sim.MapOutput:     {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
 		},
 	}, inputs)
 }
 
-// references is what a scenario's maps jobs found.
+// references is what a scenario's maps jobs found, and any deeper water that its years asked for.
 type references []sim.Map
 
-func readReferences(jobs []*Job) (r references) {
-	for _, job := range jobs {
+func (s ScenarioJobs) references() (r references) {
+	for _, job := range s.Maps {
 		maps := job.Result.Outputs[sim.MapOutput]
 		file, _ := maps.File() // only a sum can pass 64 bits
 		for row := range slices.Chunk(file, contract.ValueBytes*maps.Length()) {
 			r = append(r, row)
 		}
 	}
-	return r
+	return append(r, s.deeper...)
 }
 
 // spacedMarks lie no further apart than a step, in metres.
@@ -110,12 +111,16 @@ func (r references) marks(s *study.Study, cells int) (spacedMarks, error) {
 	}
 }
 
-// mapsOf returns the maps that so many years can bear, given each cell's depth for each of sim.MapPeriods.
+// mappedPeriods returns those of sim.MapPeriods that so many years can bear.
+func mappedPeriods(years uint64) []float64 {
+	return slices.DeleteFunc(slices.Clone(sim.MapPeriods), func(period float64) bool {
+		return period > alwaysMapped && period*yearsPastAMap > float64(years) || period > float64(years)
+	})
+}
+
+// mapsOf returns the maps of so many years, given each cell's depth for each of sim.MapPeriods.
 func mapsOf(years uint64, cells int, depth func(period, cell int) float64) (maps []DepthMap) {
-	for i, period := range sim.MapPeriods {
-		if period > alwaysMapped && period*yearsPastAMap > float64(years) || period > float64(years) {
-			break
-		}
+	for i, period := range mappedPeriods(years) {
 		depths := make([]float32, cells)
 		for cell := range depths {
 			depths[cell] = float32(depth(i, cell))

@@ -14,6 +14,10 @@ const spareYears = 1.2
 // mostGrowth bounds the next round, in times the last, while much of the error is from floods that no year has met.
 const mostGrowth = 10
 
+// nilChance is about the least that full mode's rare years can tell from none. A loss that no year has
+// met, and that is rarer still, ends the rounds: a share of nothing is never reached.
+const nilChance = 1.0 / 50_000
+
 // reachPrecision runs the baseline with ever more years, until the 95% interval of its average annual
 // loss is as narrow as the study asks. The last round is the baseline's years job, and sets the other scenarios' years.
 // The rounds depend only on their outputs, so a check can follow them.
@@ -35,7 +39,7 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() 
 		}
 		found := readYears(sized, job, plan.Scenarios[0].Rare, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
 		margin, wanted := z95*found.StandardError, sized.Precision*found.AverageAnnualLoss
-		if margin <= wanted {
+		if margin <= wanted || found.AverageAnnualLoss == 0 && found.rare.chanceOfLoss() < nilChance {
 			plan.Study, plan.Scenarios[0].Years = sized, job
 			return nil
 		}

@@ -1,8 +1,12 @@
 package flood
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -45,4 +49,29 @@ func TestEachRoundOfAPrecisionIsWholeShards(t *testing.T) {
 			t.Errorf("with shards of %d, it went from %d years to %d", shard, s.Years, results.Years)
 		}
 	}
+}
+
+func TestPrecisionEndsWhereNoYearHasALoss(t *testing.T) {
+	t.Parallel()
+	s := load(t, oneHouse(425, 1.5, "precision = 0.01"), nil)
+	results, err := Run(t.Context(), s, t.TempDir(), oneRound{Local{}, s.Years})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := results.Scenarios[0]; got.AverageAnnualLoss != 0 || got.StandardError == 0 {
+		t.Errorf("it loses %v ± %v", got.AverageAnnualLoss, got.StandardError)
+	}
+}
+
+// oneRound refuses any round of a precision but that of so many years.
+type oneRound struct {
+	Runner
+	years uint64
+}
+
+func (r oneRound) Run(ctx context.Context, job *Job) error {
+	if _, years, found := strings.Cut(job.Label, "-years"); found && years != fmt.Sprint(r.years) {
+		return errors.New("the rounds go on")
+	}
+	return r.Runner.Run(ctx, job)
 }

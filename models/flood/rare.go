@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -42,6 +43,39 @@ func (r rareYears) unseenError(met []float64, allYears float64) float64 {
 		variance += float64(r.chances[i] * float64(beyond*beyond))
 	}
 	return math.Sqrt(variance / allYears)
+}
+
+// chanceOfLoss returns that of a year having any.
+func (r rareYears) chanceOfLoss() (chance float64) {
+	for i, value := range r.values {
+		if value > 0 {
+			chance += r.chances[i]
+		}
+	}
+	return chance
+}
+
+// worstYearError returns the standard error of a period's loss that is read off the worst year. That year
+// lies anywhere beyond the period, and only the rare years say how far the losses there are from the period's own.
+func (r rareYears) worstYearError(period float64) float64 {
+	order := make([]int, len(r.values))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(r.values[b], r.values[a]) })
+	beyond := 0.0
+	for rank, year := range order {
+		if beyond += r.chances[year]; beyond < 1/period {
+			continue
+		}
+		variance := 0.0
+		for _, worse := range order[:rank] {
+			off := r.values[worse] - r.values[year]
+			variance += float64(r.chances[worse] * float64(off*off))
+		}
+		return math.Sqrt(variance * period)
+	}
+	return 0
 }
 
 // together returns the standard error of the sum of two that are independent.

@@ -55,7 +55,7 @@ type Scenario struct {
 	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
-	// FloodsSolved counts those of full mode's years. One in which a levee could fail has two.
+	// FloodsSolved counts those of full mode's years. A year has one more for each reach that could fail in it.
 	FloodsSolved uint64     `json:"floods_solved,omitempty"`
 	Simulated    *Simulated `json:"simulated,omitempty"`
 	Reaches      []Reach    `json:"reaches,omitempty"`
@@ -75,6 +75,7 @@ type Scenario struct {
 	DepthMaps      []DepthMap  `json:"-"`
 
 	layout *subgrid.Layout
+	film   film
 	passed interface {
 		chance(cell int, depth float64) float64
 	} // in a year
@@ -124,10 +125,11 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
 		scenario := readYears(s, job, jobs.Rare, strata)
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
-		record, references, cells := job.Record(), readReferences(jobs.Maps), 0
+		record, references, cells := job.Record(), jobs.references(), 0
 		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
 		if jobs.layout != nil {
 			cells = len(jobs.layout.Coarse.Bed)
+			scenario.film = readFilm(&s.Scenarios[i].Site, cells, slices.Concat(jobs.Flows, jobs.Maps), codedDepths)
 		}
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
@@ -162,6 +164,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
 		for pilot := 0; i == 0 && pilot < len(plan.Pilots); pilot++ {
 			scenario.Jobs = append(scenario.Jobs, plan.Pilots[pilot].Record())
+		}
+		for _, shallow := range jobs.shallow {
+			scenario.Jobs = append(scenario.Jobs, shallow.Record())
 		}
 		scenario.Jobs = append(scenario.Jobs, record)
 		if i > 0 {
@@ -213,10 +218,11 @@ func readYears(s *study.Study, job, rare *Job, strata strata) Scenario {
 	}
 	for _, period := range headlinePeriods {
 		if period <= len(scenario.Ranking) {
-			scenario.Losses = append(scenario.Losses, PeriodLoss{
-				ReturnPeriod: period, Loss: scenario.Ranking.Loss(float64(period)),
-				StandardError: strata.periodError(scenario.yearLoss, scenario.Ranking, float64(period)),
-			})
+			standardError := strata.periodError(scenario.yearLoss, scenario.Ranking, float64(period))
+			if 2*period > len(scenario.Ranking) {
+				standardError = max(standardError, scenario.rare.worstYearError(float64(period)))
+			}
+			scenario.Losses = append(scenario.Losses, PeriodLoss{ReturnPeriod: period, Loss: scenario.Ranking.Loss(float64(period)), StandardError: standardError})
 		}
 	}
 	for i := range worst.Rows() {

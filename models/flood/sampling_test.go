@@ -98,3 +98,22 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 		}
 	}
 }
+
+func TestTheErrorOfTheWorstYearHoldsTheTruth(t *testing.T) {
+	t.Parallel()
+	dir, site, held := t.TempDir(), oneHouse(275, 0, "years = 100"), 0
+	hundredYear := func(adjust func(*study.File)) PeriodLoss {
+		return run(t, load(t, site, adjust), dir, nil).Scenarios[0].Losses[slices.Index(headlinePeriods, 100)]
+	}
+	const studies = 20
+	truth := hundredYear(study.WithYears(100_000)).Loss
+	for seed := range int64(studies) {
+		got := hundredYear(func(f *study.File) { f.Seed = seed })
+		if math.Abs(got.Loss-truth) <= z95*got.StandardError && got.StandardError < truth {
+			held++
+		}
+	}
+	if held < studies-3 {
+		t.Errorf("the 95%% interval held the truth in %d of %d seeds", held, studies)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -53,15 +54,19 @@ func readBalances(jobs ...*Job) (floods []sizedBalance) {
 	return floods
 }
 
+const costlyFloods = "floods that do the damage"
+
 const leakRemedy = "to rounding, in too many short steps; use larger cells, or a higher hydraulics.alpha"
 
 // checkLadder refuses floods that have lost water, or that were read while the water was still rising.
-// A rare flood may be doing so, as when it has just topped a levee; the results show those.
+// A rare flood may be doing so, as when it has just topped a levee; the results show those. Those that do most of the damage may not.
 func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 	floods, gauge, factor := readBalances(jobs...), &s.Ladder.Gauge, scenario.Peaks.Factor
 	slices.SortStableFunc(floods, func(a, b sizedBalance) int { return cmp.Compare(a.size, b.size) })
 	unit := gauge.Unit * (factor.Min + factor.Mode + factor.Max) / 3
 	fitted, common, unrest, worst, worstPart := gauge.Fitted(), sim.WettestYears, 0.0, 0, 0.0
+	solved := floodsOf(jobs)
+	costly, costliest, costliestPart, lastChance, lastHarm := sim.WeightedSum{}, 0, 0.0, 1.0, 0.0
 	for i, flood := range floods {
 		if math.Abs(flood.Lost()) > sim.MostLost {
 			return fmt.Errorf("%s: the flood of %.6g %s has lost %.2g%% of its water %s", scenario.Name, flood.size/s.Flow.SI, s.Flow.Name, 100*flood.Lost(), leakRemedy)
@@ -75,12 +80,31 @@ func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 			worst, worstPart = i, part
 		}
 		common = rare
+		chance, harm, before := fitted.Exceedance(flood.size/unit), harmOf(solved[i], &scenario.Portfolio), costly.Sum
+		if costly.Add(between, (lastChance-chance)*(lastHarm+harm)); costly.Sum-before > costliestPart {
+			costliest, costliestPart = i, costly.Sum-before
+		}
+		lastChance, lastHarm = chance, harm
 	}
+	which := "floods"
 	if unrest <= 1 {
-		return nil
+		if costly.Mean() <= 1 || s.Mode == sim.Full { // its few floods cannot place a levee's top, and its years are checked
+			return nil
+		}
+		which, worst = costlyFloods, costliest
 	}
-	fullest := sim.FullestCell(floodsOf(jobs)[worst].tiles, s.Frame.Columns, s.Frame.Rows)
-	return unsettled(s, scenario, "floods", floods[worst], "stands deepest near "+s.Place(fullest))
+	fullest := sim.FullestCell(solved[worst].tiles, s.Frame.Columns, s.Frame.Rows)
+	return unsettled(s, scenario, which, floods[worst], "stands deepest near "+s.Place(fullest))
+}
+
+// harmOf is roughly in proportion to a flood's loss: each building's value times the water over its floor.
+func harmOf(flood solved, portfolio *damage.Portfolio) (harm float64) {
+	for i, b := range portfolio.Buildings {
+		if depth := flood.depths[1+i]; depth > 0 {
+			harm += float64((b.Structure + b.Contents) * max(depth-b.Floor, 0))
+		}
+	}
+	return harm
 }
 
 // checkYears does the same for the floods that a years job has solved, which have all that a year draws.
@@ -89,9 +113,12 @@ func checkYears(s *study.Study, scenario *study.Scenario, job *Job) error {
 	switch {
 	case unrest.Leaky > 0:
 		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)
-	case unrest.Breached.Mean() > 1:
+	case slices.ContainsFunc(unrest.Breached, func(reach sim.WeightedSum) bool { return reach.Mean() > 1 }):
 		which = "floods in which a reach fails"
-	case unrest.Wettest.Mean() <= 1:
+	case unrest.Wettest.Mean() > 1:
+	case unrest.Costly.Mean() > 1:
+		which = costlyFloods
+	default:
 		return nil
 	}
 	return unsettled(s, scenario, which, readBalances(job)[0], "")

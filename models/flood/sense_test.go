@@ -70,3 +70,29 @@ func TestBuildingLosesTheSameAloneAsInAStudy(t *testing.T) {
 		t.Errorf("%v alone, and %v among others", alone, among)
 	}
 }
+
+func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
+	t.Parallel()
+	site := madeUp(12, 16, 100, func(x, y float64) float64 {
+		switch {
+		case y > 100 && y < 300:
+			return 6 - x/5000
+		case y > 400:
+			return 7
+		case y > 300 && x > 500 && x < 700: // topped about once in 50 years
+			return 10
+		}
+		return 16
+	}, "town,550,850,RES,0.3,1000000,0\n", `years = 200
+inflow = { edge = "west", from = 100, to = 300 }
+outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0002 }]
+flows = { unit = "m3/s", log_mean = 2.7, log_sd = 0.12, log_skew = 0 }
+hydraulics = { duration_hours = 12 }
+`)
+	for _, mode := range []string{"fast", "full"} {
+		_, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Mode = mode }), t.TempDir(), Local{})
+		if err == nil || !strings.Contains(err.Error(), "floods that do the damage have not settled") {
+			t.Errorf("%s mode: %v", mode, err)
+		}
+	}
+}

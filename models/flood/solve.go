@@ -99,6 +99,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	file := jobFile{Args: []string{sim.Grid}, Seed: "none", Shards: 1, site: new(layout.Site(site)), Outputs: map[string]output{
 		sim.GridOutput:    {Type: contract.I64, Length: 1, Reduce: contract.Concat},
 		sim.SpeedOutput:   {Type: contract.I64, Length: 1, Reduce: contract.Concat},
+		sim.ReachedOutput: reachedOutput,
 		sim.HistoryOutput: {Type: contract.F64, Length: columns, Reduce: contract.Concat},
 		sim.PassageOutput: {Type: contract.F64, Length: sim.PassageLength, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
@@ -112,7 +113,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	}
 	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice}
 	outputs := job.Result.Outputs
-	one.readGrids(outputs, s, &site, layout)
+	one.readGrids(job, s, &site, layout)
 	one.read(points, terrain.Bed, s.Height.SI)
 	one.readHistory(outputs[sim.HistoryOutput], points, layout, s.Height.SI)
 	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
@@ -152,22 +153,24 @@ func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, reaches []si
 }
 
 // readGrids keeps only the solver's cells, since a terrain's may take gigabytes.
-func (f *OneFlood) readGrids(outputs reduce.Outputs, s *study.Study, site *sim.Site, layout *subgrid.Layout) {
-	terrain, dry := &site.River.Terrain, site.WetDepth()
-	if layout.Size == 1 {
-		dry = 0 // the kernel has left out what counts as dry
-	}
+func (f *OneFlood) readGrids(job *Job, s *study.Study, site *sim.Site, layout *subgrid.Layout) {
+	terrain, outputs := &site.River.Terrain, job.Result.Outputs
 	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
 	speeds, _ := outputs[sim.SpeedOutput].File()
-	depthOf := func(cell int) float64 {
-		return layout.Depth(cell, func(cell int) float64 { return sim.ReadGrid(depths, cell) }, dry)
+	solved := func(cell int) float64 { return sim.ReadGrid(depths, cell) }
+	film := readFilm(site, len(layout.Coarse.Bed), []*Job{job}, func(*Job) func(flood, cell int) float64 {
+		return func(_, cell int) float64 { return solved(cell) }
+	})
+	if layout.Size == 1 {
+		film.depth = 0 // the kernel has left out what counts as dry
 	}
+	depthOf := func(cell int) float64 { return film.depthAt(layout, cell, solved) }
 	field := func(ifDry float64, unit study.Unit, ifWet func(cell int, depth float64) float64) grid.Field {
 		return grid.Field{Frame: s.Frame, At: func(cell int) float64 {
 			switch depth := depthOf(cell); {
 			case terrain.Bed[cell] >= hydro.Wall:
 				return math.NaN()
-			case depth > dry:
+			case depth > 0:
 				return ifWet(cell, depth) / unit.SI
 			}
 			return ifDry

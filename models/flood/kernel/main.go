@@ -51,6 +51,7 @@ func solveRung(first uint64) {
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteF64(sim.ChanceOutput, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
 	kernel.WriteI64(sim.WetOutput, wet...)
+	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)
 }
 
@@ -59,6 +60,7 @@ func solveEvent() {
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
 	kernel.WriteI64(sim.GridOutput, flood.Grid(flood.Flooded)...)
 	kernel.WriteI64(sim.SpeedOutput, flood.Grid(flood.Speed)...)
+	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 	kernel.WriteF64(sim.HistoryOutput, slices.Concat(flood.History...)...)
 	kernel.WriteF64(sim.PassageOutput, flood.Passages()...)
 }
@@ -66,7 +68,9 @@ func solveEvent() {
 func solveReference(mode string, first uint64) {
 	site := read[sim.Site](sim.SiteInput)
 	reference := sim.References(mode, &site.Draws)[first+kernel.Shard()]
-	kernel.WriteI64(sim.MapOutput, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference).Map()...)
+	flood := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference)
+	kernel.WriteI64(sim.MapOutput, flood.Map()...)
+	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 }
 
 func doubtRecord() {

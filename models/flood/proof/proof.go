@@ -159,7 +159,7 @@ func checkRows(job *flood.Job) error {
 		if output.Name == sim.YearLossOutput {
 			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
 			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
+		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
 			continue
 		}
 		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {

@@ -65,28 +65,38 @@ func TestAReachFailsAsOftenAsItsCurveSays(t *testing.T) {
 	}
 }
 
-func TestStrengthsGivenAFailureHaveTheirConditionalChances(t *testing.T) {
-	random, chances := rand.New(rand.NewPCG(1, 2)), []float64{0.1, 0, 0.3, 0.02, 0}
-	const draws = 200_000
+func TestWaysToFailGiveEachReachItsChance(t *testing.T) {
+	random, chances := rand.New(rand.NewPCG(1, 2)), []float64{0.1, 0, 0.3, 0.0002, 0}
+	const draws, either = 200_000, 1 - 0.9*0.7*0.9998
 	failures, both := make([]float64, len(chances)), 0.0
+	uniform := func(int) float64 { return random.Float64() }
 	for range draws {
-		u, some := givenAFailure(chances, func(int) float64 { return random.Float64() }), false
+		own, ownFails, all, owned := make([]float64, len(chances)), false, 0.0, false
 		for reach, p := range chances {
-			if u[reach] < p {
-				failures[reach], some = failures[reach]+1.0/draws, true
+			own[reach] = random.Float64()
+			ownFails = ownFails || own[reach] < p
+		}
+		for _, way := range waysToFail(chances, own, uniform) {
+			u, some := way.draws, false
+			for reach, p := range chances {
+				if u[reach] < p {
+					failures[reach], some = failures[reach]+way.chance/draws, true
+				}
+			}
+			if u[0] < chances[0]/2 && u[2] < chances[2] {
+				both += way.chance / draws
+			}
+			if all, owned = all+way.chance, owned || way.own; !some {
+				t.Fatalf("no reach fails with %v", u)
 			}
 		}
-		if u[0] < chances[0]/2 && u[2] < chances[2] {
-			both += 1.0 / draws
-		}
-		if !some {
-			t.Fatalf("no reach fails with %v", u)
+		if math.Abs(all-either) > 1e-12 || owned != ownFails {
+			t.Fatalf("the ways have a chance of %v, and %v is among them: %v", all, own, owned)
 		}
 	}
-	either := 1 - 0.9*0.7*0.98
 	for reach, p := range chances {
-		if math.Abs(failures[reach]-p/either) > 0.004 || math.Abs(both-0.05*0.3/either) > 0.002 {
-			t.Errorf("reach %d fails in %v of the draws, want %v; two fail together in %v", reach, failures[reach], p/either, both)
+		if math.Abs(failures[reach]-p) > 0.004*p || math.Abs(both-0.05*0.3) > 0.0007 {
+			t.Errorf("reach %d fails with a chance of %v, want %v; two fail together with %v", reach, failures[reach], p, both)
 		}
 	}
 }

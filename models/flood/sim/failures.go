@@ -1,20 +1,13 @@
 package sim
 
 import (
+	"cmp"
+	"iter"
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
-
-// yearFloods is a year's flood with its levees holding and, if they might not, with some failing.
-//
-// A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
-// which the levees hold gives the exact chance that any fails. The other is drawn on condition that one does, so the mean of
-// their losses, weighted by that chance, has no bias and little of that luck. It is found for each building by itself.
-type yearFloods struct {
-	held, failed outcome
-	chance       float64 // of any reach failing. If it is zero, there is no failed flood.
-	breaks       bool    // whether the year's own strengths give way, so that the failed flood is its own
-}
 
 // An outcome is what a year keeps of a flood. A shard has no memory for two whole ones.
 type outcome struct {
@@ -33,50 +26,118 @@ func outcomeOf(f Flood) outcome {
 	return outcome{f.Balance, f.Size, f.Breaches, f.Depths()[1:], codes}
 }
 
-func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (y yearFloods) {
-	event, reaches := h.event(d), h.site.Draws.Reaches
-	y.held = outcomeOf(h.site.SolveEvent(event))
-	chances := make([]float64, len(reaches))
-	for reach, fragility := range reaches {
-		load, strength := y.held.breaches[reach].Load, fragility.Strength(source.Uniform(year, chance.Strength, uint64(reach)))
-		chances[reach], event.Strengths = fragility.Chance(load), append(event.Strengths, strength)
-		y.breaks = y.breaks || load > strength
+// A failure is a year's flood in which some reach gives way, and the chance that it stands for.
+type failure struct {
+	outcome
+	chance float64
+	own    bool // whether it has the year's own strengths
+}
+
+// solveYear returns a year's flood with its levees holding, and a failure for each reach that might not.
+//
+// A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
+// which the levees hold gives each reach's exact chance of failing. Each failure is drawn on condition that its reach is
+// the strongest to fail, so the mean of the losses, weighted by those chances, has no bias and little of that luck.
+func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (held outcome, failures iter.Seq[failure]) {
+	y := leveedYear{site: h.site, event: h.event(d), own: make([]float64, len(h.site.Draws.Reaches))}
+	for reach := range y.own {
+		y.own[reach] = source.Uniform(year, chance.Strength, uint64(reach))
 	}
-	if y.chance = anyOf(chances); y.chance == 0 {
-		return y
-	}
-	if !y.breaks {
-		other := func(reach int) float64 { return source.Uniform(year, chance.OtherStrength, uint64(reach)) }
-		for reach, u := range givenAFailure(chances, other) {
-			event.Strengths[reach] = reaches[reach].Strength(u)
+	y.other = func(reach int) float64 { return source.Uniform(year, chance.OtherStrength, uint64(reach)) }
+	held = outcomeOf(h.site.SolveEvent(y.event))
+	return held, func(yield func(failure) bool) {
+		if len(y.own) > 0 {
+			y.follow(failure{held, 1, true}, slices.Repeat([]float64{undrawn}, len(y.own)), yield)
 		}
 	}
-	y.failed = outcomeOf(h.site.SolveEvent(event))
-	return y
 }
 
-// anyOf returns the chance of at least one of some independent events.
-func anyOf(chances []float64) (either float64) {
-	for _, p := range chances {
-		either += p * (1 - either)
+// A leveedYear is a year's flood, and its own and other uniform draws for each reach.
+type leveedYear struct {
+	site  *Site
+	event Event
+	own   []float64
+	other func(reach int) float64
+}
+
+// follow divides a flood's chance between itself and the failures of the reaches that it is the first to load.
+// For an inner dike, that takes another's failure. It yields each of those floods, unless all reaches hold in it.
+func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) bool) bool {
+	chances := make([]float64, len(drawn))
+	for reach, fragility := range y.site.Draws.Reaches {
+		if drawn[reach] == undrawn {
+			chances[reach] = fragility.Chance(flood.breaches[reach].Load)
+		}
 	}
-	return either
-}
-
-// givenAFailure turns a uniform draw for each reach into one on condition that some reach draws less than its chance.
-func givenAFailure(chances []float64, uniform func(reach int) float64) (draws []float64) {
-	failed := false
-	for reach, p := range chances {
-		u := uniform(reach)
-		if !failed {
-			first := p / anyOf(chances[reach:]) // the chance that this is the first to fail
-			if failed = u < first; failed {
-				u *= p / first
-			} else {
-				u = p + (1-p)*(u-first)/(1-first)
+	ways, share, own := waysToFail(chances, y.own, y.other), flood.chance, flood.own
+	for _, way := range ways {
+		flood.chance, flood.own = max(flood.chance-share*way.chance, 0), flood.own && !way.own
+	}
+	if slices.Max(drawn) != undrawn && !yield(flood) {
+		return false
+	}
+	for _, way := range ways {
+		next := slices.Clone(drawn)
+		for reach, p := range chances {
+			if p > 0 {
+				next[reach] = way.draws[reach]
 			}
 		}
-		draws = append(draws, u)
+		if !y.follow(failure{y.solve(next), share * way.chance, own && way.own}, next, yield) {
+			return false
+		}
 	}
-	return draws
+	return true
+}
+
+func (y *leveedYear) solve(drawn []float64) outcome {
+	event := y.event
+	event.Strengths = slices.Repeat([]float64{hydro.Wall}, len(drawn))
+	for reach, u := range drawn {
+		if u != undrawn {
+			event.Strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
+		}
+	}
+	return outcomeOf(y.site.SolveEvent(event))
+}
+
+// undrawn stands for the draw of a reach that no flood has loaded yet, and that holds until one does.
+const undrawn = -1
+
+// A wayToFail is a uniform draw for each reach, which fails if that is less than its chance.
+type wayToFail struct {
+	draws  []float64
+	chance float64
+	own    bool
+}
+
+// waysToFail divides the chance of any failure by which is the strongest reach to fail, and draws once for each part.
+// In any other order, a rare failure would lie mostly in a common one's part, where few draws meet it.
+// The own draws serve for the part that they fall in.
+func waysToFail(chances, own []float64, other func(reach int) float64) (ways []wayToFail) {
+	order := make([]int, len(chances))
+	for reach := range order {
+		order[reach] = reach
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(chances[a], chances[b]) })
+	ownPart := slices.IndexFunc(order, func(reach int) bool { return own[reach] < chances[reach] })
+	strongerHold := 1.0
+	for part, reach := range order {
+		way := wayToFail{own, strongerHold * chances[reach], part == ownPart}
+		if strongerHold *= 1 - chances[reach]; way.chance == 0 && !way.own {
+			continue
+		}
+		if !way.own {
+			way.draws = make([]float64, len(chances))
+			for each := range way.draws {
+				way.draws[each] = other(each)
+			}
+			for _, stronger := range order[:part] {
+				way.draws[stronger] = chances[stronger] + (1-chances[stronger])*way.draws[stronger]
+			}
+			way.draws[reach] *= chances[reach]
+		}
+		ways = append(ways, way)
+	}
+	return ways
 }

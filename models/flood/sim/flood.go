@@ -21,8 +21,11 @@ func WetWords(t *hydro.Terrain) int {
 	if t.Subgrid.Size > 0 {
 		return MapWords(len(t.Bed))
 	}
-	return (len(t.Bed) + 63) / 64
+	return BitWords(len(t.Bed))
 }
+
+// BitWords returns how many hold a bit for each cell.
+func BitWords(cells int) int { return (cells + 63) / 64 }
 
 // Flood is a solved flood, from which each output takes a row.
 type Flood struct {
@@ -83,6 +86,20 @@ func (f Flood) Extent() (wet []int64, tiles []float64) {
 		wet = f.Map()
 	}
 	return wet, tiles
+}
+
+// Reached returns a flood's part of ReachedOutput.
+func (f Flood) Reached() []int64 {
+	if f.site.River.Terrain.Subgrid.Size == 0 {
+		return nil
+	}
+	words := make([]int64, BitWords(len(f.withoutRain)))
+	for cell, wet := range f.withoutRain {
+		if wet {
+			words[cell/64] |= 1 << (cell % 64)
+		}
+	}
+	return words
 }
 
 // GridWords returns the length of a row of GridOutput.

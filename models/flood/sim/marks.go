@@ -44,6 +44,11 @@ type Map []byte
 // At returns a cell's depth.
 func (m Map) At(cell int) Code { return Code(binary.LittleEndian.Uint16(m[2*cell:])) }
 
+// Append adds a cell of some depth.
+func (m Map) Append(depth float64) Map {
+	return binary.LittleEndian.AppendUint16(m, uint16(codeOf(depth)))
+}
+
 // Len returns the number of cells, rounded up.
 func (m Map) Len() int { return len(m) / 2 }
 
@@ -62,6 +67,7 @@ const WidestStep = 4
 
 // NewMarks takes the marks from some maps, leaves out those within a gap of the one below, and divides wide steps.
 // The first lies a gap under the cell's least depth, so that water which is the same in every year has a narrow bin.
+// The last lies at least a gap over its greatest, so that few years pass it.
 func NewMarks(maps []Map, cells int, gap float64) (marks Marks) {
 	codes := make([]Code, len(maps))
 	for cell := range cells {
@@ -83,6 +89,9 @@ func NewMarks(maps []Map, cells int, gap float64) (marks Marks) {
 			for step, steps := 1.0, math.Ceil(rise/(WidestStep*gap)); rise > gap && step <= steps; step++ {
 				add(from + float64(rise*step)/steps)
 			}
+		}
+		if len(codes) > 0 && codes[len(codes)-1] > 0 {
+			add(last + gap + gap)
 		}
 		binary.LittleEndian.PutUint16(marks[head:], uint16((len(marks)-head)/2-1))
 	}

@@ -52,6 +52,7 @@ const (
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
 	ChanceOutput  = "chance"  // Flows: that of a year passing the flood's size, by the ladder's gauge
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
+	ReachedOutput = "reached" // Flows, Maps and Grid, if rain falls on a sub-grid: a bit for each cell that is wet without it
 	GridOutput    = "grid"    // Grid: each cell's Flooded depth, as two f32 in a word, the first lowest
 	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
 	HistoryOutput = "history" // Grid: see hydro.Record

@@ -76,10 +76,11 @@ func (h *Hazard) SolveRare(shard int, portfolio *damage.Portfolio) []float64 {
 			d.places[i] = spread.place(radicalInverse(shard+1, bases[companions+i]))
 		}
 	}
-	floods := h.solveYear(chance.Source{}, uint64(shard), &d)
-	cents := meanLoss(floods.held.depths, portfolio)
-	if floods.chance > 0 {
-		cents += floods.chance * (meanLoss(floods.failed.depths, portfolio) - cents)
+	held, failures := h.solveYear(chance.Source{}, uint64(shard), &d)
+	ifHeld := meanLoss(held.depths, portfolio)
+	cents := ifHeld
+	for failed := range failures {
+		cents += failed.chance * (meanLoss(failed.depths, portfolio) - ifHeld)
 	}
 	return []float64{weight / shards, cents}
 }

@@ -28,7 +28,7 @@ const (
 	WorstRough
 	WorstSmooth
 	// WorstAlone is WorstRough with only the first reach failing, and each kind after it has the next. A breach
-	// relieves the river, so land is deepest when its own reach fails alone, or none does.
+	// relieves the river, so land is often deepest when its own reach fails alone, or none does.
 	WorstAlone
 )
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
@@ -38,6 +39,7 @@ func NewSolved(h *Hazard, source chance.Source, portfolio *damage.Portfolio, mar
 	return &Solved{
 		Tally: newTally(portfolio), DepthYears: NewCounters(len(marks)/2, perWord),
 		ReachYears: make([]int64, reaches), ReachLoss: make([]int64, reaches),
+		Unrest: Unrest{Breached: make([]WeightedSum, len(h.site.Draws.Reaches))},
 		hazard: h, source: source, pricer: damage.NewPricer(portfolio, source), marks: marks,
 	}
 }
@@ -47,18 +49,21 @@ func (s *Solved) Simulate(first, count uint64) {
 	peaks := s.source.Peaks()
 	for year := first; year < first+count; year++ {
 		d := s.hazard.draw(s.source, year, chance.Normal(peaks.Chance(year)))
-		floods := s.hazard.solveYear(s.source, year, &d)
+		held, failures := s.hazard.solveYear(s.source, year, &d)
 		s.pricer.SetYears([]uint64{year})
-		own, losses := floods.held, s.price(floods.held)
-		expected := losses
+		ifHeld := s.price(held)
+		own, losses, expected := held, ifHeld, slices.Clone(ifHeld)
 		s.Floods++
-		if floods.chance > 0 {
+		s.Unrest.addHeld(&d, held, total(ifHeld))
+		for failed := range failures {
 			s.Floods++
-			failed := s.price(floods.failed)
-			expected = weigh(losses, failed, floods.chance)
-			s.blame(floods.failed, total(expected)-total(losses))
-			if floods.breaks {
-				own, losses = floods.failed, failed
+			ifFailed := s.price(failed.outcome)
+			s.blame(failed.outcome, addFailure(expected, ifHeld, ifFailed, failed.chance))
+			s.Unrest.addFailure(failed)
+			if failed.own {
+				own, losses = failed.outcome, ifFailed
+			} else {
+				s.Balances = append(s.Balances, balanceRow(failed.size, failed.Balance)...)
 			}
 		}
 		for building, cents := range losses {
@@ -72,24 +77,20 @@ func (s *Solved) Simulate(first, count uint64) {
 		}
 		s.addYear(year, total(losses), own.size)
 		s.DepthYears.count(own.codes, s.marks)
-		s.Unrest.add(&d, floods)
 		s.Balances = append(s.Balances, balanceRow(own.size, own.Balance)...)
-		if floods.chance > 0 && !floods.breaks {
-			s.Balances = append(s.Balances, balanceRow(own.size, floods.failed.Balance)...)
-		}
 		if s.hazard.site.Draws.Any() {
 			s.YearDraws = append(s.YearDraws, total(expected), packBands(d.scores))
 		}
 	}
 }
 
-// weigh returns each building's mean loss, given what it loses if the levees hold and if they fail, and the chance of that.
-func weigh(held, failed []int64, chance float64) []int64 {
-	means := make([]int64, len(held))
+// addFailure adds to each building's mean loss what a failure of some chance changes, and returns the sum of that.
+func addFailure(means, held, failed []int64, chance float64) (added int64) {
 	for building, cents := range held {
-		means[building] = cents + int64(math.Round(chance*float64(failed[building]-cents)))
+		change := int64(math.Round(chance * float64(failed[building]-cents)))
+		means[building], added = means[building]+change, added+change
 	}
-	return means
+	return added
 }
 
 func total(cents []int64) (sum int64) {

@@ -16,8 +16,6 @@ const (
 	// The floods of those years may on average be filling by mostFilling, and rising somewhere by mostRising, in metres
 	// an hour. At Muncie a filling of 0.6% leaves the loss 2% low, and one of 3.5% leaves it 14% low.
 	mostFilling, mostRising = 0.02, 0.05
-	// UnrestLength is that of UnrestOutput.
-	UnrestLength = 5
 )
 
 // Excess returns how fast a flood was still changing, in times what a study's may on average.
@@ -26,10 +24,12 @@ func Excess(b hydro.Balance) float64 {
 }
 
 // Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled.
-// The floods through a breach are judged apart, since they may be few and yet do all the damage.
+// The floods that do the damage, and those through each breach, are judged apart, since they may be few.
 type Unrest struct {
-	// Wettest is of the years in which any peak is among the WettestYears, with their levees holding.
-	Wettest, Breached WeightedSum
+	// Wettest is of the years in which any peak is among the WettestYears, and Costly of all by their loss, both with their levees holding.
+	Wettest, Costly WeightedSum
+	// Breached is, for each reach, of the floods in which it fails.
+	Breached []WeightedSum
 	// Leaky counts the floods that lost or gained more than MostLost.
 	Leaky float64
 }
@@ -45,29 +45,51 @@ func (w WeightedSum) Mean() float64 {
 	return w.Sum / w.Weight
 }
 
-func (u *Unrest) add(d *draw, floods yearFloods) {
-	count := func(among *WeightedSum, flood hydro.Balance, weight float64) {
-		among.Sum, among.Weight = among.Sum+weight*Excess(flood), among.Weight+weight
-		if math.Abs(flood.Lost()) > MostLost {
-			u.Leaky++
+// Add counts a flood.
+func (w *WeightedSum) Add(flood hydro.Balance, weight float64) {
+	w.Sum, w.Weight = w.Sum+float64(weight*Excess(flood)), w.Weight+weight
+}
+
+func (u *Unrest) addHeld(d *draw, held outcome, cents int64) {
+	if chance.NormalAbove(slices.Max(d.scores[:])) < WettestYears {
+		u.Wettest.Add(held.Balance, 1)
+	}
+	u.Costly.Add(held.Balance, float64(cents))
+	u.countLeak(held.Balance)
+}
+
+func (u *Unrest) addFailure(failed failure) {
+	for reach, breach := range failed.breaches {
+		if breach.Failed {
+			u.Breached[reach].Add(failed.Balance, failed.chance)
 		}
 	}
-	wet := 0.0
-	if chance.NormalAbove(slices.Max(d.scores[:])) < WettestYears {
-		wet = 1
-	}
-	count(&u.Wettest, floods.held.Balance, wet)
-	if floods.chance > 0 {
-		count(&u.Breached, floods.failed.Balance, floods.chance)
+	u.countLeak(failed.Balance)
+}
+
+func (u *Unrest) countLeak(flood hydro.Balance) {
+	if math.Abs(flood.Lost()) > MostLost {
+		u.Leaky++
 	}
 }
 
+// UnrestLength returns that of UnrestOutput.
+func UnrestLength(reaches int) int { return 5 + 2*reaches }
+
 // Row returns the output.
 func (u *Unrest) Row() []float64 {
-	return []float64{u.Wettest.Sum, u.Wettest.Weight, u.Breached.Sum, u.Breached.Weight, u.Leaky}
+	row := []float64{u.Leaky}
+	for _, w := range append([]WeightedSum{u.Wettest, u.Costly}, u.Breached...) {
+		row = append(row, w.Sum, w.Weight)
+	}
+	return row
 }
 
 // ReadUnrest undoes Row.
 func ReadUnrest(row []float64) Unrest {
-	return Unrest{WeightedSum{row[0], row[1]}, WeightedSum{row[2], row[3]}, row[4]}
+	var sums []WeightedSum
+	for pair := range slices.Chunk(row[1:], 2) {
+		sums = append(sums, WeightedSum{pair[0], pair[1]})
+	}
+	return Unrest{sums[0], sums[1], sums[2:], row[0]}
 }
