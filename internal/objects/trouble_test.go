@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -31,8 +30,8 @@ func TestAHungDiskGathersNoWritesWithoutEnd(t *testing.T) {
 			go func() { _ = s.keep(t.Context(), NameOf(stamp, data), data) }()
 			time.Sleep(time.Second)
 		}
-		if waiting := disk.waiting.Load(); waiting > 30 || !errors.Is(s.troubles[writing].err, errHung) {
-			t.Errorf("after ten minutes %d writes wait, and it reports %v", waiting, s.troubles[writing].err)
+		if waiting := disk.waiting.Load(); waiting > 30 || s.describeTrouble() != errHung.Error() {
+			t.Errorf("after ten minutes %d writes wait, and it reports %v", waiting, s.describeTrouble())
 		}
 		close(disk.wake)
 		synctest.Wait()
