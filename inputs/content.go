@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
 // clutter is what file browsers leave in folders. With it, two copies of a folder would make two contracts.
@@ -23,9 +26,17 @@ type Content struct {
 	size   uint64
 	read   ReadFunc
 
-	root     string      // where it is on disk, if it is
-	modified []time.Time // of each file
+	root  string      // where it is on disk, if it is
+	times []fileTimes // of each file
 }
+
+// fileTimes are when a file was last written, and when anything about it last changed.
+type fileTimes struct {
+	modified time.Time
+	changed  int64
+}
+
+func timesOf(info fs.FileInfo) fileTimes { return fileTimes{info.ModTime(), changeTime(info)} }
 
 // A ReadFunc fills p from one of a content's files.
 type ReadFunc func(file int, p []byte, offset int64) error
@@ -60,7 +71,7 @@ func FromPath(root string) (*Content, error) {
 	}
 	if !info.IsDir() {
 		c := NewFile(uint64(info.Size()), func(_ int, p []byte, offset int64) error { return readFile(root, p, offset) })
-		c.root, c.modified = root, []time.Time{info.ModTime()}
+		c.root, c.times = root, []fileTimes{timesOf(info)}
 		return c, nil
 	}
 	w := walk{root: root}
@@ -73,13 +84,15 @@ func FromPath(root string) (*Content, error) {
 	c := NewFolder(w.files, func(file int, p []byte, offset int64) error {
 		return readFile(filepath.Join(root, w.files[file].Path), p, offset)
 	})
-	c.root, c.modified = root, w.modified
+	c.root, c.times = root, w.times
 	return c, nil
 }
 
-// CheckUnchanged fails if a file has been added, removed or written to since [FromPath]. No read can tell that
+// checkUnchanged fails if a file has been added, removed or written to since [FromPath]. No read can tell that
 // a file has grown, or that it and another are of different moments.
-func (c *Content) CheckUnchanged() error {
+//
+// A file whose change time alone has moved may have new bytes, or only new attributes, so then all is hashed again.
+func (c *Content) checkUnchanged(input contract.Input) error {
 	if c.root == "" {
 		return nil
 	}
@@ -87,7 +100,15 @@ func (c *Content) CheckUnchanged() error {
 	if err != nil {
 		return fmt.Errorf("%q changed while it was being read: %w", c.root, err)
 	}
-	if !slices.Equal(c.files, now.files) || !slices.EqualFunc(c.modified, now.modified, time.Time.Equal) {
+	same := slices.Equal(c.files, now.files) && slices.EqualFunc(c.times, now.times, func(a, b fileTimes) bool { return a.modified.Equal(b.modified) })
+	if same && !slices.EqualFunc(c.times, now.times, func(a, b fileTimes) bool { return a.changed == b.changed }) {
+		hash, _, err := now.describe(input, &room{entries: MaxEntries})
+		if err != nil {
+			return err
+		}
+		same = hash == input.Hash
+	}
+	if !same {
 		return fmt.Errorf("%q changed while it was being read: try again once nothing is writing to it", c.root)
 	}
 	return nil
@@ -149,10 +170,10 @@ func statInput(name string) (os.FileInfo, error) {
 
 // A walk lists a folder's files in the order of [ComparePaths]. Its limits also end a loop of links.
 type walk struct {
-	root     string
-	files    []File
-	modified []time.Time
-	entries  int
+	root    string
+	files   []File
+	times   []fileTimes
+	entries int
 }
 
 func (w *walk) visit(folder string) error {
@@ -175,7 +196,7 @@ func (w *walk) visit(folder string) error {
 		case info.IsDir():
 			err = w.visit(name)
 		default:
-			w.files, w.modified = append(w.files, File{name, uint64(info.Size())}), append(w.modified, info.ModTime())
+			w.files, w.times = append(w.files, File{name, uint64(info.Size())}), append(w.times, timesOf(info))
 		}
 		if err != nil {
 			return err

@@ -1,29 +1,29 @@
-//go:build knownbugs
+//go:build knownbugs && linux
 
 package inputs
 
 import (
-	"errors"
 	"os"
-	"path/filepath"
+	"syscall"
 	"testing"
-	"time"
 )
 
-// A change is noticed by a file's size and time, and a writer can keep both.
+// A change is noticed by a file's size and times. Only the first write to a mapped page sets those.
 func TestKnownBug_rewritten_input_keeps_its_time(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "a")
-	write := func(text string) {
-		if err := errors.Join(os.WriteFile(file, []byte(text), 0o600), os.Chtimes(file, time.Time{}, time.Unix(1e9, 0))); err != nil {
+	var mapped []byte
+	local, _ := describeFile(t, false, func(path string) {
+		file, err := os.Create(path)
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	write("one")
-	content, err := FromPath(file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if write("two"); content.CheckUnchanged() == nil {
+		defer file.Close()
+		_ = file.Truncate(3)
+		if mapped, err = syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
+			t.Fatal(err)
+		}
+		copy(mapped, "one")
+	})
+	if copy(mapped, "two"); local.CheckUnchanged() == nil {
 		t.Error("a file that was rewritten counts as unchanged")
 	}
 }

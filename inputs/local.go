@@ -38,13 +38,7 @@ func Describe(inputs []contract.Input, contents []*Content) (*Local, error) {
 	for i, content := range contents {
 		input := &inputs[i]
 		var err error
-		if input.Kind == contract.Whole {
-			input.Hash, err = content.hash()
-		} else {
-			encoded[input.Name], err = content.index(*input, &left)
-			input.Hash = contract.HashOf(encoded[input.Name])
-		}
-		if err != nil {
+		if input.Hash, encoded[input.Name], err = content.describe(*input, &left); err != nil {
 			return nil, fmt.Errorf("input %q: %w", input.Name, err)
 		}
 	}
@@ -53,17 +47,27 @@ func Describe(inputs []contract.Input, contents []*Content) (*Local, error) {
 	return local, cmp.Or(err, local.CheckUnchanged())
 }
 
-// CheckUnchanged is [Content.CheckUnchanged] for every input, of which a nil Local has none.
+// CheckUnchanged fails if any input has changed on disk since it was found. A nil Local has none.
 func (l *Local) CheckUnchanged() error {
 	if l == nil {
 		return nil
 	}
 	for i, content := range l.Contents {
-		if err := content.CheckUnchanged(); err != nil {
+		if err := content.checkUnchanged(l.Inputs[i]); err != nil {
 			return fmt.Errorf("input %q: %w", l.Inputs[i].Name, err)
 		}
 	}
 	return nil
+}
+
+// describe returns an input's hash, and its index unless it is whole.
+func (c *Content) describe(input contract.Input, left *room) (hash contract.Hash, index []byte, err error) {
+	if input.Kind == contract.Whole {
+		hash, err = c.hash()
+		return hash, nil, err
+	}
+	index, err = c.index(input, left)
+	return contract.HashOf(index), index, err
 }
 
 func (c *Content) hash() (contract.Hash, error) {

@@ -8,6 +8,6 @@
 
 **Fix.** Every input's listing, sizes and times are noted before any is read. They are compared after hashing, before each request that can make the job, and at the end of `run`. Any difference stops the command.
 
-**Cost.** Two or three more listings of each folder. A file that is only touched, or is deleted between `jobfile.Load` and `Submit`, stops the job too. A writer that keeps both size and time is not seen, as `TestKnownBug_rewritten_input_keeps_its_time` shows. A file's change time would miss writes through a mapping, and refuse a file whose attributes a backup had touched. Only hashing all inputs twice would do, and that was not built.
+**Cost.** Two or three more listings of each folder. A file that is only touched, or is deleted between `jobfile.Load` and `Submit`, stops the job too. Where only a file's change time has moved, its input is hashed again, so a rewrite that keeps size and time is seen, and a change of attributes stops nothing. Windows gives no such time. Writes through a mapping set none, as `TestKnownBug_rewritten_input_keeps_its_time` shows.
 
-**Test.** `TestAnInputThatChangesAfterItWasFoundIsRefused` and `TestAnInputThatGrowsAfterItWasHashedMakesNoJob`.
+**Test.** `TestAnInputThatChangesAfterItWasFoundIsRefused`, `TestAFileThatKeepsItsSizeAndTimeIsJudgedByItsBytes` and `TestAnInputThatGrowsAfterItWasHashedMakesNoJob`.
