@@ -45,7 +45,7 @@ var (
 	errHeld     = errors.New("the task's gate has closed")
 )
 
-// A noChildError says that this program cannot start itself, as in a bare chroot or under an emulator.
+// A noChildError says that this program cannot start itself, as in a bare chroot, under an emulator, or through a dynamic loader.
 type noChildError struct{ error }
 
 func (e noChildError) Unwrap() error { return e.error }

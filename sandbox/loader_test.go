@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
 )
 
 // answering returns an admitted kernel whose every shard writes n.
@@ -165,6 +166,21 @@ func TestCompilingIsStoppedAtEachLimit(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Started through a dynamic loader, a program's child is that loader, and ends at once.
+func TestAKernelLoadsIfItsChildIsNotThisProgram(t *testing.T) {
+	defer func(own string) { child.Build = own }(child.Build)
+	child.Build = "another"
+	c, admitted := answering(t, 7)
+	program, err := Loader{Engine: DefaultEngine, Budget: newBudget(CompileLimits)}.Load(t.Context(), c, Fetched(admitted), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer program.Close()
+	if got := answer(t, program); got != 7 {
+		t.Errorf("got %d", got)
+	}
 }
 
 // awaitSlowLane returns once a task is in it.

@@ -56,6 +56,9 @@ type taskAnswer struct {
 func (t task) ask(p *child.Process, module []byte) ([]byte, error) {
 	var answer taskAnswer
 	_ = p.Send(t, module) // if the child has died, Receive fails too
+	if _, err := p.Receive(new(taskAnswer), maxAnswerBytes); err != nil {
+		return nil, hostError(noChildError{p.End()})
+	}
 	parts, err := p.Receive(&answer, maxAnswerBytes)
 	switch {
 	case err != nil || len(parts) != 1:
@@ -69,6 +72,9 @@ func (t task) ask(p *child.Process, module []byte) ([]byte, error) {
 }
 
 func serveTask(link *child.Link) error {
+	if err := link.Send(taskAnswer{}); err != nil { // an empty one shows that the child is this program
+		return err
+	}
 	var t task
 	parts, err := link.Receive(&t, math.MaxUint64)
 	if err != nil {
