@@ -263,6 +263,22 @@ func TestAJobThatOthersEvictedGoesOnOnceTheyHaveEnded(t *testing.T) {
 	})
 }
 
+func TestARaisedDiskCapLetsARefusedJobGoOnWhateverTheCapWasBefore(t *testing.T) {
+	const inputBytes, small, raised, first = 130 << 20, 100 << 20, 1 << 30, 5 << 30
+	job := &Job{Contract: &contract.Contract{Inputs: []contract.Input{{Size: inputBytes}}}}
+	for name, earlier := range map[string]*Job{"another job": {ContractHash: contract.Hash{1}, Contract: job.Contract}, "the same job": job} {
+		var thrift thrift
+		thrift.on.Store(true)
+		_ = thrift.allow(earlier, first)
+		for thrift.allow(job, small) == nil {
+			thrift.spend(job, inputBytes)
+		}
+		if err := thrift.allow(job, raised); err != nil {
+			t.Errorf("after %s had a larger cap: %v", name, err)
+		}
+	}
+}
+
 func TestAnOfficeCacheThatClaimsMoreThanTheDiskCapIsGoneRound(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Length", "20000000")

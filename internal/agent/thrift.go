@@ -29,16 +29,16 @@ type thrift struct {
 	mu    sync.Mutex
 	since time.Time
 	jobs  map[contract.Hash]*tenant
-	// largestCache is the largest limit in this period. A larger one may hold what that did not, so the count starts again.
-	largestCache uint64
 }
 
 // A tenant is a job's use of the cache.
 type tenant struct {
 	inputBytes, fetched uint64
-	running             int
-	lastUsed            time.Time
-	// refused is the answer that it last got, and pushed is set once another job has downloaded since its own count was last eased.
+	// largestCache is the largest limit that it has met. A larger one may hold what that did not, so its count starts again.
+	largestCache, lastCache uint64
+	running                 int
+	lastUsed                time.Time
+	// refused is the answer that it last got, and pushed is set once another job has downloaded, or the limit has risen, since its own count was last eased.
 	refused, pushed bool
 }
 
@@ -80,8 +80,8 @@ func (t *thrift) allow(job *Job, cacheBytes uint64) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.since) > thriftPeriod || cacheBytes > t.largestCache {
-		t.since, t.largestCache = time.Now(), cacheBytes
+	if time.Since(t.since) > thriftPeriod {
+		t.since = time.Now()
 		for hash, other := range t.jobs {
 			if other.fetched = 0; other.running == 0 {
 				delete(t.jobs, hash)
@@ -89,6 +89,12 @@ func (t *thrift) allow(job *Job, cacheBytes uint64) error {
 		}
 	}
 	own := t.tenantOf(job)
+	if cacheBytes > own.largestCache {
+		own.fetched, own.largestCache = 0, cacheBytes
+	} else if cacheBytes > own.lastCache {
+		own.pushed = true
+	}
+	own.lastCache = cacheBytes
 	most := max(2*own.inputBytes, min(trivialBytes, cacheBytes))
 	if own.fetched >= most && own.pushed && own.inputBytes+t.rivalBytes(own) <= cacheBytes {
 		own.fetched, own.pushed = most-own.inputBytes, false

@@ -85,8 +85,11 @@ func (h Home) checkOwn() error {
 	if _, err := h.membership(); !errors.Is(err, ErrNotJoined) && !errors.Is(err, errDamaged) {
 		return nil
 	}
+	if _, err := h.settings(); h.hasAgentsStatus() || err == nil && h.checkJoined() == nil {
+		return nil // beside an agent's status or terms, a damaged key is the agent's too
+	}
 	for _, name := range homeFiles {
-		if !h.hasAgentsStatus() && h.isForeign(name) {
+		if h.isForeign(name) {
 			return fmt.Errorf("the agent would replace or delete %s: give --dir a folder of its own", h.path(name))
 		}
 	}
@@ -113,7 +116,7 @@ func (h Home) isForeign(name string) bool {
 		return err != nil || len(files) > 0
 	case lockFile:
 		return !info.Mode().IsRegular() || info.Size() > 0
-	case settingsFile, membershipFile: // beside an agent's terms, a damaged key is the agent's too
+	case settingsFile:
 		_, err := h.settings()
 		return err != nil
 	}

@@ -71,6 +71,18 @@ func TestNoFileOfTheVolunteersIsReplacedOrDeleted(t *testing.T) {
 	}
 }
 
+func TestAHomeWithADamagedKeyAndStatusCanBeLeft(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	home, invite := Home(t.TempDir()), fakeGateway(t, identity, welcome)
+	must(home.Join(t.Context(), invite, sameTerms))
+	must(0, errors.Join(os.WriteFile(home.path(membershipFile), nil, 0o600), os.WriteFile(home.path(statusFile), nil, 0o600)))
+	if _, err := home.Leave(); err != nil {
+		t.Fatal(err)
+	}
+	must(home.Join(t.Context(), invite, sameTerms))
+}
+
 func TestAMemberThatIsTurnedAwayKeepsRunning(t *testing.T) {
 	t.Parallel()
 	_, identity := newGatewayIdentity()
