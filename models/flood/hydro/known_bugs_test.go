@@ -29,9 +29,9 @@ func TestKnownBug_steep_valley_makes_waves(t *testing.T) {
 	}
 }
 
-// The crest is 10 m thick and 57 m long, on cells of 1 m. Friction explains only part of what is missing.
+// The crest is 10 m thick and 80 m long, on cells of 1 m. Friction explains only part of what is missing.
 func TestKnownBug_wide_slanting_levee_passes_too_little(t *testing.T) {
-	if share := (levee{rows: 40, angle: math.Pi / 4, top: 10}).passes(1, -4, 1); !(math.Abs(share-1) < 0.15) {
+	if share := (levee{rows: 40, angle: math.Pi / 3, top: 10}).passes(1, -4, 1); !(math.Abs(share-1) < 0.15) {
 		t.Errorf("%.2f times a weir's flow", share)
 	}
 }
