@@ -106,7 +106,9 @@ func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, tota
 			}
 		}
 		if v.Number > 0 {
-			v.stopped = v.StoppedFrom != "" || newest[v.Number].StoppedAs == v.ID // pools before 0.5.0 give only the second
+			before := newest[v.Number]
+			ranAgainShorter := before.Shards > v.Shards && v.Extends == "" // as a job does that ended before it could be stopped
+			v.stopped = v.StoppedFrom != "" || before.StoppedAs == v.ID || ranAgainShorter
 			newest[v.Number] = v
 		}
 	}

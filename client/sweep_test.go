@@ -20,17 +20,18 @@ func variantJob(id string, shards, done uint64, labels ...string) client.Job {
 
 func TestASweepIsCutAfterAnExtensionButOnlyOnce(t *testing.T) {
 	for name, test := range map[string]struct {
-		shardsBefore           uint64
-		stoppedAs, stoppedFrom string
-		want                   uint64
+		shardsBefore                    uint64
+		extends, stoppedAs, stoppedFrom string
+		want                            uint64
 	}{
-		"an extension":                      {shardsBefore: 8, want: 60},
-		"an extension that is done shorter": {shardsBefore: 5000, want: 60},
+		"an extension":                      {shardsBefore: 8, extends: "1", want: 60},
+		"an extension that is done shorter": {shardsBefore: 5000, extends: "0", want: 60},
+		"a stop of a job that had ended":    {shardsBefore: 5000, want: 1000},
 		"a stop":                            {shardsBefore: 5000, stoppedAs: "2", want: 1000},
-		"a stop of a job that is deleted":   {shardsBefore: 8, stoppedFrom: "3", want: 1000},
+		"a stop of a job that is deleted":   {shardsBefore: 8, extends: "1", stoppedFrom: "3", want: 1000},
 	} {
 		before, newest := variantJob("1", test.shardsBefore, 8), variantJob("2", 1000, 60)
-		before.StoppedAs, newest.StoppedFrom = test.stoppedAs, test.stoppedFrom
+		before.StoppedAs, newest.StoppedFrom, newest.Extends = test.stoppedAs, test.stoppedFrom, test.extends
 		pool := must(client.New(gateways(t, inTurn(me, answer(http.StatusOK, client.JobPage{Jobs: []client.Job{newest, before}}), running))))
 		if _, kept, err := pool.StopSweep(t.Context(), "s", 0); kept != test.want || err != nil {
 			t.Errorf("after %s it keeps %d: %v", name, kept, err)

@@ -6,8 +6,8 @@
 
 **Cause.** Any longer predecessor was taken for a stop.
 
-**Fix.** A variant counts as stopped only if the pool says so, by its own `stopped_from` or its predecessor's `stopped_as`.
+**Fix.** An extension never counts as stopped for its predecessor's length. My first version dropped that rule altogether, [which lost work](bug-repeated-sweep-stop-drops-work.md).
 
 **Cost.** None.
 
-**Test.** `TestASweepIsCutAfterAnExtensionButOnlyOnce`. It had taken a longer predecessor for a stop, and now has four cases.
+**Test.** `TestASweepIsCutAfterAnExtensionButOnlyOnce`. 
