@@ -7,5 +7,6 @@
 **Fix.** No few references can cover every set of breaches, so the counts are checked. While a map would lie in a cell's open bin, the years run again with that cell's range doubled, or a metre higher if that is more. Each wet cell also has one mark above its deepest reference, so that an ordinary study has no need to.
 
 **Cost.** One more counter for each wet cell. A scenario that passes its marks runs its years at least twice.
+The tester's polder, with five reaches and 5,000 years, now also solves up to nine floods a year for two ([why](bug-weak-reach-hides-strong-one.md)). Its script passed before inner dikes had floods of their own. Since then the study does not end within the script's 150 s on three cores.
 
 **Test.** `TestMapsGoDeeperThanTheirReferences`.
