@@ -39,6 +39,9 @@ func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
 // These limits hold on some seeds only.
 func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
 	for _, seed := range []int64{1, 7, 8} {
+		if stretch := checkRisingCosts(t, seed); stretch > 2.2 {
+			t.Errorf("seed %d: with rising costs the stretch is %.3f", seed, stretch)
+		}
 		checkKeepsUp(t, seed)
 		checkUpsets(t, seed, 2.6)
 		s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
