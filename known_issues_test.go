@@ -1,0 +1,45 @@
+package tidepool_test
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	listedIssue = regexp.MustCompile(`(?m)^- \[([a-z0-9-]+)\]\(journal/bug-`)
+	failingTest = regexp.MustCompile(`(?m)^func TestKnownBug_(\w+)\(`)
+)
+
+func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
+	listed, tested := map[string]bool{}, map[string]bool{}
+	addNames := func(to map[string]bool, pattern *regexp.Regexp, file string) {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+			to[strings.ReplaceAll(match[1], "_", "-")] = true
+		}
+	}
+	addNames(listed, listedIssue, "README.md")
+	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
+		if name := path.Base(file); name == "known_bugs_test.go" {
+			addNames(tested, failingTest, file)
+		} else if path.Dir(file) == "bugs" && path.Ext(name) == ".py" {
+			tested[strings.TrimSuffix(name, ".py")] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(listed, tested) {
+		t.Errorf("the README lists\n%v\nbut there are tests of\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+	}
+}
