@@ -136,8 +136,12 @@ func TestTwoThatDisagreeWaitForTheThirdToSettleIt(t *testing.T) {
 	odd.ledger.count.Add(1)
 	g.write(1, 100)
 	g.leaderSees(odd, "disagrees", func(m Member) bool { return m.Disagrees && m.Differences == 0 })
-	if leader := g.leader().host(); !leader.Doubted() || !leader.Status().AwaitsVerdict() {
+	if !g.leader().host().Doubted() {
 		t.Error("the leader trusts a state that no majority has")
+	}
+	g.leaderSees(absent, "is down", func(m Member) bool { return !m.Reachable })
+	if leader := g.leader().host(); !leader.Doubted() || !leader.Status().AwaitsVerdict() {
+		t.Error("the leader does not wait for the third")
 	}
 	g.startCompared(absent, planted[absent])
 	g.leaderSees(odd, "was outvoted", func(m Member) bool { return m.Differences == 1 })
