@@ -29,7 +29,7 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	}
 	addNames(listed, listedIssue, "README.md")
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
-		if name := path.Base(file); name == "known_bugs_test.go" {
+		if name := path.Base(file); strings.HasSuffix(name, "known_bugs_test.go") {
 			addNames(tested, failingTest, file)
 		} else if path.Dir(file) == "bugs" && path.Ext(name) == ".py" {
 			tested[strings.TrimSuffix(name, ".py")] = true
