@@ -45,6 +45,10 @@ func (g *Gateway) chooseLeader() {
 			best = l
 		}
 	}
+	if best != nil && best.unheardTerm != 0 && best.unheardTerm == best.term {
+		best.close(errMissedNews)
+		best = nil
+	}
 	old := g.leader
 	if old == nil && best == nil || old != nil && old.link == best && old.term == best.term {
 		return

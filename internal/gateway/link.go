@@ -23,6 +23,7 @@ const quietAfter = 3 * wire.LinkHeartbeat
 var (
 	errLinkSilent = errors.New("the coordinator fell silent")
 	errDeposed    = errors.New("another coordinator leads in a later term")
+	errMissedNews = errors.New("the coordinator told of its jobs before it was followed")
 )
 
 // A link is one connection to one coordinator, whether or not it leads.
@@ -42,6 +43,8 @@ type link struct {
 	origin                peer.Origin
 	coordinators          []string
 	why                   string
+	// unheardTerm is the last in which it led, and was not listened to. A leader tells of each job once on a link.
+	unheardTerm uint64
 }
 
 func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
@@ -153,6 +156,9 @@ func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.leader == nil || g.leader.link != l {
+		if l.leading {
+			l.unheardTerm = l.term
+		}
 		return
 	}
 	for _, j := range announced {
