@@ -81,7 +81,7 @@ func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 		}
 		common = rare
 		chance, harm, before := fitted.Exceedance(flood.size/unit), harmOf(solved[i], &scenario.Portfolio), costly.Sum
-		if costly.Add(between, (lastChance-chance)*(lastHarm+harm)); costly.Sum-before > costliestPart {
+		if costly.Add(between, float64((lastChance-chance)*(lastHarm+harm))); costly.Sum-before > costliestPart {
 			costliest, costliestPart = i, costly.Sum-before
 		}
 		lastChance, lastHarm = chance, harm
