@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -40,6 +41,8 @@ const (
 	uploadRounds = 8
 	// maxStalls is how often in a row an upload may break off with no new chunk stored.
 	maxStalls = 5
+	// firstStall lets the pool store what came of a broken batch. It doubles, since a busy disk takes seconds.
+	firstStall = 200 * time.Millisecond
 )
 
 const missingPath = "/blobs/missing"
@@ -152,7 +155,7 @@ func (u *uploader) sendChunks(ctx context.Context, file contract.Hash, content *
 			if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil || stalls == maxStalls {
 				return err
 			}
-			pause(ctx) // for the pool to store what did come
+			wait.For(ctx, firstStall<<stalls)
 		}
 	}
 	return nil
