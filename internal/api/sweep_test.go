@@ -22,12 +22,26 @@ func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
 	for _, terms := range []kernels.Job{{Sums: 3, Top: true}, {Sums: kernels.Map, Wet: kernels.MapWet / 10}} {
 		terms.Shards = 2_000_000
 		long := p.analyst.submit(terms)
-		pooltest.Eventually(t, "the first shards were done", func() bool {
-			job := must(p.analyst.Outputs(ctx, long.ID))
-			return job.ProvisionalShards >= 40 && job.ProvisionalShards > job.Accepted/3
+		var before, stopped client.Job
+		pooltest.Eventually(t, "the job was stopped with its first shards done", func() bool {
+			if job := must(p.analyst.Outputs(ctx, long.ID)); job.ProvisionalShards < 40 || job.ProvisionalShards <= job.Accepted/3 {
+				return false
+			}
+			before = p.analyst.job("job", "pause", long.ID)
+			stop := pooltest.Run(t, p.analyst.path, "stop", long.ID, "--json")
+			if stop.Code == 0 {
+				stopped = decode[client.Job](t, stop.Stdout)
+				return true
+			}
+			// Later shards can finish after the look above. Only that excuses a refusal.
+			var done, gap uint64
+			if _, err := fmt.Sscanf(stop.Stderr, "tidepool: job "+long.ID+" has done %d shards, but not shard %d,", &done, &gap); err != nil || gap >= done/4 {
+				t.Fatalf("stop failed: %s", stop.Stderr)
+			}
+			p.analyst.run("job", "resume", long.ID)
+			return false
 		})
-		before := p.analyst.job("job", "pause", long.ID)
-		short := p.analyst.job("wait", p.analyst.job("stop", long.ID).ID)
+		short := p.analyst.job("wait", stopped.ID)
 
 		terms.Shards = short.Shards
 		if whole := p.analyst.job("run", writeJob(t, terms)); short.Shards < 40 || short.ResultHash != whole.ResultHash || short.ContractHash != whole.ContractHash {
