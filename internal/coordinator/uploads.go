@@ -62,7 +62,7 @@ func (r *valueFetcher) stopAsking(v *heldValue) {
 
 func (r *valueFetcher) askForWindow(now time.Duration, h *holder) {
 	v, s := h.sending(), r.sessionOf(h.worker)
-	if v == nil || s == nil {
+	if v == nil || s == nil || !v.job.Open() { // asking would announce a job that has ended
 		return
 	}
 	v.askedAt, v.askedTo = now, v.have+s.window
