@@ -24,7 +24,8 @@ func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
 		long := p.analyst.submit(terms)
 		var before, stopped client.Job
 		pooltest.Eventually(t, "the job was stopped with its first shards done", func() bool {
-			if job := must(p.analyst.Outputs(ctx, long.ID)); job.ProvisionalShards < 40 || job.ProvisionalShards <= job.Accepted/3 {
+			job := must(p.analyst.Outputs(ctx, long.ID))
+			if job.ProvisionalShards < 40 || job.ProvisionalShards <= job.Accepted/3 {
 				return false
 			}
 			before = p.analyst.job("job", "pause", long.ID)
@@ -35,7 +36,7 @@ func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
 			}
 			// Later shards can finish after the look above. Only that excuses a refusal.
 			var done, gap uint64
-			if _, err := fmt.Sscanf(stop.Stderr, "tidepool: job "+long.ID+" has done %d shards, but not shard %d,", &done, &gap); err != nil || gap >= done/4 {
+			if _, err := fmt.Sscanf(stop.Stderr, "tidepool: job "+long.ID+" has done %d shards, but not shard %d,", &done, &gap); err != nil || gap >= done/4 || gap < job.ProvisionalShards {
 				t.Fatalf("stop failed: %s", stop.Stderr)
 			}
 			p.analyst.run("job", "resume", long.ID)
