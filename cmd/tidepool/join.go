@@ -55,15 +55,18 @@ func newJoinCommand() *cobra.Command {
 }
 
 func newLeaveCommand() *cobra.Command {
-	cmd := command("leave", "Stop the agent, and delete its service, key and files", "tidepool leave", nil)
+	cmd := command("leave", "Stop the agent, tell the pool, and delete its service, key and files", "tidepool leave", nil)
 	home := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := home.Uninstall(); err != nil {
 			return err
 		}
-		last, err := home.Leave()
+		last, err := home.Leave(cmd.Context())
 		if err != nil {
 			return err
+		}
+		if last.Untold != "" {
+			cmd.PrintErrf("The pool was not told, so a small one may wait for this machine until its operator bans it: %s\n", last.Untold)
 		}
 		return cli.Printf(cmd, last,
 			"This machine has left the pool, after %s shards. Thank you.\n", count(last.Shards))

@@ -35,6 +35,8 @@ type Config struct {
 	FormerProof *wire.InvitationProof
 	// Member says that the pool has welcomed the key before. If it refuses the invitation, the agent then goes on without it.
 	Member bool
+	// Farewell, if set, tells the pool that the machine has left it. The pool then refuses the agent.
+	Farewell *wire.Farewell
 	// Name and Version are labels for the pool's operator.
 	Name, Version string
 	Capacity      Capacity

@@ -130,6 +130,7 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 		Platform:  platform,
 		Maker:     cpuid.CPU.VendorString,
 		Cached:    a.config.Office != nil,
+		Farewell:  a.config.Farewell,
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

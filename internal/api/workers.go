@@ -67,10 +67,12 @@ func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) clie
 }
 
 func explainStanding(l *ledger.Ledger, w *ledger.Worker) string {
-	switch l.Standing(w) {
-	case ledger.Banned:
+	switch standing := l.Standing(w); {
+	case standing == ledger.Banned:
 		return "an operator banned it"
-	case ledger.Caught:
+	case w.Left():
+		return "it has left the pool"
+	case standing == ledger.Caught:
 		return fmt.Sprintf("a quorum outvoted it, and it must get %d more known answers right before it votes again", w.Probation())
 	}
 	why := fmt.Sprintf("%d blocks in a row were confirmed, and trust needs %d", max(w.CurrentStreak(), 0), l.StreakNeeded(w))

@@ -29,6 +29,12 @@ func (t *sessionTable) admit(s *session) {
 	// Strangers are turned away here, so that they cannot fill the log.
 	var refusal error
 	switch date := t.config.Date().Unix(); {
+	case s.hello.Farewell != nil:
+		t.seeOff(s, w)
+		return
+	case w != nil && w.Left() && !w.Banned():
+		t.proposeFor(s, &schema.Command{Op: &schema.Command_ComeBack{ComeBack: uint32(w.ID())}}, func(*ledger.Worker) { t.admit(s) })
+		return
 	case w == nil && s.hello.InvitationProof == nil:
 		refusal = errors.New("the pool does not know this machine, perhaps since it was restored from a backup" + joinAgain)
 	case w == nil:
@@ -49,11 +55,32 @@ func (t *sessionTable) admit(s *session) {
 		return
 	}
 	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}
-	t.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
+	t.proposeFor(s, &schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(w *ledger.Worker) { t.attach(s, w) })
+}
+
+// seeOff is for a machine that runs `tidepool leave`. w is nil if the pool does not know it.
+func (t *sessionTable) seeOff(s *session, w *ledger.Worker) {
+	const left = "this machine has left the pool"
+	switch farewell := s.hello.Farewell; {
+	case w == nil:
+		t.refuse(s, wire.Refusal_REASON_LEFT, left)
+	case !farewell.IsFrom(w.PublicKey()):
+		t.refuse(s, wire.Refusal_REASON_UNPROVEN, "the farewell is not the worker's")
+	case t.ledger.RulesVersion() < 4:
+		t.refuse(s, wire.Refusal_REASON_NOT_INVITED, "some of the pool's coordinators are too old to store a farewell")
+	default:
+		leave := &schema.Leave{Worker: uint32(w.ID()), UnixNanos: farewell.UnixNanos}
+		t.proposeFor(s, &schema.Command{Op: &schema.Command_Leave{Leave: leave}}, func(*ledger.Worker) { t.refuse(s, wire.Refusal_REASON_LEFT, left) })
+	}
+}
+
+// proposeFor logs a command about a session's worker, and refuses the session if that fails.
+func (t *sessionTable) proposeFor(s *session, command *schema.Command, then func(*ledger.Worker)) {
+	t.Propose(command, func(outcome ledger.Outcome) {
 		switch {
 		case t.over() || s.ended:
 		case outcome.Err == nil:
-			t.attach(s, t.ledger.Worker(outcome.Worker))
+			then(t.ledger.Worker(outcome.Worker))
 		case errors.As(outcome.Err, new(ledger.Refusal)):
 			t.refuse(s, wire.Refusal_REASON_NOT_INVITED, outcome.Err.Error())
 		default:

@@ -78,6 +78,11 @@ func (t *sessionTable) applyToSessions(command *schema.Command, outcome ledger.O
 		if op.Ban.Banned {
 			t.shutOut(t.ledger.Worker(outcome.Worker))
 		}
+	case *schema.Command_Leave:
+		// If the machine that left was a copy, the first one connects again, and so comes back.
+		if s := t.sessionOf(outcome.Worker); s != nil {
+			t.refuse(s, wire.Refusal_REASON_BUSY, "a copy of this machine has left the pool")
+		}
 	case *schema.Command_Halt:
 		for _, s := range t.sessions {
 			if s != nil {

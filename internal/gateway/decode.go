@@ -76,7 +76,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 		return &wire.Hello{Protocol: raw.Protocol}, nil
 	case len(raw.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(raw.PublicKey, wire.ChallengeText(challenge), raw.Signature):
 		return nil, violation("the signature does not prove the key")
-	case raw.InvitationProof.SizeVT() > maxProofBytes || raw.KeyRequest.SizeVT() > maxProofBytes:
+	case raw.InvitationProof.SizeVT() > maxProofBytes || raw.KeyRequest.SizeVT() > maxProofBytes || raw.Farewell.SizeVT() > maxProofBytes:
 		return nil, violation("a proof is too long")
 	case len(raw.Held) > wire.MaxHeld:
 		return nil, violation(fmt.Sprintf("an agent holds at most %d leases", wire.MaxHeld))
@@ -98,7 +98,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 func copyHello(h *wire.Hello) *wire.Hello {
 	return &wire.Hello{
 		Protocol: h.Protocol, PublicKey: h.PublicKey, InvitationProof: h.InvitationProof, KeyRequest: h.KeyRequest, Instance: h.Instance,
-		Name: h.Name, Version: h.Version, Platform: h.Platform, Maker: h.Maker, Cached: h.Cached, Capacity: h.Capacity,
+		Name: h.Name, Version: h.Version, Platform: h.Platform, Maker: h.Maker, Cached: h.Cached, Capacity: h.Capacity, Farewell: h.Farewell,
 	}
 }
 

@@ -44,6 +44,8 @@ const (
 	Refusal_REASON_BROKE_PROTOCOL Refusal_Reason = 5
 	// An answer's MAC is wrong. The agent drops its vote key and its leases.
 	Refusal_REASON_UNPROVEN Refusal_Reason = 6
+	// The pool has stored the Farewell.
+	Refusal_REASON_LEFT Refusal_Reason = 7
 )
 
 // Enum value maps for Refusal_Reason.
@@ -56,6 +58,7 @@ var (
 		4: "REASON_CLONE",
 		5: "REASON_BROKE_PROTOCOL",
 		6: "REASON_UNPROVEN",
+		7: "REASON_LEFT",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_BUSY":           0,
@@ -65,6 +68,7 @@ var (
 		"REASON_CLONE":          4,
 		"REASON_BROKE_PROTOCOL": 5,
 		"REASON_UNPROVEN":       6,
+		"REASON_LEFT":           7,
 	}
 )
 
@@ -92,7 +96,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7, 0}
+	return file_agent_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Answer_Kind int32
@@ -152,7 +156,7 @@ func (x Answer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Kind.Descriptor instead.
 func (Answer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12, 0}
+	return file_agent_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Ack_Outcome int32
@@ -204,7 +208,7 @@ func (x Ack_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ack_Outcome.Descriptor instead.
 func (Ack_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13, 0}
+	return file_agent_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // An empty FromAgent is a heartbeat. Any frame counts as one.
@@ -423,7 +427,9 @@ type Hello struct {
 	// It downloads through its office's cache.
 	Cached bool `protobuf:"varint,45,opt,name=cached,proto3" json:"cached,omitempty"`
 	// The maker of its processor, if it knows.
-	Maker         string `protobuf:"bytes,40,opt,name=maker,proto3" json:"maker,omitempty"`
+	Maker string `protobuf:"bytes,40,opt,name=maker,proto3" json:"maker,omitempty"`
+	// Set by `tidepool leave`. The answer is a Refusal.
+	Farewell      *Farewell `protobuf:"bytes,46,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +555,67 @@ func (x *Hello) GetMaker() string {
 	return ""
 }
 
+func (x *Hello) GetFarewell() *Farewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return nil
+}
+
+// A worker's word that its machine has left the pool.
+type Farewell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the machine's clock. The pool takes only a later one than the last, so nobody can use one twice.
+	UnixNanos     int64  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Farewell) Reset() {
+	*x = Farewell{}
+	mi := &file_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Farewell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Farewell) ProtoMessage() {}
+
+func (x *Farewell) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
+func (*Farewell) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Farewell) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *Farewell) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Shows that whoever holds Hello.public_key has an invitation, and is good for no other key.
 type InvitationProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +628,7 @@ type InvitationProof struct {
 
 func (x *InvitationProof) Reset() {
 	*x = InvitationProof{}
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +640,7 @@ func (x *InvitationProof) String() string {
 func (*InvitationProof) ProtoMessage() {}
 
 func (x *InvitationProof) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +653,7 @@ func (x *InvitationProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvitationProof.ProtoReflect.Descriptor instead.
 func (*InvitationProof) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{3}
+	return file_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InvitationProof) GetId() []byte {
@@ -614,7 +681,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +693,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +706,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{4}
+	return file_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeyRequest) GetRecipient() []byte {
@@ -670,7 +737,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +749,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +762,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Capacity) GetSlots() uint32 {
@@ -740,7 +807,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +819,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +832,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Welcome) GetWorker() uint32 {
@@ -836,7 +903,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +915,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +928,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -900,7 +967,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +979,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +992,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Job) GetId() uint64 {
@@ -969,7 +1036,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1048,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1061,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Block) GetJob() uint64 {
@@ -1032,7 +1099,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1111,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1124,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lease) GetBlock() *Block {
@@ -1099,7 +1166,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1178,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1191,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetBlock() *Block {
@@ -1195,7 +1262,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1274,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1287,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetLease() *Lease {
@@ -1313,7 +1380,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1392,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1405,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ack) GetBlock() *Block {
@@ -1393,7 +1460,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1472,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1485,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Piece) GetBlock() *Block {
@@ -1484,7 +1551,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xe0\x03\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\x95\x04\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -1501,7 +1568,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\x12\x16\n" +
 	"\x06cached\x18- \x01(\bR\x06cached\x12\x14\n" +
-	"\x05maker\x18( \x01(\tR\x05makerJ\x04\b\x04\x10\x05\"3\n" +
+	"\x05maker\x18( \x01(\tR\x05maker\x123\n" +
+	"\bfarewell\x18. \x01(\v2\x17.tidepool.wire.FarewellR\bfarewellJ\x04\b\x04\x10\x05\"G\n" +
+	"\bFarewell\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"3\n" +
 	"\x0fInvitationProof\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"H\n" +
@@ -1523,11 +1595,11 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"blob_token\x18\x06 \x01(\tR\tblobToken\x12\x19\n" +
 	"\bvote_key\x18\a \x01(\fR\avoteKey\x12*\n" +
-	"\x11busy_heartbeat_ms\x18\b \x01(\rR\x0fbusyHeartbeatMs\"\x9d\x02\n" +
+	"\x11busy_heartbeat_ms\x18\b \x01(\rR\x0fbusyHeartbeatMs\"\xae\x02\n" +
 	"\aRefusal\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.tidepool.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x9a\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xab\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x00\x12\x12\n" +
 	"\x0eREASON_TOO_OLD\x10\x01\x12\x16\n" +
@@ -1535,7 +1607,8 @@ const file_agent_proto_rawDesc = "" +
 	"\rREASON_BANNED\x10\x03\x12\x10\n" +
 	"\fREASON_CLONE\x10\x04\x12\x19\n" +
 	"\x15REASON_BROKE_PROTOCOL\x10\x05\x12\x13\n" +
-	"\x0fREASON_UNPROVEN\x10\x06\"s\n" +
+	"\x0fREASON_UNPROVEN\x10\x06\x12\x0f\n" +
+	"\vREASON_LEFT\x10\a\"s\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\fR\bcontract\x12\x1d\n" +
@@ -1613,7 +1686,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_agent_proto_goTypes = []any{
 	(Refusal_Reason)(0),     // 0: tidepool.wire.Refusal.Reason
 	(Answer_Kind)(0),        // 1: tidepool.wire.Answer.Kind
@@ -1621,49 +1694,51 @@ var file_agent_proto_goTypes = []any{
 	(*FromAgent)(nil),       // 3: tidepool.wire.FromAgent
 	(*ToAgent)(nil),         // 4: tidepool.wire.ToAgent
 	(*Hello)(nil),           // 5: tidepool.wire.Hello
-	(*InvitationProof)(nil), // 6: tidepool.wire.InvitationProof
-	(*KeyRequest)(nil),      // 7: tidepool.wire.KeyRequest
-	(*Capacity)(nil),        // 8: tidepool.wire.Capacity
-	(*Welcome)(nil),         // 9: tidepool.wire.Welcome
-	(*Refusal)(nil),         // 10: tidepool.wire.Refusal
-	(*Job)(nil),             // 11: tidepool.wire.Job
-	(*Block)(nil),           // 12: tidepool.wire.Block
-	(*Lease)(nil),           // 13: tidepool.wire.Lease
-	(*Progress)(nil),        // 14: tidepool.wire.Progress
-	(*Answer)(nil),          // 15: tidepool.wire.Answer
-	(*Ack)(nil),             // 16: tidepool.wire.Ack
-	(*Piece)(nil),           // 17: tidepool.wire.Piece
+	(*Farewell)(nil),        // 6: tidepool.wire.Farewell
+	(*InvitationProof)(nil), // 7: tidepool.wire.InvitationProof
+	(*KeyRequest)(nil),      // 8: tidepool.wire.KeyRequest
+	(*Capacity)(nil),        // 9: tidepool.wire.Capacity
+	(*Welcome)(nil),         // 10: tidepool.wire.Welcome
+	(*Refusal)(nil),         // 11: tidepool.wire.Refusal
+	(*Job)(nil),             // 12: tidepool.wire.Job
+	(*Block)(nil),           // 13: tidepool.wire.Block
+	(*Lease)(nil),           // 14: tidepool.wire.Lease
+	(*Progress)(nil),        // 15: tidepool.wire.Progress
+	(*Answer)(nil),          // 16: tidepool.wire.Answer
+	(*Ack)(nil),             // 17: tidepool.wire.Ack
+	(*Piece)(nil),           // 18: tidepool.wire.Piece
 }
 var file_agent_proto_depIdxs = []int32{
 	5,  // 0: tidepool.wire.FromAgent.hello:type_name -> tidepool.wire.Hello
-	8,  // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
-	15, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
-	12, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
-	14, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
-	17, // 5: tidepool.wire.FromAgent.pieces:type_name -> tidepool.wire.Piece
-	9,  // 6: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
-	10, // 7: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
-	11, // 8: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
-	16, // 9: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
-	12, // 10: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
-	13, // 11: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
-	6,  // 12: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
-	7,  // 13: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
-	8,  // 14: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
-	13, // 15: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
-	0,  // 16: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
-	12, // 17: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
-	12, // 18: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
-	13, // 19: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
-	1,  // 20: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
-	12, // 21: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
-	2,  // 22: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
-	12, // 23: tidepool.wire.Piece.block:type_name -> tidepool.wire.Block
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
+	16, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
+	13, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
+	15, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
+	18, // 5: tidepool.wire.FromAgent.pieces:type_name -> tidepool.wire.Piece
+	10, // 6: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
+	11, // 7: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
+	12, // 8: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
+	17, // 9: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
+	13, // 10: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
+	14, // 11: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
+	7,  // 12: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
+	8,  // 13: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
+	9,  // 14: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
+	14, // 15: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
+	6,  // 16: tidepool.wire.Hello.farewell:type_name -> tidepool.wire.Farewell
+	0,  // 17: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
+	13, // 18: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
+	13, // 19: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
+	14, // 20: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
+	1,  // 21: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
+	13, // 22: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
+	2,  // 23: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
+	13, // 24: tidepool.wire.Piece.block:type_name -> tidepool.wire.Block
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1671,14 +1746,14 @@ func file_agent_proto_init() {
 	if File_agent_proto != nil {
 		return
 	}
-	file_agent_proto_msgTypes[12].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

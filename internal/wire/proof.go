@@ -10,6 +10,7 @@ import (
 	"errors"
 	"hash"
 	"slices"
+	"time"
 )
 
 // Gateways face the internet, so nothing that decides a result rests on their word.
@@ -27,6 +28,7 @@ const (
 	voteKeyPrefix    = "tidepool/2/vote-key/"
 	recipientPrefix  = "tidepool/2/recipient/"
 	invitationPrefix = "tidepool/2/invitation/"
+	farewellPrefix   = "tidepool/2/farewell/"
 )
 
 const (
@@ -53,6 +55,22 @@ func ProveInvitation(secret, publicKey []byte) *InvitationProof {
 // Admits reports whether the proof was made for publicKey, by someone who has the secret with that hash.
 func (p *InvitationProof) Admits(secretHash, publicKey []byte) bool {
 	return hmac.Equal(p.GetMac(), macOf(secretHash, invitationPrefix, publicKey))
+}
+
+// SignFarewell says that the worker with an identity leaves. A gateway that could say so could shrink a pool to its friends.
+func SignFarewell(identity ed25519.PrivateKey, now time.Time) *Farewell {
+	f := &Farewell{UnixNanos: now.UnixNano()}
+	f.Signature = ed25519.Sign(identity, f.text())
+	return f
+}
+
+// IsFrom reports whether the worker with a public key signed it.
+func (f *Farewell) IsFrom(publicKey []byte) bool {
+	return len(publicKey) == ed25519.PublicKeySize && ed25519.Verify(publicKey, f.text(), f.Signature)
+}
+
+func (f *Farewell) text() []byte {
+	return binary.BigEndian.AppendUint64([]byte(farewellPrefix), uint64(f.UnixNanos))
 }
 
 // A VoteKey is shared by one worker and the coordinators. It is not safe for concurrent use.

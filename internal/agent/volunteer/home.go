@@ -14,6 +14,7 @@ package volunteer
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -123,21 +124,33 @@ func (h Home) isForeign(name string) bool {
 	return true
 }
 
-// Leave stops the agent, deletes the worker's key and every other file that
-// the agent made, and returns its last status.
-func (h Home) Leave() (Status, error) {
+// Departure is a machine's last status.
+type Departure struct {
+	Status
+	// Untold says why the pool may not know that it has left.
+	Untold string `json:"untold,omitempty"`
+}
+
+// Leave stops the agent, tells the pool if it can, and deletes the worker's key and every other file that the agent made.
+func (h Home) Leave(ctx context.Context) (Departure, error) {
 	if h.checkJoined() == nil && h.checkOwn() != nil {
-		return Status{}, fmt.Errorf("%w: no agent made %s", ErrNotJoined, h.path(membershipFile))
+		return Departure{}, fmt.Errorf("%w: no agent made %s", ErrNotJoined, h.path(membershipFile))
 	}
+	m, untold := h.membership()
 	if err := os.Remove(h.path(membershipFile)); errors.Is(err, fs.ErrNotExist) {
-		return Status{}, h.errNotJoined()
+		return Departure{}, h.errNotJoined()
 	} else if err != nil {
-		return Status{}, err
+		return Departure{}, err
 	}
 	if !h.awaitRunning(false, stopPatience) {
-		return Status{}, fmt.Errorf("the key is deleted, but the other files are not: an agent still runs in %s", h)
+		return Departure{}, fmt.Errorf("the key is deleted, but the other files are not: an agent still runs in %s", h)
 	}
-	last := h.lastStatus().stopped("this machine has left the pool")
+	last := Departure{Status: h.lastStatus().stopped("this machine has left the pool")}
+	if untold != nil {
+		last.Untold = "its key could not be read"
+	} else if err := h.sayFarewell(ctx, m); err != nil {
+		last.Untold = err.Error()
+	}
 	return last, h.removeFiles()
 }
 

@@ -51,7 +51,7 @@ func TestNoFileOfTheVolunteersIsReplacedOrDeleted(t *testing.T) {
 		home := Home(t.TempDir())
 		isKept := writeOwn(t, home, name)
 		_, err := home.Join(t.Context(), invite, sameTerms)
-		if _, _ = home.Leave(); err == nil || !strings.Contains(err.Error(), "a folder of its own") || !isKept() {
+		if _, _ = home.Leave(t.Context()); err == nil || !strings.Contains(err.Error(), "a folder of its own") || !isKept() {
 			t.Errorf("%s: got %v, and kept is %v", name, err, isKept())
 		}
 	}
@@ -63,7 +63,7 @@ func TestNoFileOfTheVolunteersIsReplacedOrDeleted(t *testing.T) {
 		kept[name] = writeOwn(t, home, name)
 	}
 	program := writeOwn(t, home, "updates/v1.0.0/tidepool")
-	must(home.Leave())
+	must(home.Leave(t.Context()))
 	for name, isKept := range kept {
 		if !isKept() || program() {
 			t.Errorf("after leaving, %s is kept: %v, and the update: %v", name, isKept(), program())
@@ -77,7 +77,7 @@ func TestAHomeWithADamagedKeyAndStatusCanBeLeft(t *testing.T) {
 	home, invite := Home(t.TempDir()), fakeGateway(t, identity, welcome)
 	must(home.Join(t.Context(), invite, sameTerms))
 	must(0, errors.Join(os.WriteFile(home.path(membershipFile), nil, 0o600), os.WriteFile(home.path(statusFile), nil, 0o600)))
-	if _, err := home.Leave(); err != nil {
+	if _, err := home.Leave(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	must(home.Join(t.Context(), invite, sameTerms))

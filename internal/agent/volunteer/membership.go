@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/agent/route"
@@ -286,6 +287,24 @@ func introduce(ctx context.Context, config agent.Config) (welcome *wire.Welcome,
 		err = ctx.Err()
 	}
 	return welcome, explain(err)
+}
+
+// farewellPatience outlasts a change of leader.
+const farewellPatience = 20 * time.Second
+
+// sayFarewell lets a small pool stop waiting for this machine's votes.
+func (h Home) sayFarewell(ctx context.Context, m membership) error {
+	ctx, cancel := context.WithTimeout(ctx, farewellPatience)
+	defer cancel()
+	config := h.agentConfig(m, h.network())
+	config.Invitation, config.FormerProof, config.Farewell = nil, nil, wire.SignFarewell(config.Key, time.Now())
+	_, err := introduce(ctx, config)
+	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Reason == wire.Refusal_REASON_LEFT {
+		return nil
+	} else if ok {
+		return errors.New(refusal.Message)
+	}
+	return cmp.Or(err, errors.New("its release is too old to take a farewell"))
 }
 
 // explain adds what a volunteer can do about a refusal.

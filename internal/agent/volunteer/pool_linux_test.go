@@ -134,9 +134,12 @@ func TestJoinWorkPauseAndLeave(t *testing.T) {
 		t.Errorf("the status is %+v", status)
 	}
 
-	var last Status
-	if err := json.Unmarshal([]byte(v.do(home, "leave", "--json")), &last); err != nil || last.Shards == 0 {
+	var last Departure
+	if err := json.Unmarshal([]byte(v.do(home, "leave", "--json")), &last); err != nil || last.Shards == 0 || last.Untold != "" {
 		t.Errorf("it left with %+v: %v", last, err)
+	}
+	if worker := must(v.operator.Worker(t.Context(), last.Worker)); worker.Why != "it has left the pool" {
+		t.Errorf("the pool says %q of it", worker.Why)
 	}
 	if _, err := os.Stat(string(home)); agent.Wait() != nil || err == nil {
 		t.Errorf("the agent ended with %v, and its folder gives %v", agent.ProcessState, err)

@@ -145,5 +145,5 @@ func (d *Dispatcher) fit(a *agent, hadPaused bool) {
 
 // available reports whether the agent can be given anything now.
 func (d *Dispatcher) available(a *agent) bool {
-	return a.attached && a.Capacity.Slots > 0 && !a.Banned() && (d.now >= a.restUntil || a.MayVote())
+	return a.attached && a.Capacity.Slots > 0 && !a.Banned() && !a.Left() && (d.now >= a.restUntil || a.MayVote())
 }

@@ -132,7 +132,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.moveUpLines()
 	}
 	freed := d.closeLeases(command.GetVotes().GetVotes(), outcome)
-	if command.GetBan().GetBanned() && outcome.Err == nil {
+	if (command.GetBan().GetBanned() || command.GetLeave() != nil) && outcome.Err == nil {
 		d.dismiss(d.agent(outcome.Worker))
 	}
 	for _, c := range outcome.Caught {

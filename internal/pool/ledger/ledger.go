@@ -266,6 +266,10 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.ban(op.Ban)
 	case *schema.Command_KeyBan:
 		return l.banKey(op.KeyBan)
+	case *schema.Command_Leave:
+		return l.leave(op.Leave)
+	case *schema.Command_ComeBack:
+		return l.comeBack(WorkerID(op.ComeBack))
 	case *schema.Command_Vouch:
 		return l.vouch(op.Vouch)
 	case *schema.Command_Close:

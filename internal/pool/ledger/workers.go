@@ -171,6 +171,33 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	return nil
 }
 
+// leave keeps the worker's votes. It ends its streak, or a liar could leave to make the pool seem small, and come back trusted.
+func (l *Ledger) leave(leave *schema.Leave) error {
+	w := l.Worker(WorkerID(leave.Worker))
+	switch {
+	case w == nil:
+		return refuse("there is no worker %d", leave.Worker)
+	case leave.UnixNanos > w.record.FarewellNanos:
+		w.record.Left, w.record.FarewellNanos, w.record.Streak = true, leave.UnixNanos, 0
+		l.saveWorker(w)
+	case !w.record.Left:
+		return refuse("the machine has come back since that farewell")
+	}
+	l.outcome.Worker = w.id
+	return nil
+}
+
+func (l *Ledger) comeBack(id WorkerID) error {
+	w := l.Worker(id)
+	if w == nil {
+		return refuse("there is no worker %d", id)
+	}
+	w.record.Left, w.record.Streak = false, 0
+	l.saveWorker(w)
+	l.outcome.Worker = w.id
+	return nil
+}
+
 // vouch covers the worker's earlier votes too, since it cannot cast them again. Those that it casts
 // meanwhile stay vouched if the operator stops: to take them back, an operator bans it.
 func (l *Ledger) vouch(vouch *schema.Vouch) error {
@@ -206,6 +233,9 @@ func (w *Worker) Joined() int64 { return w.record.Joined }
 
 // Banned reports whether an operator has banned the worker.
 func (w *Worker) Banned() bool { return w.record.Banned }
+
+// Left reports whether the worker has signed that its machine has left the pool, and has not connected since.
+func (w *Worker) Left() bool { return w.record.Left }
 
 // BannedAt returns the log index of the worker's last ban, even if that was lifted, or zero.
 func (w *Worker) BannedAt() uint64 { return w.record.BannedAt }

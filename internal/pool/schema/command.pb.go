@@ -60,6 +60,8 @@ type Command struct {
 	//	*Command_KeyBan
 	//	*Command_ForgotWorkers
 	//	*Command_Vouch
+	//	*Command_Leave
+	//	*Command_ComeBack
 	//	*Command_Found
 	//	*Command_NewEpoch
 	//	*Command_Halt
@@ -386,6 +388,24 @@ func (x *Command) GetVouch() *Vouch {
 	return nil
 }
 
+func (x *Command) GetLeave() *Leave {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetComeBack() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ComeBack); ok {
+			return x.ComeBack
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetFound() *Found {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Found); ok {
@@ -610,6 +630,15 @@ type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,55,opt,name=vouch,proto3,oneof"`
 }
 
+type Command_Leave struct {
+	Leave *Leave `protobuf:"bytes,140,opt,name=leave,proto3,oneof"`
+}
+
+type Command_ComeBack struct {
+	// Carries a worker that had left. The machine that ran `leave` was a copy of it.
+	ComeBack uint32 `protobuf:"varint,141,opt,name=come_back,json=comeBack,proto3,oneof"`
+}
+
 type Command_Found struct {
 	Found *Found `protobuf:"bytes,30,opt,name=found,proto3,oneof"`
 }
@@ -718,6 +747,10 @@ func (*Command_KeyBan) isCommand_Op() {}
 func (*Command_ForgotWorkers) isCommand_Op() {}
 
 func (*Command_Vouch) isCommand_Op() {}
+
+func (*Command_Leave) isCommand_Op() {}
+
+func (*Command_ComeBack) isCommand_Op() {}
 
 func (*Command_Found) isCommand_Op() {}
 
@@ -2220,6 +2253,59 @@ func (x *KeyBan) GetBanned() bool {
 	return false
 }
 
+// A worker has signed that its machine has left the pool.
+type Leave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leave) Reset() {
+	*x = Leave{}
+	mi := &file_command_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leave) ProtoMessage() {}
+
+func (x *Leave) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leave.ProtoReflect.Descriptor instead.
+func (*Leave) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Leave) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Leave) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -2230,7 +2316,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2328,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2341,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -2279,14 +2365,16 @@ type Close struct {
 	Start uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Level uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
 	// The log index at which the leader saw that. A later vote makes it stale.
-	Seen          uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	// No answer can win, so its voters may run it again.
+	Rerun         bool `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2386,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2399,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -2342,6 +2430,13 @@ func (x *Close) GetSeen() uint64 {
 	return 0
 }
 
+func (x *Close) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
+	}
+	return false
+}
+
 // Starts a pool. It does nothing to one that has started.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2355,7 +2450,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2462,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2475,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2408,7 +2503,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xef\r\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\x0e\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2442,7 +2537,9 @@ const file_command_proto_rawDesc = "" +
 	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x122\n" +
 	"\akey_ban\x18o \x01(\v2\x17.tidepool.schema.KeyBanH\x00R\x06keyBan\x12'\n" +
 	"\x0eforgot_workers\x18p \x01(\bH\x00R\rforgotWorkers\x12.\n" +
-	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12.\n" +
+	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12/\n" +
+	"\x05leave\x18\x8c\x01 \x01(\v2\x16.tidepool.schema.LeaveH\x00R\x05leave\x12\x1e\n" +
+	"\tcome_back\x18\x8d\x01 \x01(\rH\x00R\bcomeBack\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
 	"\x04halt\x18  \x01(\tH\x00R\x04halt\x12#\n" +
@@ -2572,15 +2669,20 @@ const file_command_proto_rawDesc = "" +
 	"\x06KeyBan\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06banned\x18\x02 \x01(\bR\x06banned\"9\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\">\n" +
+	"\x05Leave\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"9\n" +
 	"\x05Vouch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\avouched\x18\x02 \x01(\bR\avouched\"Y\n" +
+	"\avouched\x18\x02 \x01(\bR\avouched\"o\n" +
 	"\x05Close\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\x04R\x04seen\"k\n" +
+	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
+	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -2598,7 +2700,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Origin)(nil),      // 1: tidepool.schema.Origin
@@ -2622,20 +2724,21 @@ var file_command_proto_goTypes = []any{
 	(*Enrol)(nil),       // 19: tidepool.schema.Enrol
 	(*Ban)(nil),         // 20: tidepool.schema.Ban
 	(*KeyBan)(nil),      // 21: tidepool.schema.KeyBan
-	(*Vouch)(nil),       // 22: tidepool.schema.Vouch
-	(*Close)(nil),       // 23: tidepool.schema.Close
-	(*Found)(nil),       // 24: tidepool.schema.Found
-	(*KeeperFault)(nil), // 25: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 26: tidepool.schema.Blob
-	(*Pack)(nil),        // 27: tidepool.schema.Pack
-	(*Account)(nil),     // 28: tidepool.schema.Account
-	(*Invitation)(nil),  // 29: tidepool.schema.Invitation
-	(*Failure)(nil),     // 30: tidepool.schema.Failure
-	(*Object)(nil),      // 31: tidepool.schema.Object
-	(*Subtree)(nil),     // 32: tidepool.schema.Subtree
-	(*Result)(nil),      // 33: tidepool.schema.Result
-	(*Order)(nil),       // 34: tidepool.schema.Order
-	(*Settings)(nil),    // 35: tidepool.schema.Settings
+	(*Leave)(nil),       // 22: tidepool.schema.Leave
+	(*Vouch)(nil),       // 23: tidepool.schema.Vouch
+	(*Close)(nil),       // 24: tidepool.schema.Close
+	(*Found)(nil),       // 25: tidepool.schema.Found
+	(*KeeperFault)(nil), // 26: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 27: tidepool.schema.Blob
+	(*Pack)(nil),        // 28: tidepool.schema.Pack
+	(*Account)(nil),     // 29: tidepool.schema.Account
+	(*Invitation)(nil),  // 30: tidepool.schema.Invitation
+	(*Failure)(nil),     // 31: tidepool.schema.Failure
+	(*Object)(nil),      // 32: tidepool.schema.Object
+	(*Subtree)(nil),     // 33: tidepool.schema.Subtree
+	(*Result)(nil),      // 34: tidepool.schema.Result
+	(*Order)(nil),       // 35: tidepool.schema.Order
+	(*Settings)(nil),    // 36: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -2644,49 +2747,50 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 3: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
 	13, // 4: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	14, // 5: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	23, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	25, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	26, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	26, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	27, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	27, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	28, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
 	16, // 14: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	17, // 15: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	18, // 16: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
 	19, // 17: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	28, // 18: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	29, // 19: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	29, // 18: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	30, // 19: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
 	20, // 20: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
 	21, // 21: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	22, // 22: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	24, // 23: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	3,  // 24: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	30, // 25: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 26: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	31, // 27: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	31, // 28: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 29: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 30: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 31: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 32: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	32, // 33: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 34: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	32, // 35: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	33, // 36: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 37: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 38: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	30, // 39: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	34, // 40: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	35, // 41: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	35, // 42: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	28, // 43: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	23, // 22: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	22, // 23: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	25, // 24: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	3,  // 25: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	31, // 26: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 27: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	32, // 28: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	32, // 29: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 30: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 31: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 32: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 33: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	33, // 34: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 35: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	33, // 36: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	34, // 37: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 38: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 39: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	31, // 40: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	35, // 41: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	36, // 42: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	36, // 43: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	29, // 44: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2724,6 +2828,8 @@ func file_command_proto_init() {
 		(*Command_KeyBan)(nil),
 		(*Command_ForgotWorkers)(nil),
 		(*Command_Vouch)(nil),
+		(*Command_Leave)(nil),
+		(*Command_ComeBack)(nil),
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),
 		(*Command_Halt)(nil),
@@ -2743,7 +2849,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -924,8 +924,11 @@ type Worker struct {
 	SlipDebt uint64   `protobuf:"varint,42,opt,name=slip_debt,json=slipDebt,proto3" json:"slip_debt,omitempty"`
 	Doubts   []*Doubt `protobuf:"bytes,43,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// What people know it by, if that is not its place in the order of joining.
-	Number        uint32 `protobuf:"varint,110,opt,name=number,proto3" json:"number,omitempty"`
-	Vouched       bool   `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Number uint32 `protobuf:"varint,110,opt,name=number,proto3" json:"number,omitempty"`
+	// Its machine has left the pool. farewell_nanos is the time on the last word of that.
+	Left          bool  `protobuf:"varint,140,opt,name=left,proto3" json:"left,omitempty"`
+	FarewellNanos int64 `protobuf:"varint,141,opt,name=farewell_nanos,json=farewellNanos,proto3" json:"farewell_nanos,omitempty"`
+	Vouched       bool  `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1099,20 @@ func (x *Worker) GetDoubts() []*Doubt {
 func (x *Worker) GetNumber() uint32 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Worker) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
+func (x *Worker) GetFarewellNanos() int64 {
+	if x != nil {
+		return x.FarewellNanos
 	}
 	return 0
 }
@@ -2757,10 +2774,14 @@ func (x *PageBlock) GetClosing() *Closing {
 
 // A block's answer won with so many backers, when no other owner could vote.
 type Closing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answer        uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	Backers       uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Answer  uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Backers uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Set in their place if no answer could win. Each vote from before this log index may then be cast once more.
+	RerunAt uint64 `protobuf:"varint,4,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
+	// Set if the job was sealed: how many owners the pool had had. The closing ends when there are more.
+	Owners        uint32 `protobuf:"varint,5,opt,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2812,6 +2833,20 @@ func (x *Closing) GetBackers() uint32 {
 func (x *Closing) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Closing) GetRerunAt() uint64 {
+	if x != nil {
+		return x.RerunAt
+	}
+	return 0
+}
+
+func (x *Closing) GetOwners() uint32 {
+	if x != nil {
+		return x.Owners
 	}
 	return 0
 }
@@ -3229,7 +3264,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
 	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
-	"\aworkers\x18\x1a \x01(\rR\aworkers\"\x8d\x05\n" +
+	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xca\x05\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -3253,7 +3288,9 @@ const file_record_proto_rawDesc = "" +
 	"\x05slips\x18) \x01(\x04R\x05slips\x12\x1b\n" +
 	"\tslip_debt\x18* \x01(\x04R\bslipDebt\x12.\n" +
 	"\x06doubts\x18+ \x03(\v2\x16.tidepool.schema.DoubtR\x06doubts\x12\x16\n" +
-	"\x06number\x18n \x01(\rR\x06number\x12\x18\n" +
+	"\x06number\x18n \x01(\rR\x06number\x12\x13\n" +
+	"\x04left\x18\x8c\x01 \x01(\bR\x04left\x12&\n" +
+	"\x0efarewell_nanos\x18\x8d\x01 \x01(\x03R\rfarewellNanos\x12\x18\n" +
 	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
@@ -3402,11 +3439,13 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"Q\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x83\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
+	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\x12\x16\n" +
+	"\x06owners\x18\x05 \x01(\rR\x06owners\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +

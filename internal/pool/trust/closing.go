@@ -20,10 +20,12 @@ const (
 )
 
 // IsAbsent reports whether a block may be closed without the machine's vote.
-func (r *Referee) IsAbsent(m *Machine) bool { return !r.offeredWithin(m, presentFor) }
+func (r *Referee) IsAbsent(m *Machine) bool { return m.Left() || !r.offeredWithin(m, presentFor) }
 
 // HasLeft reports whether the machine has been gone for so long that nobody waits for it.
-func (r *Referee) HasLeft(m *Machine) bool { return !m.connected && !r.offeredWithin(m, rememberedFor) }
+func (r *Referee) HasLeft(m *Machine) bool {
+	return m.Left() || !m.connected && !r.offeredWithin(m, rememberedFor)
+}
 
 // isPresent reports whether the machine could be asked to vote on the job, now or in a moment.
 func (j *Job) isPresent(m *Machine) bool {
@@ -73,13 +75,13 @@ func (b *Block) hasHeardWorker(w *ledger.Worker) bool {
 }
 
 func (b *Block) heardEveryWorker() bool {
-	unheard := func(w *ledger.Worker) bool { return w.MayVote() && b.job.shows(w) && !b.hasHeardWorker(w) }
+	unheard := func(w *ledger.Worker) bool { return w.MayVote() && b.job.counts(w) && !b.hasHeardWorker(w) }
 	return !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
 // IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
 func (b *Block) IsDeadlocked() bool {
-	unheard := func(w *ledger.Worker) bool { return !w.Banned() && b.job.shows(w) && !b.hasHeardWorker(w) }
+	unheard := func(w *ledger.Worker) bool { return b.job.counts(w) && !b.hasHeardWorker(w) }
 	return b.closable == 0 && len(b.voters) >= quorum.Full && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
@@ -96,17 +98,23 @@ func (b *Block) twoWillDo() bool {
 	isNovice := func(v voter) bool {
 		return v.role != quorum.Voided && r.ledger.Standing(r.ledger.Worker(v.id)) != ledger.Trusted
 	}
-	return b.job.isSmall(wasOutvoted) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isNovice))
+	return b.job.isSmall(wasOutvoted, b.voters) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isNovice))
 }
 
-// isSmall reports whether the job's pool has at most [draw.FewOwners], but for banned workers and those that are left out.
+// isSmall reports whether the job's pool has at most [draw.FewOwners], but for the workers that are left out.
 //
 // A larger pool withstands two who are wrong alike, and those must not win just because the others
-// are away. So owners count until this leader has seen nothing of them for days.
-func (j *Job) isSmall(leftOut func(*ledger.Worker) bool) bool {
+// are away. So owners count until they leave, or this leader has seen nothing of them for days.
+// A block's voters count even then, or a liar would vote and leave.
+func (j *Job) isSmall(leftOut func(*ledger.Worker) bool, voters []voter) bool {
 	owners := map[uint32]bool{}
+	for _, v := range voters {
+		if v.role != quorum.Voided && !leftOut(j.referee.ledger.Worker(v.id)) {
+			owners[v.owner] = true
+		}
+	}
 	for _, w := range j.referee.ledger.Workers() {
-		if j.shows(w) && !w.Banned() && !leftOut(w) && j.referee.remembers(w) {
+		if j.counts(w) && !leftOut(w) && j.referee.remembers(w) {
 			owners[w.Owner()] = true
 		}
 		if len(owners) > draw.FewOwners {
@@ -115,6 +123,9 @@ func (j *Job) isSmall(leftOut func(*ledger.Worker) bool) bool {
 	}
 	return true
 }
+
+// counts reports whether the worker is one of the job's pool.
+func (j *Job) counts(w *ledger.Worker) bool { return j.shows(w) && !w.Banned() && !w.Left() }
 
 func (r *Referee) remembers(w *ledger.Worker) bool {
 	m := r.machine(w.ID())
@@ -126,7 +137,7 @@ func (j *Job) Absentees() string {
 	if j.odds(); !j.shrunk || j.job.Strict() {
 		return ""
 	}
-	return fmt.Sprintf("; two can decide only once the pool's other owners have been away for %d days, or if one is vouched for", forgottenAfter)
+	return fmt.Sprintf("; two can decide only once the pool's other owners have left, are banned or have been away for %d days, or if one is vouched for", forgottenAfter)
 }
 
 // Lacks says in words what the whole job waits for, if that is a vouched machine.

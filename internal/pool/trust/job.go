@@ -96,7 +96,7 @@ func (j *Job) odds() *draw.Odds {
 		return j.survey
 	}
 	j.survey, j.surveyedAt, j.offerChanges = j.surveyOf(j.roster.machines), r.clock(), r.offerChanges
-	j.shrunk = j.survey.Owners <= draw.FewOwners && !j.isSmall(func(w *ledger.Worker) bool { return !w.MayVote() })
+	j.shrunk = j.survey.Owners <= draw.FewOwners && !j.isSmall(func(w *ledger.Worker) bool { return !w.MayVote() }, nil)
 	j.small = j.survey.Owners <= draw.FewOwners && !j.shrunk && j.fleet.Size() < manyMachines
 	if j.crew != nil {
 		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
