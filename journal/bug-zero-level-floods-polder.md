@@ -6,8 +6,10 @@
 
 **Cause.** Any number was taken for a level. Only terrain was searched for undeclared markers.
 
-**Fix.** Water that really passes the datum has more cells near 0 than exactly at it. A map that has more at it is refused if one floods a building, since a sea at exactly 0 looks the same. If none does and there is no terrain, those cells count as dry in the map of chances. Maps with no water at all, which gave $0, are refused too.
+**Fix.** Water that really passes the datum has a level just above 0, and one just below, that are each about as common as 0. Any other map with zeros is refused if one floods a building, since a sea at exactly 0 looks the same. If none does and there is no terrain, those cells count as dry in the map of chances. Maps with no water at all, which gave $0, are refused too.
 
-**Cost.** A true level of exactly 0 needs a millimetre added. Zeros pass if more cells lie within 0.11 m of the datum.
+A first rule counted all cells within 0.11 m of the datum, so a large lake at 0.05 m let the zeros pass.
+
+**Cost.** A true level of exactly 0 needs a millimetre added.
 
 **Test.** `TestZerosInAMapOfLevelsFloodNoPolder`.

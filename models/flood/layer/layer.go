@@ -5,6 +5,7 @@ package layer
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
@@ -18,19 +19,23 @@ type Layer struct {
 	*table.Table
 	X, Y   []float64   // NaN for a feature with no geometry
 	System *crs.System // nil if the file does not say
-	// Footprints is set if any point is the centroid of an area.
-	Footprints bool
+	// Span is the width and height of the box around the widest footprint, and Widest its row. Points have no span.
+	Span   [2]float64
+	Widest int
 }
 
 func (l *Layer) addPoint(at point) {
-	l.X, l.Y, l.Footprints = append(l.X, at.x), append(l.Y, at.y), l.Footprints || at.ofArea
+	if max(at.span[0], at.span[1]) > max(l.Span[0], l.Span[1]) {
+		l.Span, l.Widest = at.span, len(l.X)
+	}
+	l.X, l.Y = append(l.X, at.x), append(l.Y, at.y)
 }
 
 var errGeometry = errors.New("its geometry is neither a point nor a footprint")
 
 type point struct {
-	x, y   float64
-	ofArea bool
+	x, y float64
+	span [2]float64 // of the footprint whose centroid it is
 }
 
 var nowhere = point{x: math.NaN(), y: math.NaN()}
@@ -45,7 +50,11 @@ func centroid(polygons []polygon) point {
 	}
 	origin := polygons[0][0][0] // near every corner, which keeps the products exact enough
 	var area, x, y float64
+	least, most := origin, origin
 	for _, rings := range polygons {
+		for _, corner := range slices.Concat(rings...) {
+			least.x, least.y, most.x, most.y = min(least.x, corner.x), min(least.y, corner.y), max(most.x, corner.x), max(most.y, corner.y)
+		}
 		for i, ring := range rings {
 			ringArea, ringX, ringY := moments(ring, origin)
 			if (ringArea < 0) != (i > 0) { // files wind their rings either way
@@ -57,7 +66,7 @@ func centroid(polygons []polygon) point {
 	if area == 0 {
 		return origin
 	}
-	return point{origin.x + x/(3*area), origin.y + y/(3*area), true}
+	return point{origin.x + x/(3*area), origin.y + y/(3*area), [2]float64{most.x - least.x, most.y - least.y}}
 }
 
 // moments returns twice a ring's signed area, and six times its first moments.

@@ -171,17 +171,26 @@ func (l *loader) readPlaces(key, name string) (*columns, points, error) {
 		xs, ys := c.points(l.mapUnit())
 		return c, points{xs: xs, ys: ys}, c.err
 	}
-	if features.Footprints {
-		return nil, points{}, fmt.Errorf("%s has polygons, but %s takes points", name, key)
-	}
 	if row := slices.IndexFunc(features.X, math.IsNaN); row >= 0 {
 		return nil, points{}, c.Errorf(row, "it has no place")
 	}
-	mapped, err := l.project(geometryOf(features, nil))
+	own := geometryOf(features, nil)
+	mapped, err := l.project(own)
 	if err != nil {
 		return nil, points{}, fmt.Errorf("%s: %w; save it in the terrain's system", name, err)
 	}
+	if l.spansCells(features, own.system) {
+		return nil, points{}, fmt.Errorf("%s has a polygon of several cells, but %s takes a point or a square for each", name, key)
+	}
 	return c, mapped, nil
+}
+
+// spansCells reports whether a layer has a footprint that is too wide for its centroid to stand for it.
+func (l *loader) spansCells(features *layer.Layer, system *crs.System) bool {
+	const widestCells = 1.5 // a cell's square may be turned in another system
+	x, y := features.X[features.Widest], features.Y[features.Widest]
+	box, err := l.project(points{[]float64{x, x + features.Span[0]}, []float64{y, y + features.Span[1]}, system})
+	return err != nil || max(math.Abs(box.xs[1]-box.xs[0]), math.Abs(box.ys[1]-box.ys[0])) > widestCells*l.Frame.CellSize
 }
 
 // unitName returns what columns call a projected system's unit.

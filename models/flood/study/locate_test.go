@@ -73,6 +73,13 @@ func TestALayerOfCellsOrPointsIsReadByItsGeometry(t *testing.T) {
 	if points, err := load(t, site).ReadPoints(filepath.Join(filepath.Dir(site.Write(t)), "l"), ""); err != nil || points[0].Cell != 3*16+3 {
 		t.Errorf("got %v, %v", points, err)
 	}
+	var squares []string
+	for x := 300; x < 1100; x += 100 {
+		squares = append(squares, fmt.Sprintf(`{"geometry": {"type": "Polygon", "coordinates": [[[%[1]d, 500], [%[2]d, 500], [%[2]d, 600], [%[1]d, 600], [%[1]d, 500]]]}}`, x, x+100))
+	}
+	if site["l"] = `{"features": [` + strings.Join(squares, ",") + "]}"; !slices.Equal(bedOf(site), bedOf(levee("line = [[350, 550], [1050, 550]]"))) {
+		t.Error("squares raised other cells than their own")
+	}
 	site["l"] = `{"features": [{"geometry": {"type": "Polygon", "coordinates": [[[300, 500], [1100, 500], [1100, 600], [300, 500]]]}}]}`
-	expectRefusal(t, site, "l has polygons")
+	expectRefusal(t, site, "l has a polygon of several cells")
 }

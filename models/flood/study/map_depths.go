@@ -136,7 +136,11 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 				key, floods[i].Period, floods[i-1].Period)
 		}
 	}
-	if sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
+	if l.baseline.Maps != nil { // a scenario may keep all the water out
+		if !slices.ContainsFunc(floods, func(f MappedFlood) bool { return !f.blank }) {
+			return nil, fmt.Errorf("%s: no map has any value, as after a failed run; if all is dry, give one of them a depth of 0, or a level below the ground", key)
+		}
+	} else if sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
 		return nil, fmt.Errorf("%s: no map has any water; check maps.holds and the maps' marker for missing data", key)
 	}
 	return m, nil
@@ -164,6 +168,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 	if err = cmp.Or(err, l.checkHeights(r, flood.File, holds, "maps.unit", l.elevation)); err != nil {
 		return err
 	}
+	flood.blank = !slices.ContainsFunc(slices.Concat(depths, cells), func(v float64) bool { return !math.IsNaN(v) })
 	if err := cmp.Or(l.checkZeroLevels(depths, cells), l.checkSign(depths, cells)); err != nil {
 		return err
 	}
@@ -204,18 +209,21 @@ func (l *loader) checkSign(atBuildings, atCells []float64) error {
 }
 
 // checkZeroLevels refuses a map of levels that has 0 in its dry cells, if that would flood land below the datum.
-// Water that really passes the datum has more cells just above and below it than exactly at it.
+// Water that really passes the datum has some level just above it, and one just below, in about as many cells as lie exactly at it.
 func (l *loader) checkZeroLevels(atBuildings, atCells []float64) error {
 	const nearMetres = 0.11 // a map may be rounded to decimetres
-	zeros, near := 0, 0
+	counts, above, below := map[float64]int{}, 0, 0
 	for _, level := range slices.Concat(atBuildings, atCells) {
-		if level == 0 {
-			zeros++
-		} else if math.Abs(level) <= nearMetres {
-			near++
+		if !(math.Abs(level) <= nearMetres) {
+			continue
+		}
+		if counts[level]++; level > 0 {
+			above = max(above, counts[level])
+		} else if level < 0 {
+			below = max(below, counts[level])
 		}
 	}
-	if !l.holdsLevels() || zeros <= max(near, 2) {
+	if !l.holdsLevels() || counts[0] <= 2*max(min(above, below), 1) {
 		return nil
 	}
 	for row, level := range atBuildings {

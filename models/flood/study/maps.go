@@ -46,6 +46,7 @@ type MappedFlood struct {
 	Depths []float64 // in metres above each building's ground, or 0
 	Cells  []float32 // the same for each cell of the study's frame; nil for levels without a terrain
 	reach  grid.Bounds
+	blank  bool // whether every sampled cell is missing
 }
 
 // Wet returns how many buildings have water above their ground.

@@ -70,11 +70,12 @@ func TestAMapThatMissesTheTownIsRefused(t *testing.T) {
 		"10.asc: it has negative depths":         with("10.asc", flat(16, "-1")),
 		"a lies wholly apart from 10.asc":        scenario(moved(frequent, "9000"), moved(rare, "9000")),
 		"which the 100-year map 100.asc floods":  scenario(flat(16, "0"), moved(rare, "600")),
-		`scenario "x": maps: no map has any wat`: scenario(flat(16, "-9999"), flat(16, "-9999")),
+		`scenario "x": maps: no map has any val`: scenario(flat(16, "-9999"), flat(16, "-9999")),
 	})
 	// A frequent flood's map may be cut to its water, and a scenario's may be dry.
 	load(t, with("10.asc", flat(2, "1")))
 	load(t, scenario(flat(16, "0"), moved(rare, "50")))
+	load(t, scenario(flat(16, "-9999"), flat(16, "0")))
 }
 
 func TestMapsThatLeaveTheirBuildingsDryAreRefused(t *testing.T) {
@@ -190,6 +191,8 @@ func TestZerosInAMapOfLevelsFloodNoPolder(t *testing.T) {
 	if chances := load(t, polder("2", riverside)).Scenarios[0].Maps.WetChance; chances[0] == 0 || chances[10] > 0 {
 		t.Errorf("the chances of water are %v", chances[:11])
 	}
+	besideALake := func(column, _ int) float64 { return []float64{0.05, 0, 0.05}[column/7] }
+	expectRefusal(t, polder("-2", besideALake), "declare 0 as the marker")
 	sloping := func(column, _ int) float64 { return float64(column-10) / 50 }
 	if depth := load(t, polder("-2", sloping)).Scenarios[0].Maps.Floods[0].Depths[0]; depth != 2 {
 		t.Errorf("water that passes the datum is %v m deep", depth)

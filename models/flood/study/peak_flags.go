@@ -36,14 +36,15 @@ var peakFlags = []peakFlag{
 	{code: "D", meaning: "base discharge changed"},
 	{code: "E", meaning: "only the annual peak is known"},
 	{code: "F", word: "OTHERAGENCY", meaning: "from another agency"},
+	{code: "P", word: "PROVISIONAL", meaning: "provisional"},
 	{code: "R", word: "REVISED", meaning: "revised"},
 }
 
 // flagToken finds a word, or a code: old files write 2C for 2,C, and spreadsheets 5.0 for 5.
 var flagToken = regexp.MustCompile(`[A-Z]{4,}|B[DM]|[1-9A-Z]`)
 
-// noFlag is R's and Python's empty cells, and how a list starts in R, and in GDAL, which counts it.
-var noFlag = regexp.MustCompile(`^(?:NAN?$|<NA>$|NULL$|NONE$|C\(|\(\d+:)`)
+// noFlag is R's and Python's empty cells, how a list starts in R, and in GDAL, which counts it, and the status of a sound peak.
+var noFlag = regexp.MustCompile(`^(?:NAN?$|<NA>$|NULL$|NONE$|C\(|\(\d+:)|\bAPPROVED\b`)
 
 // flags reads both of the USGS's columns, since a record keeps its own when its flows are converted.
 func (r record) flags() ([][]peakFlag, error) {

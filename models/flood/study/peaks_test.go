@@ -36,6 +36,7 @@ func TestConvertedPeaksKeepTheirFlags(t *testing.T) {
 	for name, site := range map[string]brook.Site{
 		"another unit":        peakTable(api+"peak_m3s,qualifier", "%d,00060,%d,%.1f,", "1900,00060,9000,255,HISTORIC\n1950,00065,2000,57,"),
 		"a column renamed":    peakTable("year,peak_cfs,qualifier", "%[1]d,%[2]d,", "1900,9000,HISTORIC"),
+		"a status":            peakTable("year,peak_cfs,qualifier", "%[1]d,%[2]d,Approved", `1900,9000,"Provisional, Historic"`),
 		"a list as GDAL's":    peakTable(api+"qualifier", `%[1]d,00060,%[2]d,"(3:ESTIMATED,REVISED,DAYUNKNOWN)"`, "1900,00060,9000,(1:HISTORIC)"),
 		"a list as that of R": peakTable(api+"qualifier", "%[1]d,00060,%[2]d,NA", `1900,00060,9000,"c(""HISTORIC"")"`),
 	} {
