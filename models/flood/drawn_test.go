@@ -49,7 +49,7 @@ func centralLoss(flood sim.Flood, portfolio *damage.Portfolio) (loss float64) {
 func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 	t.Parallel()
 	const correlation, step = 0.5, 0.25
-	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty = false })
+	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty, f.Years = false, 15_000 })
 	scenario, gauges := &s.Scenarios[0], s.Gauges()
 	type sample struct{ chance, depth float64 }
 	var truth float64
@@ -64,7 +64,7 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 		}
 	}
 	got := run(t, s, t.TempDir(), nil).Scenarios[0]
-	if math.Abs(got.AverageAnnualLoss-truth) > z95*got.StandardError {
+	if math.Abs(got.AverageAnnualLoss-truth) > z95*got.StandardError || got.StandardError > 0.0125*truth {
 		t.Errorf("the grid gives %.0f, and the study %.0f ± %.0f", truth, got.AverageAnnualLoss, got.StandardError)
 	}
 	if !(got.Range.Low < truth && truth < got.Range.High && *got.ExpectedAnnualLoss > got.Range.Low && *got.ExpectedAnnualLoss < got.Range.High) {
@@ -87,6 +87,9 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
 		s := load(t, site, func(f *study.File) { f.Mode, f.Years, f.Flows.Sizes = mode, years, 4 })
 		results := run(t, s, t.TempDir(), nil)
+		if solved := results.Scenarios[0].FloodsSolved; mode == sim.Full && solved != s.Years {
+			t.Errorf("%d floods were solved in %d years", solved, s.Years)
+		}
 		for i, factor := range []float64{1, 1.5} {
 			maps := results.Scenarios[i].DepthMaps
 			if want := map[string]int{sim.Fast: 7, sim.Full: 4}[mode]; len(maps) != want {
@@ -108,8 +111,20 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 func TestReachesAddTheirLoss(t *testing.T) {
 	t.Parallel()
 	site := brook.Leveed().Replace("study.toml", "log_mean = 2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
-	results := run(t, load(t, site, func(f *study.File) { f.Years = 200 }), t.TempDir(), nil)
-	weak, sound := results.Scenarios[0], results.Scenarios[1]
+	s := load(t, site, func(f *study.File) { f.Years = 200 })
+	results := run(t, s, t.TempDir(), nil)
+	weak, sound, baseline := results.Scenarios[0], results.Scenarios[1], &s.Scenarios[0]
+	source, marks := chance.NewSource((&contract.Contract{Seed: s.Seed}).JobSeed()), sim.NewMarks(nil, s.Frame.Cells(), 0)
+	here := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), source, &baseline.Portfolio, marks, 1)
+	here.Simulate(0, s.Years)
+	for year, loss := range here.YearLoss {
+		if math.Abs(float64(loss)/cents-weak.yearLoss[year]) > 1+1e-3*weak.yearLoss[year] {
+			t.Errorf("year %d loses %v, but %d cents on this processor", year, weak.yearLoss[year], loss)
+		}
+	}
+	if chance := weak.WetChance[4*16+8]; chance != 1 {
+		t.Errorf("the channel is wet in %v of the years", chance)
+	}
 	// The scenario meets the same floods, so all that differs is what came through the breach.
 	reach, added := weak.Reaches[0], weak.AverageAnnualLoss-sound.AverageAnnualLoss
 	if reach.Chance == 0 || math.Abs(reach.Loss/added-1) > 1e-6 || sound.Reaches[0] != (Reach{Name: "weak"}) {

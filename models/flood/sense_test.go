@@ -29,15 +29,19 @@ func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
 
 func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
 	t.Parallel()
-	steady := func() brook.Site { return brook.New().Replace("study.toml", "duration_hours = 3", "") }
-	tidal := steady().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
-	for _, site := range []brook.Site{steady(), brook.Flashy(), brook.Coast(), tidal} {
+	tidal := func() brook.Site {
+		return brook.New().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
+	}
+	unhurried := func(site brook.Site) brook.Site { return site.Replace("study.toml", "duration_hours = 3", "") }
+	for _, site := range []brook.Site{brook.New(), tidal(), unhurried(brook.New()), unhurried(tidal()), brook.Flashy(), brook.Coast()} {
 		baseline := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
 		if len(baseline.Floods) != 80 || baseline.AverageAnnualLoss == 0 {
 			t.Errorf("%d floods lose %v", len(baseline.Floods), baseline.AverageAnnualLoss)
 		}
 		for _, flood := range baseline.Floods {
-			if !flood.Settled || math.Abs(flood.BalanceError) > 1e-5 || flood.Exited < flood.Entered/4 {
+			// Within three hours the filling has ended, though a pool may still creep up by millimetres.
+			settled := flood.Settled || flood.Hours == 3 && math.Abs(flood.Filling) <= 0.01 && flood.Rising < 0.01
+			if !settled || math.Abs(flood.BalanceError) > 1e-5 || flood.Exited < flood.Entered/4 {
 				t.Errorf("%+v", flood)
 			}
 		}

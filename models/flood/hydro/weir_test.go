@@ -84,6 +84,21 @@ func TestALeveeThatSlantsPassesAWeirsFlowWhateverItsSides(t *testing.T) {
 	}
 }
 
+// All the water must cross the shortest line that runs from wall to wall on the crest. On a wide, slanting crest that goes
+// from one edge to the other, and is shorter than either. Less than critical flow crosses it, so it is the weir's length.
+func TestAWideSlantingLeveePassesAWeirsFlowOverItsShortestLine(t *testing.T) {
+	for _, l := range []levee{{rows: 40, angle: math.Pi / 3, top: 10}, {rows: 20, angle: math.Pi / 3, top: 10}, {rows: 24, angle: math.Pi / 4, top: 8}} {
+		t.Run(fmt.Sprint(l), func(t *testing.T) {
+			t.Parallel()
+			width, cos := float64(l.rows), math.Cos(l.angle)
+			edge, shortest := width/cos, math.Hypot(width, width*math.Tan(l.angle)-l.top/cos)
+			if share := l.passes(1, -4, 1) * edge / shortest; !(math.Abs(share-1) < 0.1) {
+				t.Errorf("%.2f times a weir's flow", share)
+			}
+		})
+	}
+}
+
 // A weir's formula leaves out friction, which on so wide a crest takes a quarter of the flow.
 func TestAWideCrestHasTheHeadOfAWeirAndOfItsFriction(t *testing.T) {
 	const top, parts = 50, 5000
