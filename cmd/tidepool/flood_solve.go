@@ -187,6 +187,9 @@ func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {
 	if !one.Settled {
 		state = fmt.Sprintf("NOT SETTLED, still filling by %.1f%%, and rising by up to %.1f cm an hour", 100*one.Filling, 100*one.Rising)
 	}
+	if !one.Settled && one.Opening > one.Rising {
+		state = "NOT SETTLED, since a breach is still opening"
+	}
 	writeField(w, "after", fmt.Sprintf("%.3g hours: %s", one.Hours, state))
 	writeField(w, "water", fmt.Sprintf("%s m³ entered, %s left and %s stayed; %.2g parts in a million are not accounted for",
 		count(int(one.Entered)), count(int(one.Exited)), count(int(one.Stored)), 1e6*one.BalanceError))

@@ -39,7 +39,7 @@ type Plan struct {
 type ScenarioJobs struct {
 	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
 	Trials []*Job
-	// Flows has the even flood sizes, any extra ones, and any higher ones that its flow_factor needs. Full mode has only a few, which are checked before its years start.
+	// Flows has the even flood sizes, any extra ones, and any lower and higher ones that its flow_factor needs. Full mode has only a few, which are checked before its years start.
 	Flows []*Job
 	// Maps solves the reference floods.
 	Maps []*Job
@@ -208,13 +208,19 @@ func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs
 	if p.study.Mode == sim.Full || factor.Min == 1 && factor.Max == 1 {
 		return jobs, nil
 	}
+	var flows []float64
+	if factor.Min < 1 {
+		flows = flowsBeyond(floodsOf(jobs), ladder.Rungs, factor.Min)
+	}
 	if ladder.Highest == 0 && factor.Max > sim.Headroom {
-		flows := higherFlows(floodsOf(jobs), ladder.Rungs, factor.Max/sim.Headroom)
-		higher, err := p.solveFlows(ctx, scenario.Name+"-higher", &scenario.Site, flows)
+		flows = append(flows, flowsBeyond(floodsOf(jobs), ladder.Rungs, factor.Max/sim.Headroom)...)
+	}
+	if len(flows) > 0 {
+		beyond, err := p.solveFlows(ctx, scenario.Name+"-beyond", &scenario.Site, flows)
 		if err != nil {
 			return nil, err
 		}
-		jobs = slices.Concat(jobs, higher)
+		jobs = slices.Concat(jobs, beyond)
 	}
 	return jobs, checkLadder(p.study, scenario, jobs)
 }

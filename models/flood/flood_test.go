@@ -185,3 +185,18 @@ func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
 		t.Errorf("the scenario loses %v in floods of up to %v, and twice the river %v in up to %v", double.AverageAnnualLoss, top(double), same.AverageAnnualLoss, top(same))
 	}
 }
+
+func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
+	t.Parallel()
+	large := func() brook.Site { return brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 2.7") }
+	dammed := run(t, load(t, large().Append("study.toml", "[[scenario]]\nname = 'dam'\nflow_factor = 0.1\n"), nil), t.TempDir(), nil).Scenarios[1]
+	same := run(t, load(t, large().Replace("study.toml", "log_mean = 2.7", "log_mean = 1.7"), nil), t.TempDir(), nil).Scenarios[0]
+	if math.Abs(dammed.AverageAnnualLoss/same.AverageAnnualLoss-1) > 0.03 {
+		t.Errorf("the scenario loses %v, and a tenth of the river %v", dammed.AverageAnnualLoss, same.AverageAnnualLoss)
+	}
+	for cell, want := range same.WetChance {
+		if math.Abs(dammed.WetChance[cell]-want) > 0.06 {
+			t.Fatalf("cell %d is wet with a chance of %v, want %v", cell, dammed.WetChance[cell], want)
+		}
+	}
+}

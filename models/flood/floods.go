@@ -88,12 +88,16 @@ func bend(low, middle, high solved) (cubicMetres float64) {
 	return cubicMetres
 }
 
-// higherFlows goes on from the top of a ladder of some rungs, in about its own steps, to a multiple of that top.
-func higherFlows(floods []solved, rungs int, multiple float64) (flows []float64) {
-	top := floods[len(floods)-1].flow()
-	steps := math.Ceil(float64(float64(rungs)*portable.Log(multiple)) / portable.Log(max(top/floods[0].flow(), multiple)))
+// flowsBeyond goes on from one end of a ladder of some rungs, in about its own steps, to a multiple of that end.
+func flowsBeyond(floods []solved, rungs int, multiple float64) (flows []float64) {
+	bottom, top := floods[0].flow(), floods[len(floods)-1].flow()
+	end, distance := top, math.Abs(portable.Log(multiple))
+	if multiple < 1 {
+		end = bottom
+	}
+	steps := math.Ceil(float64(float64(rungs)*distance) / max(portable.Log(top/bottom), distance))
 	for step := 1.0; step <= steps; step++ {
-		flows = append(flows, top*portable.Pow(multiple, step/steps))
+		flows = append(flows, end*portable.Pow(multiple, step/steps))
 	}
 	return flows
 }

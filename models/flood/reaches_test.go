@@ -64,7 +64,11 @@ reach = [
   { name = "inner", ends = [[350, 150], [150, 150]], fragility = [[0.5, 0], [0.6, %v]], breach_width = 50 },
 ]
 `, chance)).Append("series.csv", "hours,storm_m\n0,-1.5\n6,2.5\n12,-1.5\n15,-1.5\n")
-		return run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
+		got := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
+		if outer, inner := got.Reaches[0].Loss, got.Reaches[1].Loss; outer <= 0 || inner <= 0 || math.Abs((outer+inner)/got.AverageAnnualLoss-1) > 0.001 {
+			t.Errorf("the town's %v came through both reaches, which have %v and %v", got.AverageAnnualLoss, outer, inner)
+		}
+		return got.AverageAnnualLoss
 	}
 	if sure, rare := loss(1), loss(0.0001); !(math.Abs(rare/0.0001/sure-1) < 0.02) {
 		t.Errorf("the town loses %v behind a dike that always fails, and %v behind one that does so once in 10,000 times", sure, rare)
@@ -97,5 +101,32 @@ breach_width = 200
 	}
 	if label := got.YearsJob().Label; label != "baseline-deeper1" {
 		t.Errorf("the last job is %s", label)
+	}
+}
+
+func TestAFloodGoesOnUntilItsBreachHasOpened(t *testing.T) {
+	t.Parallel()
+	with := func(duration string, breachHours int) (*Results, error) {
+		site := townAndMeadow(4, 0.5, 40).Replace("study.toml", "duration_hours = 6", duration).Append("study.toml", fmt.Sprintln("breach_hours =", breachHours))
+		return Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+	}
+	quick, err := with("", 1)
+	slow, slowErr := with("", 24)
+	if err != nil || slowErr != nil {
+		t.Fatal(err, slowErr)
+	}
+	if got, want := slow.Scenarios[0].AverageAnnualLoss, quick.Scenarios[0].AverageAnnualLoss; !(math.Abs(got/want-1) < 0.02) {
+		t.Errorf("the town loses %v through a slow breach, and %v through a quick one", got, want)
+	}
+	if _, err := with("duration_hours = 6", 24); err == nil || !strings.Contains(err.Error(), "a breach is still opening") {
+		t.Errorf("floods that end first: %v", err)
+	}
+}
+
+func TestAReachIsNotBlamedForLandThatItsWaterNeverReaches(t *testing.T) {
+	t.Parallel()
+	got := run(t, load(t, townAndMeadow(4, 0.3, 40).Append("study.toml", meadow), nil), t.TempDir(), nil).Scenarios[0]
+	if town, meadow := got.Reaches[0], got.Reaches[1]; meadow.Chance == 0 || meadow.Loss != 0 || math.Abs(town.Loss/got.AverageAnnualLoss-1) > 1e-6 {
+		t.Errorf("the town loses %v, through %+v", got.AverageAnnualLoss, got.Reaches)
 	}
 }

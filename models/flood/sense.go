@@ -25,14 +25,16 @@ type Flood struct {
 	// other flood, it is the share by which its highest water was still growing in an hour.
 	Filling float64 `json:"filling"`
 	// Rising is how fast the water was still rising where it did so most, in metres an hour. Settled is under 1% and 5 mm.
-	Rising  float64 `json:"rising_m_h"`
+	Rising float64 `json:"rising_m_h"`
+	// Opening is the metres that a breach had yet to deepen, under water that it still held back.
+	Opening float64 `json:"opening_m,omitempty"`
 	Settled bool    `json:"settled"`
 }
 
 // balances returns those of some jobs' floods.
 func balances(s *study.Study, jobs ...*Job) (floods []Flood) {
 	for _, b := range readBalances(jobs...) {
-		floods = append(floods, Flood{b.size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Rising, b.Settled()})
+		floods = append(floods, Flood{b.size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Rising, b.Opening, b.Settled()})
 	}
 	return floods
 }
@@ -138,6 +140,10 @@ func unsettled(s *study.Study, scenario *study.Scenario, which string, flood siz
 	where := fmt.Sprintf("is rising by %.1f cm an hour near %s", 100*flood.Rising, s.Place(row*s.Frame.Columns+column))
 	if deepest != "" {
 		where = deepest + " and " + where
+	}
+	if flood.Opening > flood.Rising {
+		sign, where = "a breach is still opening", fmt.Sprintf("has yet to cut %.2f m deeper", flood.Opening)
+		remedy += ", or lower breach_hours"
 	}
 	return fmt.Errorf("%s: the %s have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water %s; %s",
 		scenario.Name, which, flood.Seconds/3600, flood.size/s.Flow.SI, s.Flow.Name, sign, where, remedy)

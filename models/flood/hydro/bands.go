@@ -67,7 +67,11 @@ func (f *Flood) pass(first, steps int) {
 			} else if b.checked {
 				f.surveyBand(b, s.takeMarked(b))
 			}
-			f.step(b, first, step)
+			if f.river.Steady {
+				f.step(b, first, step)
+			} else {
+				f.stepWatching(b, first, step, step == steps-1)
+			}
 			if since := step%stepsPerLook + 1; since == stepsPerLook || step == steps-1 {
 				f.look(b, f.Seconds+float64(first+step+1-since)*s.dt, float64(since)*s.dt)
 			}

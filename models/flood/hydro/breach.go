@@ -27,10 +27,30 @@ func (b *Breach) drive(s *solver, links []link, state *Failure, now float64) {
 		state.Failed, state.At = state.Load > b.Strength, now
 		return
 	}
-	open := min((now-state.At)/b.Seconds, 1)
+	open := b.open(state, now)
 	width, sill := open*b.Width/float64(len(links)), b.Crest+open*(b.Bottom-b.Crest)
 	for i := range links {
 		s.drive(&links[i], 0, func(high, low float64, _ bool) (flow, area float64) { return weir(width, high-sill, low-sill) })
+	}
+}
+
+// open returns how far a breach that has failed has opened, from 0 to 1.
+func (b *Breach) open(state *Failure, now float64) float64 { return min((now-state.At)/b.Seconds, 1) }
+
+// measureOpening finds the change that is still to come through the breaches. No water may be moving yet.
+func (f *Flood) measureOpening() {
+	f.Opening = 0
+	for i := range f.Breaches {
+		b, ends := &f.river.Breaches[i], f.structures.breaches[i][0]
+		if !f.Breaches[i].Failed {
+			continue
+		}
+		high, low := ends.from, ends.to
+		if f.solver.level(low) > f.solver.level(high) {
+			high, low = low, high
+		}
+		heldBack := f.solver.level(high) - max(low.bed+float64(f.highest[low.at]), b.Bottom)
+		f.Opening = max(f.Opening, min(heldBack, (1-b.open(&f.Breaches[i], f.Seconds))*(b.Crest-b.Bottom)))
 	}
 }
 

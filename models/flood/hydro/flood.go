@@ -34,6 +34,8 @@ type Balance struct {
 	// Rising is how fast the water was still rising where it did so most, in metres an hour, and RisingAt is a cell there.
 	Rising   float64
 	RisingAt int
+	// Opening is the most metres that a breach had yet to deepen, under water that it still held back.
+	Opening float64
 }
 
 // Lost returns the water that is not accounted for, as a share of what entered.
@@ -43,7 +45,10 @@ func (b Balance) Lost() float64 { return (b.Entered - b.Exited - b.Stored) / max
 func (b Balance) Settled() bool { return b.Unrest() <= 1 }
 
 // Unrest returns how many times faster a flood was still changing than one that has just settled.
-func (b Balance) Unrest() float64 { return max(math.Abs(b.Filling)/settledShare, b.Rising/settledRise) }
+// What a breach has yet to deepen counts as an hour's rise.
+func (b Balance) Unrest() float64 {
+	return max(math.Abs(b.Filling)/settledShare, max(b.Rising, b.Opening)/settledRise)
+}
 
 // Flood is one run of a River.
 type Flood struct {
@@ -62,6 +67,7 @@ type Flood struct {
 	pace    pace
 	land    float64 // the area that rain falls on, once some is about to
 	bands   []band
+	bores   bores
 
 	structures structures
 }
@@ -75,7 +81,7 @@ func (r *River) Flood(size float64) *Flood {
 	s := newSolver(r.Terrain, r.Settings)
 	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{front: 1}}
 	if !r.Steady {
-		f.highest = make([]float32, len(s.depth))
+		f.highest, f.bores.before = make([]float32, len(s.depth)), make([]float32, len(s.depth))
 	}
 	if r.Watch.Seconds > 0 {
 		f.fastest = make([]float32, len(s.depth))
@@ -124,6 +130,7 @@ func (f *Flood) runUntil(end float64) {
 		f.advance(end)
 	}
 	f.measureRise(gauges, f.Seconds-before.Seconds)
+	f.measureOpening()
 	if entered := f.Entered - before.Entered; f.river.Steady {
 		f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
 	} else {
@@ -139,7 +146,12 @@ func (f *Flood) advance(end float64) {
 	if f.river.Steady && f.Seconds >= firstWaves {
 		slowed = slowedWaves
 	}
-	s.dt = s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size), slowed)
+	f.planForBores()
+	soon := f.Seconds + f.pace.seconds()
+	if f.bores.running { // an inflow may be about to start
+		soon = max(soon, f.Seconds+s.dt)
+	}
+	s.dt = s.stableStep(f.edges.expectedDepth(soon, f.size), slowed)
 	steps := f.pace.next(s.dt, s.settings.Alpha*s.terrain.CellSize/s.dt)
 	next := f.Seconds + float64(steps)*s.dt
 	if next >= end {
@@ -158,10 +170,17 @@ func (f *Flood) advance(end float64) {
 		f.edges.follow(f.Seconds+float64(done)*s.dt, s.dt, count, f.size)
 		if f.edges.wetsDryCell(count - 1) {
 			f.pace.restart() // or a tower of water would stand there by the next survey
+			if !f.river.Steady && !f.bores.running {
+				f.bores.seen = true // an abrupt inflow would overshoot before its bore showed
+				continue
+			}
 		}
 		f.pass(done, count)
 		f.edges.account(&f.Balance)
 		f.pace.follow(count, float64(s.fastest), s.waiting)
+		if f.bores.seen && !f.bores.running {
+			f.pace.restart()
+		}
 		done += count
 		f.watch(f.Seconds + float64(done)*s.dt)
 	}

@@ -59,7 +59,7 @@ func (r *River) lowestWay(to []int) (way []int) {
 			slices.Reverse(way)
 			return way
 		}
-		r.Terrain.neighbours(cell, func(near int) {
+		r.Terrain.Neighbours(cell, func(near int) {
 			if cameFrom[near] == 0 {
 				cameFrom[near] = int32(1 + cell)
 				heap.Push(front, near)
@@ -74,7 +74,7 @@ func (t *Terrain) borderBelow(start int, level float64) (border []int) {
 	seen := map[int]bool{start: true}
 	for queue := []int{start}; len(queue) > 0; queue = queue[1:] {
 		sides := 0
-		t.neighbours(queue[0], func(near int) {
+		t.Neighbours(queue[0], func(near int) {
 			if sides++; t.Bed[near] < level && !seen[near] {
 				seen[near], queue = true, append(queue, near)
 			}

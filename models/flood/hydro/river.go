@@ -47,7 +47,7 @@ func (t *Terrain) Below(level float64, from []int) []bool {
 	for len(front) > 0 {
 		cell := front[len(front)-1]
 		front = front[:len(front)-1]
-		t.neighbours(cell, func(near int) {
+		t.Neighbours(cell, func(near int) {
 			if sill, _ := t.sill(cell, near); sill < level {
 				reach(near)
 			}
@@ -56,8 +56,8 @@ func (t *Terrain) Below(level float64, from []int) []bool {
 	return below
 }
 
-// neighbours visits the cells that share a face with one, but for walls.
-func (t *Terrain) neighbours(cell int, visit func(near int)) {
+// Neighbours visits the cells that share a face with one, but for walls.
+func (t *Terrain) Neighbours(cell int, visit func(near int)) {
 	column := cell % t.Columns
 	for _, near := range [...]struct {
 		cell   int

@@ -7,7 +7,7 @@
 //	∂u/∂t = −g·S − g·n²·|velocity|·u ÷ h^(4/3),  and its flow per unit width is u·h.
 //
 // The velocity includes the part along the face, so a river is as rough across the grid as
-// along it. Friction is solved implicitly, and nothing is smoothed. So the time step is absent
+// along it. Friction is solved implicitly, and nothing but a bore is smoothed. So the time step is absent
 // from a steady flood's equations, and the way there converges as the step shrinks.
 // [Face] says how a step in the bed eases that friction, and how a crest acts as a weir.
 //
@@ -144,7 +144,7 @@ func groundOf(ground vec.Plane, block, axis int) vec.Plane {
 
 // FloodBytes returns the most memory that a flood takes, with its terrain and all that is read from it.
 func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
-	const planes, blockLists, bedAndOutputs = 10, 6, 24
+	const planes, blockLists, bedAndOutputs = 11, 6, 24
 	perPlace := 4*planes + 4*2*(faceLength+groundLength)/vec.Lanes + blockLists + bedAndOutputs
 	if withRoughness {
 		perPlace += 16

@@ -273,7 +273,7 @@ func (t *Terrain) Surface(cell int, depth func(cell int) float64) Surface {
 	var rises [2][]float64
 	var room [2][2]float64
 	rises[eastward], rises[southward] = room[eastward][:0], room[southward][:0]
-	t.neighbours(cell, func(near int) {
+	t.Neighbours(cell, func(near int) {
 		sill, crest := t.sill(cell, near)
 		if level := t.Bed[near] + depth(near); !crest && level > sill && s.level > sill {
 			rise, axis := level-s.level, eastward

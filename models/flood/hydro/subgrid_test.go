@@ -154,27 +154,35 @@ func TestASubgridCarriesEachRoughnessAndAllTheRain(t *testing.T) {
 	}
 }
 
-// Under rain, a torrent may break into waves on cells that hide its channel.
+// rainyValley is valley under a storm, and so is read at its highest.
+func rainyValley(seed uint64) (hydro.River, float64) {
+	river, flow := valley(seed)
+	river.Steady, river.Rain = false, hydro.Series{{}, {Seconds: river.Seconds / 2, Base: 0.08 / 3600}, {Seconds: river.Seconds}}
+	return river, flow
+}
+
+func apartAtAThirdOfTheStep(river hydro.River, parts int, flow float64) (metres float64, _ *hydro.Flood) {
+	flood, depth := floodOn(river, parts, flow)
+	river.Settings.Alpha /= 3
+	_, finer := floodOn(river, parts, flow)
+	for cell := range river.Terrain.Bed {
+		if depth(cell) > 0 && finer(cell) > 0 { // a hollow is wet or dry all at once
+			metres = max(metres, math.Abs(depth(cell)-finer(cell)))
+		}
+	}
+	return metres, flood
+}
+
 func TestValleysAndStormsAreStableInAnySubgrid(t *testing.T) {
 	for seed := range uint64(*valleys) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			river, flow := valley(seed)
 			if seed%2 == 0 {
-				river.Steady, river.Rain = false, hydro.Series{{}, {Seconds: river.Seconds / 2, Base: 0.08 / 3600}, {Seconds: river.Seconds}}
+				river, flow = rainyValley(seed)
 			}
 			parts := 2 + int(seed/2%4)
-			flood, depth := floodOn(river, parts, flow)
-			river.Settings.Alpha /= 3
-			_, finer := floodOn(river, parts, flow)
-			apart := 0.0
-			for cell := range river.Terrain.Bed {
-				if depth(cell) > 0 && finer(cell) > 0 { // a hollow is wet or dry all at once
-					apart = max(apart, math.Abs(depth(cell)-finer(cell)))
-				}
-			}
-			torrent := math.Sqrt(river.Outlets[0].Slope)/river.Settings.Manning > 3
-			if !(apart < 0.05 || torrent && !river.Steady && apart < 0.3) || math.Abs(flood.Lost()) > 1e-5 {
+			if apart, flood := apartAtAThirdOfTheStep(river, parts, flow); !(apart < 0.05) || math.Abs(flood.Lost()) > 1e-5 {
 				t.Errorf("%.4f m apart at a third of the step on cells of %d, with %+v", apart, parts, flood.Balance)
 			}
 		})

@@ -11,7 +11,7 @@ import (
 
 // The lengths of rows of BalanceOutput and TilesOutput. The grid is cut into Tiles × Tiles.
 const (
-	BalanceLength = 9
+	BalanceLength = 10
 	TilesLength   = Tiles * Tiles
 	Tiles         = 16
 )
@@ -123,12 +123,12 @@ func ReadGrid(data []byte, cell int) float64 {
 func (f Flood) BalanceRow() []float64 { return balanceRow(f.Size, f.Balance) }
 
 func balanceRow(size float64, b hydro.Balance) []float64 {
-	return []float64{b.Unrest(), size, b.Seconds, b.Entered, b.Exited, b.Stored, b.Filling, b.Rising, float64(b.RisingAt)}
+	return []float64{b.Unrest(), size, b.Seconds, b.Entered, b.Exited, b.Stored, b.Filling, b.Rising, float64(b.RisingAt), b.Opening}
 }
 
 // ReadBalance undoes BalanceRow.
 func ReadBalance(row []float64) (size float64, balance hydro.Balance) {
-	return row[1], hydro.Balance{Seconds: row[2], Entered: row[3], Exited: row[4], Stored: row[5], Filling: row[6], Rising: row[7], RisingAt: int(row[8])}
+	return row[1], hydro.Balance{Seconds: row[2], Entered: row[3], Exited: row[4], Stored: row[5], Filling: row[6], Rising: row[7], RisingAt: int(row[8]), Opening: row[9]}
 }
 
 // FullestCell returns the middle of the tile that holds the most water.

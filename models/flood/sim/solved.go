@@ -58,7 +58,7 @@ func (s *Solved) Simulate(first, count uint64) {
 		for failed := range failures {
 			s.Floods++
 			ifFailed := s.price(failed.outcome)
-			s.blame(failed.outcome, addFailure(expected, ifHeld, ifFailed, failed.chance))
+			s.blame(held, failed.outcome, addFailure(expected, ifHeld, ifFailed, failed.chance))
 			s.Unrest.addFailure(failed)
 			if failed.own {
 				own, losses = failed.outcome, ifFailed
@@ -84,11 +84,12 @@ func (s *Solved) Simulate(first, count uint64) {
 	}
 }
 
-// addFailure adds to each building's mean loss what a failure of some chance changes, and returns the sum of that.
-func addFailure(means, held, failed []int64, chance float64) (added int64) {
+// addFailure adds to each building's mean loss what a failure of some chance changes, and returns those changes.
+func addFailure(means, held, failed []int64, chance float64) []int64 {
+	added := make([]int64, len(held))
 	for building, cents := range held {
-		change := int64(math.Round(chance * float64(failed[building]-cents)))
-		means[building], added = means[building]+change, added+change
+		added[building] = int64(math.Round(chance * float64(failed[building]-cents)))
+		means[building] += added[building]
 	}
 	return added
 }
@@ -111,19 +112,6 @@ func (s *Solved) price(flood outcome) []int64 {
 		}
 	}
 	return cents
-}
-
-// blame shares what failures add to a year's loss among the reaches that failed, by the most that flowed through each.
-func (s *Solved) blame(flood outcome, cents int64) {
-	all := 0.0
-	for _, breach := range flood.breaches {
-		all += breach.Peak
-	}
-	for reach, breach := range flood.breaches {
-		if breach.Peak > 0 {
-			s.ReachLoss[reach] += int64(math.Round(float64(cents) * breach.Peak / all))
-		}
-	}
 }
 
 // packBands says for each peak how many of the record's marks it passes, in a byte.

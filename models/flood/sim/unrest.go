@@ -20,7 +20,7 @@ const (
 
 // Excess returns how fast a flood was still changing, in times what a study's may on average.
 func Excess(b hydro.Balance) float64 {
-	return max(math.Abs(b.Filling)/mostFilling, b.Rising/mostRising)
+	return max(math.Abs(b.Filling)/mostFilling, max(b.Rising, b.Opening)/mostRising)
 }
 
 // Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled.
