@@ -6,8 +6,8 @@
 
 **Cause.** An unreleased rule ran a split block again in a small pool, and set its earlier votes aside.
 
-**Fix.** The rule was undone.
+**Fix.** The rule was undone. [A later one](bug-small-pools-wait-or-fail.md) sets no vote aside.
 
-**Cost.** [Small noisy pools still fail some jobs](bug-small-pools-wait-or-fail.md).
+**Cost.** None.
 
-**Test.** `bugs/fixed/rerun-erases-vouched-dissent.py`, on real processes.
+**Test.** `rerun-keeps-dissent.txt`, and `bugs/fixed/rerun-erases-vouched-dissent.py`, on real processes.

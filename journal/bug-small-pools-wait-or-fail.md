@@ -1,15 +1,22 @@
-# Small pools wait or fail
+# Small pools waited or failed
 
-Earlier work knew that three noisy machines fail 6 first jobs in 311, and left seed 4 out of a test for it ([noisy-fleets](noisy-fleets.md)). One slip also stops a `strict` job of three owners. The bug stays open.
+**Found by** earlier work ([noisy-fleets](noisy-fleets.md)), which left seed 4 out of a test for it.
 
-**Cause.** A vote is final, so once all have voted without a winner, only a new owner can help.
+**How it showed.** Three noisy machines failed 6 first jobs in 311. One slip stopped a `strict` job of three owners, and so did a catch in any other job. After a ban among three, `check-seal` said for ever to ask again later.
 
-**What we tried.** In a pool of up to four owners, the leader had such a block run again, up to three times (a6b117c). All 311 jobs then ended rightly.
-But the old votes were made void, and a model tester showed on real processes that three fast liars then sealed 8 jobs of 8 against a vouched machine.
+**Cause.** A vote was final, so once all had voted without a winner, only a new owner could help. A probation needed an accepted block, which a `strict` job of three cannot have while one is caught. And no closing could end a recheck.
 
-We mended that (c86a86a): an old vote counted against other answers until its own worker replaced it. The tester's script passed, all 311 jobs still ended, and 3,000 small pools with liars sealed nothing wrong.
-Nobody else had time to test it, and a failed job is a lesser bug than a wrong seal, so both commits are reverted. They are the place to start.
+**What failed.** We first had such a block run again with its old votes void (a6b117c). [Three fast liars then sealed their answer against a vouched machine](bug-rerun-erases-vouched-dissent.md), and it was undone.
 
-**What stayed.** `FuzzAgents` found meanwhile that a replaced first vote was listed twice for a noisy fleet's doubts, but once after a restart, so that coordinators' digests differed. The list now has each block once.
+**Fix.**
 
-A recheck also waits for a third owner, since two who uphold a sealed answer may be the banned one's friends. Packages `fleetsim` and `pool` each have a `TestKnownBug_small_pools_wait_or_fail`, for the failed job and for the recheck.
+- A rerun voids nothing. Each voter is drawn once more, and if it then gives another answer, that replaces its own vote. A worker that has served its probation may cast a void vote again. A leader tries three reruns, in pools of up to four owners.
+- In a `strict` job, a probation can be served on a block where two owners agree and nobody dissents.
+- A closing can end a recheck if no other answer was ever given and nobody else in the pool could vote. Its backers may be the banned one's friends, so it lasts only until a new owner joins.
+
+**Cost.** A lasting fault among three costs a `strict` job four times the runs before it waits. A worker that takes a vote back is not caught for it.
+Three machines that are wrong on one run in five now often end a job rightly, so the test that wants a failure has one in two.
+
+**What still waits,** as `status` or `check-seal` says: a `strict` job or its recheck without three owners who agree, and a recheck by two of a block that had a dissent. Each lacks a quorum, and goes on when an owner joins.
+
+**Tests.** `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, `recheck-after-dissent.txt`, `TestTheTwoOwnersWhoAreLeftEndARecheck`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.

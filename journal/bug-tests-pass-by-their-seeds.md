@@ -14,7 +14,7 @@ The other limits lie within the spread of the seeds. Each old limit is kept in `
 | `TestUpsetsCostLittle` | 2.6, which liars pass when they spend the job's risk budget | 2.6 without liars, and right results with them, on seeds 1 and 8 |
 | `TestALeaderThatKeepsUpCutsNoLargerBlocks` | 98% single votes, where 4 seeds give about 97.5% | Unchanged |
 
-A second reader judged the first three less strict than they were. `TestATinyNoisyPoolEndsItsFirstJob` still leaves out seed 4: see [small pools](bug-small-pools-wait-or-fail.md).
+A second reader judged the first three less strict than they were. `TestATinyNoisyPoolEndsItsFirstJob` has seed 4 again: see [small pools](bug-small-pools-wait-or-fail.md).
 
 We read the change that made three tests of `models/flood` serial (daa3a65). It removes only `t.Parallel`, and they assert what they did. 929f4d0, 1a8bb4c and c78b36a change inputs, or skip under the race detector, and drop no assertion.
 We did not check the tests that 2f805f0 removed with their code.

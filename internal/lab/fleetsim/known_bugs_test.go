@@ -27,15 +27,6 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	}
 }
 
-// Two of the three machines slip on one block. Package pool has a test of the same name, for a recheck.
-func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
-	for seed := range int64(160) {
-		if j, failure := noisyJob(3, 1000, 0.002, seed); !j.Done() {
-			t.Fatalf("with seed %d, the job did not end: %q", seed, failure)
-		}
-	}
-}
-
 // These limits hold on some seeds only.
 func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
 	for _, seed := range []int64{1, 7, 8} {

@@ -29,7 +29,7 @@ func noisyJob(agents int, shards uint64, noise float64, seed int64) (j *Job, fai
 
 func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
 	t.Parallel()
-	for agents, seeds := range map[int][]int64{3: {0, 1, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
+	for agents, seeds := range map[int][]int64{3: {0, 1, 4, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
 		for _, seed := range seeds {
 			if j, failure := noisyJob(agents, 1000, 0.002, seed); !j.Done() || j.Wrong {
 				t.Errorf("%d agents, seed %d: done %v, wrong %v, failure %q", agents, seed, j.Done(), j.Wrong, failure)
@@ -40,9 +40,16 @@ func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
 
 func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
 	t.Parallel()
-	for agents, noise := range map[int]float64{3: 0.2, 6: 0.02, 30: 0.02, 40: 0.2} {
+	for agents, noise := range map[int]float64{3: 0.5, 6: 0.02, 30: 0.02, 40: 0.2} {
 		if _, failure := noisyJob(agents, 200*uint64(agents), noise, 1); !strings.Contains(failure, "wrong answers") {
 			t.Errorf("%d agents that are wrong on %g of their runs: the job fails with %q", agents, noise, failure)
 		}
+	}
+}
+
+func TestThreeMachinesThatOftenSlipEndAJobByReruns(t *testing.T) {
+	t.Parallel()
+	if j, failure := noisyJob(3, 600, 0.2, 1); !j.Done() || j.Wrong {
+		t.Errorf("done %v, wrong %v, failure %q", j.Done(), j.Wrong, failure)
 	}
 }

@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
@@ -14,7 +17,7 @@ const (
 )
 
 // probationLease gives a caught worker a block whose answer is known. That is a new one each
-// time, as they are accepted. But a job that lacks voters accepts none, and repeats the last.
+// time, as they are accepted. But a job that lacks voters accepts none, and repeats the last, or one that waits.
 func (d *Dispatcher) probationLease(a *agent) *lease {
 	if len(a.held)+len(a.uncounted) > 0 {
 		return nil
@@ -24,12 +27,19 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		if w.uncut.shards == 0 && !stuck || !d.mayTake(a, w) {
 			continue
 		}
+		serves := func(span reduce.Block) bool { return d.ledger.CanProve(w.job.Block(span), a.Worker) }
 		last, newest := a.lastProbation, ledger.BlockRef{Job: w.job, Span: w.known}
 		switch b := w.job.Block(w.known); {
 		case last != newest && b.Accepted() && b.AnswerOf(a.Worker) == nil:
 			a.lastProbation = newest
-		case last.Job != w.job || !stuck:
+		case !stuck:
 			continue
+		case last.Job != w.job || !serves(last.Span):
+			if at := slices.IndexFunc(w.firstWaiting(), func(t *task) bool { return serves(t.span) }); at >= 0 {
+				a.lastProbation = ledger.BlockRef{Job: w.job, Span: w.waiting[at].span}
+			} else if last.Job != w.job {
+				continue
+			}
 		}
 		return d.assign(a, w.list(&task{span: a.lastProbation.Span, side: true}))
 	}
@@ -37,7 +47,8 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 }
 
 func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
-	if w := l.task.work; !w.job.Block(l.span).WonBy(v) {
+	w := l.task.work
+	if b := w.job.Block(l.span); !d.ledger.Leads(b, v) && (b.Winner() == nil || !b.WonBy(v)) {
 		l.agent.restUntil = d.now + probationRest
 		w.relapses++
 	}

@@ -111,6 +111,10 @@ type Count struct {
 	OneMaker   bool
 	// Failing says that the leading answer is a failure.
 	Failing bool
+	// Upholds says that a closing would end a recheck that no job waits for.
+	Upholds bool
+	// RerunAt is where the block's last rerun is in the log, or zero.
+	RerunAt uint64
 	// Voters leaves out those who may vote anew, and First is a place among them.
 	Voters []Voter
 }
@@ -128,12 +132,17 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
+	c.Upholds, c.RerunAt = counter.upholds(b.job, b.record, c.Tally), b.record.Closing.GetRerunAt()
 	counted := c.Tally
 	for place, v := range b.record.Votes {
 		if counter.lapsed(b.job, b.record, v) {
 			continue
 		}
-		c.Voters = append(c.Voters, Voter{counter.voter(v), counted.RoleOf(votes, place), float64(v.Seconds)})
+		role := counted.RoleOf(votes, place)
+		if role != quorum.Voided && counted.Contested() && mayRecast(b.record, v) {
+			role = quorum.Uncounted
+		}
+		c.Voters = append(c.Voters, Voter{counter.voter(v), role, float64(v.Seconds)})
 		if place == counted.First {
 			c.First = len(c.Voters) - 1
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil

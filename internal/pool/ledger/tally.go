@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A voteCounter works out what the votes on a block come to. It has no state of its own, and changes none.
@@ -42,21 +41,25 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 	return votes
 }
 
-func termsOf(j *Job, b *block) quorum.Terms {
+func (counter *voteCounter) termsOf(j *Job, b *block) quorum.Terms {
 	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
-	if c := b.Closing; c != nil {
+	if c := b.Closing; c != nil && (c.Owners == 0 || int(c.Owners) == counter.Owners()) {
 		terms.Closing = quorum.Closing{Answer: c.Answer, Backers: int(c.Backers), Index: c.Index}
 	}
 	return terms
 }
 
-// countBlock lets no closing uphold a sealed answer. Nobody waits for a recheck, so it can wait
-// for another owner. Or else the friends of a banned liar would confirm their own lie for good.
-// A running job that rests on the block does wait, and takes a closing there as it would on its own blocks.
+// countBlock lets no closing uphold a sealed answer that anyone has spoken against. Its backers may be the friends of a banned liar.
 func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
-	t := quorum.Count(votes, termsOf(j, b))
-	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || counter.Awaited(j))
+	t := quorum.Count(votes, counter.termsOf(j, b))
+	t.Closable = t.Closable && (!counter.upholds(j, b, t) || len(b.Answers) == 1 && counter.RulesVersion() >= 4)
 	return t
+}
+
+// upholds reports whether the leading answer is the sealed one, in a recheck that no job waits for.
+// A running job that rests on the block takes a closing there as it would on its own blocks.
+func (counter *voteCounter) upholds(j *Job, b *block, t quorum.Tally) bool {
+	return t.Closable && j.Sealed() && b.Votes[t.First].Answer == b.Winner-1 && !counter.Awaited(j)
 }
 
 func (counter *voteCounter) tally(j *Job, b *block) tally {
@@ -92,22 +95,4 @@ func (counter *voteCounter) spotChecked(j *Job, b *block) bool {
 	binary.BigEndian.PutUint64(text[8:], b.Start)
 	counter.secret.Encrypt(text[:], text[:])
 	return binary.BigEndian.Uint64(text[:])%counter.rules.SpotCheckEvery == 0
-}
-
-// closeVote lets a block's leading answer win, since the leader has found nobody else who could vote.
-func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
-	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
-	b, _ := j.lookup(span)
-	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
-		return ErrStale
-	}
-	t := book.tally(j, b)
-	if !t.Closable || t.Reached() {
-		return ErrStale
-	}
-	book.thaw(j.pageOf(span.Start))
-	b, _ = j.lookup(span)
-	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
-	book.toReview = append(book.toReview, BlockRef{j, span})
-	return nil
 }

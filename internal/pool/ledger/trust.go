@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -156,4 +157,21 @@ func (book *workerBook) serveProbation(w *Worker, span reduce.Block, right bool)
 		w.record.Probation = book.fullProbation(w)
 	}
 	book.saveWorker(w)
+}
+
+// knownAnswer returns the place of the answer by which a worker's probation on the block is judged, or -1. A strict job
+// among three accepts nothing while one of them is caught, so there the word of the other two must do.
+func (counter *voteCounter) knownAnswer(j *Job, b *block, w *Worker) int {
+	if b.Settled && b.Accepted && voteBy(b, w) == nil {
+		return int(b.Winner) - 1
+	}
+	if t := counter.tally(j, b); j.Strict() && !t.Reached() && t.Backers >= quorum.Trusted && !t.Contested() && counter.RulesVersion() >= 4 {
+		return int(b.Votes[t.First].Answer)
+	}
+	return -1
+}
+
+// CanProve reports whether a worker can serve its probation on the block.
+func (counter *voteCounter) CanProve(b Block, w *Worker) bool {
+	return counter.knownAnswer(b.job, b.record, w) >= 0
 }

@@ -63,19 +63,23 @@ func voteBy(b *block, w *Worker) *vote {
 }
 
 // lapsed reports whether a void vote gives way to a new one by its worker. Blocks that only that worker can complete
-// would otherwise wait for ever, once its ban is lifted or a vouched machine has served its probation.
+// would otherwise wait for ever, once its ban is lifted, or it has served its probation and is vouched for or asked to rerun.
 // The vote that it was caught on stays, as the evidence.
 func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
 	w := book.voter(v)
-	return v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched()) && w.MayVote() && book.RulesVersion() >= 4 &&
-		w.verdictOn(j, spanOf(b)) < 0
+	pardoned := v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched())
+	return (pardoned || mayRecast(b, v) && !book.stands(v)) && w.MayVote() && book.RulesVersion() >= 4 && w.verdictOn(j, spanOf(b)) < 0
 }
 
 // bindingVote returns the earlier vote that keeps a new one from counting, or nil. No ticket from before a vote was voided confirms it again.
 func (book *workerBook) bindingVote(j *Job, b *block, v *schema.Vote) *vote {
 	w := book.Worker(WorkerID(v.Worker))
 	earlier := voteBy(b, w)
-	if earlier != nil && book.lapsed(j, b, *earlier) && v.Awaited && (v.Drawn == 0 || v.Drawn >= w.voidThrough()) {
+	switch {
+	case earlier == nil || !v.Awaited:
+	case book.lapsed(j, b, *earlier) && (v.Drawn == 0 || v.Drawn >= w.voidThrough()):
+		return nil
+	case mayRecast(b, *earlier) && book.stands(*earlier) && v.Drawn >= b.Closing.RerunAt && placeOf(b, v) != int(earlier.Answer):
 		return nil
 	}
 	return earlier
@@ -97,8 +101,8 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	switch {
 	case v.Probe || w.record.Banned || orUncut(b).Inherited || b == nil && !free:
 	case w.record.Probation > 0:
-		if v.Awaited && orUncut(b).Settled && b.Accepted && earlier == nil {
-			book.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
+		if known := book.knownAnswer(j, orUncut(b), w); v.Awaited && known >= 0 {
+			book.serveProbation(w, span, placeOf(b, v) == known)
 		}
 		if w.MayVote() && w.Vouched() && book.RulesVersion() >= 4 {
 			book.reviewVotesOf(w) // which have lapsed
@@ -127,7 +131,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	return newRun
 }
 
-// record adds a worker's vote on a block, in place of any that has lapsed. b is nil if it is the block's first.
+// record adds a worker's vote on a block, in place of any that it may replace. b is nil if it is the block's first.
 func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	p := j.pageOf(v.Start)
 	if b == nil {

@@ -2128,8 +2128,10 @@ type Job struct {
 	// It was stopped early, and this shorter job has taken over its first blocks.
 	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
-	FirstId       uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	ValueSerial   uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	FirstId     uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	// A recheck of it has ended by a closing.
+	RecheckClosed bool `protobuf:"varint,140,opt,name=recheck_closed,json=recheckClosed,proto3" json:"recheck_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2393,6 +2395,13 @@ func (x *Job) GetValueSerial() uint64 {
 		return x.ValueSerial
 	}
 	return 0
+}
+
+func (x *Job) GetRecheckClosed() bool {
+	if x != nil {
+		return x.RecheckClosed
+	}
+	return false
 }
 
 // The blocks of a job that must be counted again, for one of three reasons.
@@ -3370,7 +3379,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xa3\t\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xcb\t\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3409,7 +3418,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
-	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\t\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x12&\n" +
+	"\x0erecheck_closed\x18\x8c\x01 \x01(\bR\rrecheckClosedB\t\n" +
 	"\a_budget\"c\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +

@@ -17,6 +17,8 @@ const (
 	forgottenAfter, day = 3, 24 * 3600
 	// closeRetry is how many seconds a proposed closing may take to be applied.
 	closeRetry = 1
+	// A quarrel that outlasts mostReruns is no passing fault.
+	mostReruns = 3
 )
 
 // IsAbsent reports whether a block may be closed without the machine's vote.
@@ -35,23 +37,43 @@ func (j *Job) isPresent(m *Machine) bool {
 // CouldRun reports whether the machine suits the job, or may do so once it offers anything.
 func (j *Job) CouldRun(m *Machine) bool { return j.Suits(m) || !m.open && j.shows(m.Worker) }
 
-// Closing returns the command that closes the block's vote, if nobody is left who could add to it, and otherwise nil.
+// Closing returns the command that closes the block's vote or has it rerun, if nobody is left who could add to it, and otherwise nil.
 // See [quorum.Closing]. gaveUp is as in [Circumstances]. A machine that is unable to finish the block counts as absent.
 func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	j, r := b.job, b.job.referee
 	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) && !unable(m) }
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) && !gaveUp(m) }
+	rerun := b.needsRerun()
 	switch {
-	case b.closable == 0 || r.clock() < b.closeAgainAt:
+	case b.closable == 0 && !rerun || r.clock() < b.closeAgainAt:
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
-	case b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
+	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
 	case r.clock() < r.startedAt+presentFor && !b.heardEveryWorker(): // a new leader waits for machines to return
-	case b.closable >= quorum.Full || b.vouched || b.twoWillDo():
+	case (b.upholds || rerun && j.job.Sealed()) && b.awaitsAnAbsentee():
+	case rerun || b.closable >= quorum.Full || b.vouched || b.twoWillDo():
 		b.closeAgainAt = r.clock() + closeRetry
-		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied}
+		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied, Rerun: rerun}
 	}
 	return nil
+}
+
+// needsRerun reports whether no answer can win among the block's voters, but might if they ran it again.
+// In a larger pool that would give colluders another try.
+func (b *Block) needsRerun() bool {
+	l := b.job.referee.ledger
+	hasServed := func(v voter) bool { return v.role == quorum.Voided && l.Worker(v.id).MayVote() }
+	return b.closable == 0 && len(b.voters) >= quorum.Full && b.reruns < mostReruns && l.RulesVersion() >= 4 &&
+		(b.contested || slices.ContainsFunc(b.voters, hasServed)) && b.job.isSmall(func(*ledger.Worker) bool { return false }, b.voters)
+}
+
+// awaitsAnAbsentee reports whether a worker who is away or on probation may yet vote on the block. A recheck has time for that.
+func (b *Block) awaitsAnAbsentee() bool {
+	j, r := b.job, b.job.referee
+	return slices.ContainsFunc(r.ledger.Workers(), func(w *ledger.Worker) bool {
+		m := r.machine(w.ID())
+		return j.counts(w) && !b.hasHeardWorker(w) && r.remembers(w) && (m == nil || j.CouldRun(m))
+	})
 }
 
 // otherClassesAreOutvoted reports whether every machine of another class has voted on the block, and they
@@ -82,7 +104,7 @@ func (b *Block) heardEveryWorker() bool {
 // IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
 func (b *Block) IsDeadlocked() bool {
 	unheard := func(w *ledger.Worker) bool { return b.job.counts(w) && !b.hasHeardWorker(w) }
-	return b.closable == 0 && len(b.voters) >= quorum.Full && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+	return b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
 // twoWillDo reports whether two backers may close the block.
