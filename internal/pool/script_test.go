@@ -31,7 +31,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|rests-on|vouched]
-//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value]
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value] [arbiter-at-hand]
 //	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, leave WORKER…, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
@@ -258,6 +258,8 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 			v.Budget = new(uint32(number(count)))
 		case "awaited":
 			v.Awaited = true
+		case "arbiter-at-hand":
+			v.ArbiterAtHand = true
 		case "no-value":
 			v.Value = nil
 		default:

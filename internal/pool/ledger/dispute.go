@@ -19,7 +19,7 @@ func (book *jobBook) DisputedJobs() []*Job { return book.disputed }
 // To overturn the block, that answer must also outvote the sealed one's remaining
 // backers, and a small pool may not have the owners for that. Whoever relies on the
 // result must hear of it all the same. So here the sealed answer's votes are left out
-// of the count. A full quorum of owners counts even if they were drawn side by side.
+// of the count, but for vouched ones. A full quorum of owners counts even if they were drawn side by side.
 func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || book.RulesVersion() < 2 {
 		return
@@ -28,15 +28,34 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 		if answer == b.Winner-1 {
 			continue
 		}
-		votes := slices.DeleteFunc(book.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void || v.Answer != answer })
+		standing := slices.DeleteFunc(book.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void })
+		votes := slices.DeleteFunc(slices.Clone(standing), func(v quorum.Vote) bool { return v.Answer != answer })
 		owners := map[uint32]bool{}
 		for _, v := range votes {
 			owners[v.Owner] = true
+		}
+		if book.RulesVersion() >= 4 && len(owners) > 0 && isOverruled(j, standing, answer, b.Winner-1, len(owners)) {
+			continue
 		}
 		if len(owners) >= quorum.Full || quorum.Count(votes, quorum.Terms{Strict: j.Strict()}).Reached() {
 			book.disputeBlock(j, b)
 		}
 	}
+}
+
+// isOverruled reports whether the vouched machines keep an answer of so many owners from disputing the sealed one.
+// If a vouched job's own such votes are void, it waits for another, unless no vouched machine is there to give it.
+func isOverruled(j *Job, standing []quorum.Vote, answer, sealed uint32, owners int) bool {
+	vouched := map[uint32]int{}
+	for _, v := range standing {
+		if v.Vouched {
+			vouched[v.Answer]++
+		}
+	}
+	if vouched[sealed] > vouched[answer] {
+		return j.record.Order.Vouched || owners < quorum.Overrule
+	}
+	return j.record.Order.Vouched && vouched[answer] == 0 && standing[len(standing)-1].ArbiterAtHand
 }
 
 // disputeBlock marks a sealed job, and those built on it. Their results stay as they were.
