@@ -219,6 +219,20 @@ func TestARefusalAfterALostAnswerIsJudgedWithCare(t *testing.T) {
 	if err := after(http.StatusNotFound).Delete(t.Context(), "1"); err != nil {
 		t.Errorf("the job is gone, but got %v", err)
 	}
+	findsNothing := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.OnceHeader, "yes")
+		answer(http.StatusNotFound, client.Error{Message: "no such job"})(w, r)
+	}
+	if must(client.New(gateways(t, inTurn(lostLeader, findsNothing)))).Delete(t.Context(), "1") == nil {
+		t.Error("a job that never existed was deleted")
+	}
+	members := answer(http.StatusOK, client.Pool{Coordinators: []client.Coordinator{{Name: "c1"}}})
+	for name, existed := range map[string]bool{"c1": true, "c9": false} {
+		pool := must(client.New(gateways(t, inTurn(members, lostLeader, findsNothing, members))))
+		if _, err := pool.RemoveCoordinator(t.Context(), name); (err == nil) != existed {
+			t.Errorf("removing %s gave %v", name, err)
+		}
+	}
 	if _, err := after(http.StatusLocked).Submit(t.Context(), jobFile(t), client.SubmitOptions{Key: "k"}); err == nil || !strings.Contains(err.Error(), "--key k") {
 		t.Errorf("the job may have been made before the halt, but got %v", err)
 	}

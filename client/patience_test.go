@@ -58,6 +58,44 @@ func TestAFarPoolAnswersHoweverManyGatewaysItHas(t *testing.T) {
 	})
 }
 
+func TestAPoolHalfASecondAwayAnswers(t *testing.T) {
+	for gateways := 1; gateways <= 4; gateways++ {
+		for roundTrip := 299 * time.Millisecond; roundTrip < 650*time.Millisecond; roundTrip += 25 * time.Millisecond { // so that no two timers tie
+			synctest.Test(t, func(t *testing.T) {
+				if _, err := farAway(roundTrip).client([]string{"a", "b", "c", "d"}[:gateways]...).Me(t.Context()); err != nil {
+					t.Errorf("%d gateways at %v: %v", gateways, roundTrip, err)
+				}
+				time.Sleep(time.Minute)
+			})
+		}
+	}
+}
+
+// farAway opens a connection in four round trips, even if its request has given up. Another request may then take it.
+func farAway(roundTrip time.Duration) play {
+	var idle sync.Map
+	return func(r *http.Request) (int, io.Reader) {
+		trace := httptrace.ContextClientTrace(r.Context())
+		entry, _ := idle.LoadOrStore(r.Host, make(chan struct{}, 100))
+		opened := entry.(chan struct{})
+		if len(opened) == 0 {
+			time.AfterFunc(4*roundTrip, func() {
+				opened <- struct{}{}
+				trace.TLSHandshakeDone(tls.ConnectionState{}, nil)
+			})
+		}
+		select {
+		case <-opened:
+			trace.GotConn(httptrace.GotConnInfo{})
+		case <-r.Context().Done():
+		}
+		if !wait.For(r.Context(), roundTrip) {
+			return 0, nil
+		}
+		return http.StatusOK, strings.NewReader("{}")
+	}
+}
+
 func TestARequestThatMustWaitItsTurnStaysWithItsGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

@@ -129,18 +129,24 @@ func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator)
 
 // RemoveCoordinator takes a coordinator out of the group. It is refused until most of the rest hold every object.
 func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
-	return c.removeCoordinator(ctx, segment(name))
+	return c.removeCoordinator(ctx, name, false)
 }
 
 // RemoveCoordinatorAcceptingLoss is for one whose disk is gone for good. Objects that only it held
 // are lost, and those that the rest have no room for keep fewer copies.
 func (c *Client) RemoveCoordinatorAcceptingLoss(ctx context.Context, name string) (Pool, error) {
-	return c.removeCoordinator(ctx, segment(name)+query("accept_loss", true))
+	return c.removeCoordinator(ctx, name, true)
 }
 
-func (c *Client) removeCoordinator(ctx context.Context, which string) (Pool, error) {
-	// A leader that removes itself may not live to answer.
-	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + which, removes: true, lasting: true, lively: true}); err != nil {
+func (c *Client) removeCoordinator(ctx context.Context, name string, acceptLoss bool) (Pool, error) {
+	// A leader that removes itself may not live to answer, or to keep the request's id.
+	before, err := c.Pool(ctx)
+	if err != nil {
+		return Pool{}, err
+	}
+	existed := slices.ContainsFunc(before.Coordinators, func(member Coordinator) bool { return member.Name == name })
+	path := "/coordinators" + segment(name) + query("accept_loss", acceptLoss)
+	if err := c.do(ctx, request{method: http.MethodDelete, path: path, removes: existed, existed: existed, lasting: true, lively: true}); err != nil {
 		return Pool{}, err
 	}
 	return c.Pool(ctx)

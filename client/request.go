@@ -62,8 +62,11 @@ type request struct {
 	once bool
 	// lasting marks a change that may be repeated even if the pool ignores its id, since a late copy undoes no setting.
 	lasting bool
-	// removes marks a request whose repeat finds nothing, if the first had its effect.
-	removes bool
+	// removes marks a request whose repeat finds nothing, if the first had its effect and the pool did not keep its id.
+	// existed marks one that is known to have had something to remove.
+	removes, existed bool
+	// openedLate, if set, hears of a connection that has opened after its attempt was given up.
+	openedLate *atomic.Pointer[func(gateway string)]
 }
 
 // An upload is a body that each attempt reads afresh.
@@ -137,14 +140,25 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		if !way.CompareAndSwap(connecting, connected) && way.Load() == abandoned {
 			got.Conn.Close() // the caller has been told that nothing was sent
 		}
-		watchdog.Reset(silence - time.Since(began))
+		took := time.Since(began)
+		watchdog.Reset(max(silence-took, took/2)) // that took three round trips or more, and the answer takes one
 	}}
 	// Far from the pool, no gateway connects within its share. But a connection goes on being
 	// made once its attempt has been given up, so the next attempt takes the first that opens.
 	trace.TLSHandshakeDone = func(_ tls.ConnectionState, err error) {
 		if err == nil && way.Load() == abandoned {
 			c.gateway.Store(int64(slices.Index(c.config.Gateways, gateway)))
+			if r.openedLate != nil {
+				(*r.openedLate.Load())(gateway)
+			}
 		}
+	}
+	if r.openedLate != nil {
+		r.openedLate.Store(new(func(other string) {
+			if other != gateway && way.Load() == connecting {
+				cancel(errSilent)
+			}
+		}))
 	}
 	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
 		moved()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -41,6 +42,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 	if r.method != http.MethodGet && !strings.HasPrefix(r.path, "/blobs/") { // a file is the same however often it is stored
 		r.id = cryptorand.Text()
 	}
+	r.openedLate = new(atomic.Pointer[func(string)])
 	now := time.Now()
 	e := effort{request: r, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
 	for {
@@ -50,7 +52,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return c.do(ctx, r) // no earlier try has had or can have an effect
 		}
 		if got.final {
-			return e.settle(got.err)
+			return e.settle(got.err, c.remembered.Load())
 		}
 		e.record(c.config.Gateways[gateway], got)
 		if got.busy { // the leader said so, and another gateway may be frozen
@@ -140,12 +142,12 @@ func (e *effort) giveUp(err error) error {
 }
 
 // settle judges a final answer by the attempts before it.
-func (e *effort) settle(err error) error {
+func (e *effort) settle(err error, remembered bool) error {
 	refused, ok := errors.AsType[*Error](err)
 	switch {
 	case !ok || !e.uncertain:
 		return err
-	case e.removes && refused.Status == http.StatusNotFound:
+	case e.removes && (e.existed || !remembered) && refused.Status == http.StatusNotFound:
 		return nil
 	case !refused.Decides():
 		return e.giveUp(err) // it says nothing of the earlier attempts

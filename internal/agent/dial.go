@@ -33,8 +33,9 @@ const (
 var ErrNoBlob = errors.New("the pool does not offer it")
 
 var (
-	errLost     = errors.New("the connection was lost")
-	errNoResume = errors.New("the download cannot be resumed")
+	errLost         = errors.New("the connection was lost")
+	errNoResume     = errors.New("the download cannot be resumed")
+	errUnknownToken = errors.New("the gateway that answered does not know this agent")
 )
 
 // Dialer reaches gateways, which are named as host:port. [Network] is the real one.
@@ -43,7 +44,13 @@ type Dialer interface {
 	// Ready reports whether a gateway answers, and has a leader.
 	Ready(ctx context.Context, gateway string) bool
 	// Fetch is [BlobSource.FetchBlob] from one gateway.
-	Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error)
+	Fetch(ctx context.Context, gateway string, pass Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error)
+}
+
+// A Pass lets an agent download a job's files. Only its session's gateway knows the token.
+type Pass struct {
+	Token  string
+	Secret wire.CacheSecret
 }
 
 // Conn is a connection to a gateway. Close makes the other methods return.
@@ -118,8 +125,16 @@ func (n *Network) Ready(ctx context.Context, gateway string) bool {
 }
 
 // Fetch implements [Dialer].
-func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	return get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+hash.String(), token, offset)
+func (n *Network) Fetch(ctx context.Context, gateway string, pass Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	body, size, err := get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+hash.String(), pass.Token, offset)
+	if !errors.Is(err, errUnknownToken) || len(pass.Secret) == 0 {
+		return body, size, err
+	}
+	// A load balancer or DNS has led to another gateway than the session's. Any of them serves a cache.
+	if body, size, err = getEncrypted(ctx, n.client, "https://"+gateway, pass.Secret, hash, offset); errors.Is(err, ErrNoBlob) {
+		err = errUnknownToken // that one may be cut off, and the next request may reach another
+	}
+	return body, size, err
 }
 
 // get returns a file's bytes from offset on, and the size of all of it.
@@ -147,6 +162,9 @@ func get(ctx context.Context, client *http.Client, address, token string, offset
 	response.Body.Close()
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		return nil, 0, ErrNoBlob
+	}
+	if response.StatusCode == http.StatusUnauthorized && token != "" {
+		return nil, 0, errUnknownToken
 	}
 	// A proxy may ignore Range, and a partial file may be longer than its blob.
 	if offset > 0 && (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusRequestedRangeNotSatisfiable) {

@@ -30,7 +30,7 @@ func newFront(t *testing.T, handler http.HandlerFunc) front {
 }
 
 func (f front) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	return f.Fetch(ctx, f.address, "token", hash, offset)
+	return f.Fetch(ctx, f.address, Pass{Token: "token"}, hash, offset)
 }
 
 func TestARefusedConnectionNamesItsCause(t *testing.T) {

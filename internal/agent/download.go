@@ -46,11 +46,14 @@ func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 		a.mu.Lock()
 		s, welcomed := a.session, a.welcomed
 		if s != nil && !s.welcomedAt.IsZero() {
-			token := s.blobToken
+			pass := Pass{Token: s.blobToken}
 			a.mu.Unlock()
+			if shard, ok := ctx.Value(shardKey{}).(Shard); ok {
+				pass.Secret = shard.Job.frame.GetCacheSecret()
+			}
 			request, cancel := context.WithCancel(s.ctx)
 			context.AfterFunc(ctx, cancel)
-			return a.config.Dialer.Fetch(request, s.gateway, token, hash, offset)
+			return a.config.Dialer.Fetch(request, s.gateway, pass, hash, offset)
 		}
 		a.mu.Unlock()
 		select {

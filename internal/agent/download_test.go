@@ -20,7 +20,7 @@ type freezing struct {
 	frozen *string
 }
 
-func (f freezing) Fetch(ctx context.Context, gateway, _ string, _ contract.Hash, _ int64) (io.ReadCloser, int64, error) {
+func (f freezing) Fetch(ctx context.Context, gateway string, _ Pass, _ contract.Hash, _ int64) (io.ReadCloser, int64, error) {
 	if gateway == *f.frozen {
 		<-ctx.Done()
 		return nil, 0, ctx.Err()

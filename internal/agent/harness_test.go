@@ -126,7 +126,7 @@ func (w *world) Ready(_ context.Context, gateway string) bool {
 	return gateway == w.ready
 }
 
-func (w *world) Fetch(context.Context, string, string, contract.Hash, int64) (io.ReadCloser, int64, error) {
+func (w *world) Fetch(context.Context, string, Pass, contract.Hash, int64) (io.ReadCloser, int64, error) {
 	return nil, 0, ErrNoBlob
 }
 

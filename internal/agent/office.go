@@ -70,12 +70,17 @@ type officeSource struct {
 }
 
 func (s officeSource) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	body, size, err := get(ctx, s.client, s.url+wire.CachePath+s.secret.Name(hash).String(), "", offset)
+	return getEncrypted(ctx, s.client, s.url, s.secret, hash, offset)
+}
+
+// getEncrypted is [get] for a file as gateways give it to caches.
+func getEncrypted(ctx context.Context, client *http.Client, url string, secret wire.CacheSecret, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	body, size, err := get(ctx, client, url+wire.CachePath+secret.Name(hash).String(), "", offset)
 	if err != nil {
 		return nil, 0, err
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{cipher.StreamReader{S: s.secret.Stream(hash, offset), R: body}, body}, size, nil
+	}{cipher.StreamReader{S: secret.Stream(hash, offset), R: body}, body}, size, nil
 }

@@ -3,8 +3,10 @@ package api_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,10 +14,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // background runs a program until stop is called, or the test ends.
@@ -31,13 +36,22 @@ func background(t *testing.T, program string, args ...string) (stop func()) {
 	return stop
 }
 
-// startNginx runs the lines that the guide gives, and returns the cache's URL and folder.
-func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) {
-	dir, address := t.TempDir(), must(loopback.FreeAddress())
-	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/volunteering.md"))), "```nginx\n")
+// nginxLines returns the lines for nginx that a page of the manual gives, for a pool with these gateways.
+func nginxLines(page string, gateways ...string) string {
+	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/"+page))), "```nginx\n")
 	lines, _, _ = strings.Cut(lines, "```")
-	lines = strings.NewReplacer("/var/cache/tidepool", dir+"/cache", "listen 8080", "listen "+address).Replace(lines)
-	lines = regexp.MustCompile(`server \S+;`).ReplaceAllString(lines, "server "+gateway+";")
+	var servers string
+	for _, gateway := range gateways {
+		servers += "server " + gateway + "$1;"
+	}
+	return regexp.MustCompile(`server pool\.example\.org:7400(.*?);`).ReplaceAllString(lines, servers)
+}
+
+func runNginx(t *testing.T, lines, address string) (stop func()) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip("nginx is not installed")
+	}
+	dir := t.TempDir()
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		lines += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
 	}
@@ -48,18 +62,53 @@ func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) 
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	return "http://" + address, dir + "/cache", stop
+	return stop
+}
+
+// startOfficeCache returns the cache's URL and folder.
+func startOfficeCache(t *testing.T, gateway string) (url, folder string, stop func()) {
+	folder, address := filepath.Join(t.TempDir(), "cache"), must(loopback.FreeAddress())
+	lines := strings.NewReplacer("/var/cache/tidepool", folder, "listen 8080", "listen "+address).Replace(nginxLines("volunteering.md", gateway))
+	return "http://" + address, folder, runNginx(t, lines, address)
+}
+
+func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
+	p, address := startPool(t, launch.Options{Coordinators: 1, Gateways: 2}), must(loopback.FreeAddress())
+	lines := strings.Replace(nginxLines("operating.md", p.Analyst.Gateways...), "443 ssl", address, 1)
+	runNginx(t, regexp.MustCompile(`(ssl_certificate|proxy_ssl_verify|proxy_ssl_trusted).*;`).ReplaceAllString(lines, ""), address)
+	old := must(net.Dial("tcp", address))
+	defer old.Close()
+	must(io.WriteString(old, "GET "+wire.ReadyPath+" HTTP/1.0\r\n\r\n"))
+	contains(t, string(must(io.ReadAll(old))), "505 HTTP Version Not Supported")
+
+	front := http.Client{Timeout: 30 * time.Second} // left to itself, nginx waits a minute
+	for _, node := range p.Nodes {
+		if node.Role != "gateway" {
+			continue
+		}
+		must(0, syscall.Kill(node.PID, syscall.SIGSTOP))
+		t.Cleanup(func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) })
+		served := 0
+		pooltest.Eventually(t, "the other gateway served", func() bool {
+			response, err := front.Get("http://" + address + wire.ReadyPath)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if response.Body.Close(); response.StatusCode == http.StatusOK {
+				served++
+			}
+			return served == 2
+		})
+		must(0, syscall.Kill(node.PID, syscall.SIGCONT))
+	}
 }
 
 func TestAnOfficeBehindNginxFetchesAnInputOnce(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip("nginx is not installed")
-	}
 	const size, agents = 8 << 20, 4
 	p := startPool(t, smallPool(0))
 	office, link := p.analyst.behindRelay()
 	gateway := office.Config().Gateways[0]
-	url, folder, stopNginx := startNginx(t, gateway)
+	url, folder, stopNginx := startOfficeCache(t, gateway)
 	p.operator.refused("must be a URL", "invite", "create", "office", "--cache", "cache.example.org:8080")
 	word := strings.TrimSpace(p.operator.run("invite", "create", "office", "--uses", "10", "--owner-each", "--gateway", gateway, "--cache", url))
 	for range agents {

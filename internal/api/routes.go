@@ -25,7 +25,9 @@ type handler = func(*server, *call) (any, error)
 func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
 	return func(s *server, c *call) (any, error) {
 		var body T
-		if err := c.decode(maxJSONBytes, &body); err != nil {
+		stop := c.showLife() // a long body takes seconds on a slow link
+		err := c.decode(maxJSONBytes, &body)
+		if stop(); err != nil {
 			return nil, err
 		}
 		return serve(s, c, body)

@@ -127,7 +127,10 @@ type outbox struct{ *reign }
 
 func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
 	s := o.sessionOf(worker)
-	s.link.announce(o.ledger.Job(lease.Job))
+	j := o.ledger.Job(lease.Job)
+	for _, l := range o.links { // a load balancer may take the agent's downloads to any of them
+		l.announce(j)
+	}
 	frame := s.frame()
 	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
 }

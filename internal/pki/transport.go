@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 // NewTransport returns a transport to gateways, whose certificates config checks. It goes through
@@ -17,16 +19,13 @@ func NewTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 		transport.Proxy = http.ProxyFromEnvironment
 		proxy, _ = transport.Proxy(&http.Request{URL: &url.URL{Scheme: "https", Host: "gateway.invalid"}})
 	}
-	if proxy == nil || proxy.Scheme != "https" {
-		return transport
-	}
-	// The transport would hold the proxy's own certificate to the pool's pin.
-	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		dialer := tls.Dialer{Config: config} // a gateway that NO_PROXY names
-		if address == net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")) {
-			dialer.Config = ClientTLS(WebPKI)
+	transport.DialContext = new(net.Dialer).DialContext
+	transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		// The transport would hold the proxy's own certificate to the pool's pin.
+		if proxy != nil && proxy.Scheme == "https" && address == net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")) {
+			return race.DialTLS(ctx, transport.DialContext, ClientTLS(WebPKI), address)
 		}
-		return dialer.DialContext(ctx, network, address)
+		return race.DialTLS(ctx, transport.DialContext, config, address)
 	}
 	return transport
 }

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 const (
@@ -30,9 +32,6 @@ const (
 	// officePatience is short, since a laptop that has left its office never gets an answer.
 	officePatience = 3 * time.Second
 )
-
-// errNoWay is a source of proxies that named none, or none that is new.
-var errNoWay = errors.New("there is no such way")
 
 // A Network is a machine's ways out. It counts the bytes that its transports move.
 type Network struct {
@@ -108,13 +107,11 @@ type success struct {
 	at     time.Time
 }
 
-type attempt func(context.Context) (net.Conn, error)
-
 func (f *finder) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	s := &search{finder: f, address: address}
-	var attempts []attempt
+	var attempts []race.Attempt
 	last, chosen := f.last.Load(), f.Proxy()
 	fresh := last != nil && time.Since(last.at) < remembered && last.chosen == fmt.Sprint(chosen)
 	if fresh {
@@ -123,7 +120,7 @@ func (f *finder) dial(ctx context.Context, _, address string) (net.Conn, error) 
 	if chosen != nil {
 		attempts = append(attempts, s.through(way{proxy: chosen}))
 	}
-	conn, err := race(ctx, append(attempts, s.throughAny(f.configured, false), s.throughAny(f.discovered, true), s.through(way{})))
+	conn, err := race.First(ctx, headStart, append(attempts, s.throughAny(f.configured, false), s.throughAny(f.discovered, true), s.through(way{})))
 	if err != nil {
 		return nil, err
 	}
@@ -146,20 +143,20 @@ type routedConn struct {
 	way way
 }
 
-func (s *search) throughAny(find source, discovered bool) attempt {
+func (s *search) throughAny(find source, discovered bool) race.Attempt {
 	return func(ctx context.Context) (net.Conn, error) {
-		var attempts []attempt
+		var attempts []race.Attempt
 		for _, proxy := range find(ctx, s.address) {
 			attempts = append(attempts, s.through(way{proxy, discovered}))
 		}
-		return race(ctx, attempts)
+		return race.First(ctx, headStart, attempts)
 	}
 }
 
-func (s *search) through(w way) attempt {
+func (s *search) through(w way) race.Attempt {
 	return func(ctx context.Context) (net.Conn, error) {
 		if _, again := s.tried.LoadOrStore(fmt.Sprint(w.proxy, w.discovered), true); again {
-			return nil, errNoWay
+			return nil, race.ErrNoWay
 		}
 		if file, ok := pacAddress(w.proxy); ok {
 			return s.throughPAC(ctx, w, file)
@@ -168,10 +165,7 @@ func (s *search) through(w way) attempt {
 		if w.discovered {
 			account = noAccount
 		}
-		conn, err := tunnel(ctx, w.proxy, s.address, account)
-		if err == nil {
-			conn, err = secure(ctx, countedConn{conn, &s.bytes}, s.config, s.address)
-		}
+		conn, err := s.connect(ctx, w.proxy, account)
 		switch {
 		case err == nil:
 			return routedConn{conn, w}, nil
@@ -199,66 +193,13 @@ func (s *search) throughPAC(ctx context.Context, w way, file string) (net.Conn, 
 	return s.throughAny(func(context.Context, string) []*url.URL { return proxies }, w.discovered)(ctx)
 }
 
-func secure(ctx context.Context, conn net.Conn, config *tls.Config, address string) (net.Conn, error) {
-	config = config.Clone()
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address)
+func (s *search) connect(ctx context.Context, proxy *url.URL, own account) (net.Conn, error) {
+	if proxy == nil {
+		return race.DialTLS(ctx, s.countedDialer(patience), s.config, s.address)
 	}
-	secured := tls.Client(conn, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
-		conn.Close()
+	conn, err := tunnel(ctx, proxy, s.address, own)
+	if err != nil {
 		return nil, err
 	}
-	return secured, nil
-}
-
-// race starts each attempt once one before it has failed or had its head start. It returns
-// the first connection, or else all the errors, in the attempts' order.
-func race(ctx context.Context, attempts []attempt) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	over := make(chan struct{})
-	defer close(over)
-	ends, failures := make(chan net.Conn), make([]error, len(attempts))
-	for started, ended := 0, 0; ended < len(attempts); {
-		var next <-chan time.Time
-		if i := started; i < len(attempts) {
-			started, next = started+1, time.After(headStart)
-			go func() {
-				var conn net.Conn
-				conn, failures[i] = attempts[i](ctx)
-				select {
-				case ends <- conn:
-				case <-over:
-					if conn != nil {
-						conn.Close()
-					}
-				}
-			}()
-		}
-		select {
-		case conn := <-ends:
-			if ended++; conn != nil {
-				return conn, nil
-			}
-		case <-next:
-		}
-	}
-	return nil, inOneLine(failures)
-}
-
-func inOneLine(failures []error) (all error) {
-	for _, err := range failures {
-		switch {
-		case errors.Is(err, errNoWay):
-		case all == nil:
-			all = err
-		default:
-			all = fmt.Errorf("%w; %w", all, err)
-		}
-	}
-	if all == nil {
-		return errNoWay
-	}
-	return all
+	return race.Secure(ctx, countedConn{conn, &s.bytes}, s.config, s.address)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/race"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
 )
 
@@ -71,7 +72,7 @@ cache_log /dev/null
 	through := func(login string) error {
 		conn, err := tunnel(t.Context(), must(url.Parse("http://"+login+address)), o.server.Listener.Addr().String(), noAccount)
 		if err == nil {
-			if conn, err = secure(t.Context(), conn, o.finder("").config, "127.0.0.1:0"); err == nil {
+			if conn, err = race.Secure(t.Context(), conn, o.finder("").config, "127.0.0.1:0"); err == nil {
 				conn.Close()
 			}
 		}

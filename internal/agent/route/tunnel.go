@@ -61,11 +61,8 @@ func (w wantsLogin) takes(scheme string) bool {
 	return slices.ContainsFunc(w, func(offered string) bool { return strings.EqualFold(offered, scheme) })
 }
 
-// tunnel returns a TCP connection to address. The proxy, unless it is nil, looks up the name.
+// tunnel returns a TCP connection to address. The proxy looks up the name.
 func tunnel(ctx context.Context, proxy *url.URL, address string, own account) (net.Conn, error) {
-	if proxy == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}
 	if strings.HasPrefix(proxy.Scheme, "socks") {
 		if err := checkExposure(proxy); err != nil {
 			return nil, err

@@ -33,8 +33,8 @@ func (in *standIn) Ready(ctx context.Context, gateway string) bool {
 }
 
 // Fetch implements [agent.Dialer]. It does not freeze, since it fetches for the whole process.
-func (in *standIn) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	return in.fleet.network.Fetch(ctx, gateway, token, hash, offset)
+func (in *standIn) Fetch(ctx context.Context, gateway string, pass agent.Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	return in.fleet.network.Fetch(ctx, gateway, pass, hash, offset)
 }
 
 // conn does nothing while its stand-in is frozen, and nothing ever again once it has vanished.
