@@ -50,7 +50,7 @@ func (j *Job) Recruit(all, withCache float64) iter.Seq2[*Machine, bool] {
 	return func(yield func(*Machine, bool) bool) {
 		for id, m := range j.referee.machines {
 			rank := j.crew.rank(id)
-			if rank >= withCache || m == nil || !m.connected || !j.shows(m.Worker) || j.crew.has(m) {
+			if rank >= withCache || m == nil || !m.connected || !j.shows(m.Worker) || j.crew.members[m] {
 				continue
 			}
 			cached := m.cached && j.referee.owned[m.owner] >= minOffice

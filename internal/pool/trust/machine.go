@@ -41,7 +41,7 @@ type Machine struct {
 	closedAt float64
 	places   [2]int32 // in the roster of all machines, and in its group's
 
-	connected, open, cached, isArbiter bool
+	connected, open, cached, isArbiter, listedInGroup bool
 }
 
 // ID returns its worker's id.
@@ -67,10 +67,9 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	}
 	if !m.connected {
 		m.connected = true
-		for _, roster := range r.rostersOf(m) {
-			roster.add(m)
-		}
+		r.Roster("").add(m)
 	}
+	r.listInGroup(m)
 	m.cached, m.model = claims.Cached, draw.Model{Class: numberOf(claims.Platform)}
 	if claims.Maker != "" {
 		m.model.Maker = 1 + numberOf(claims.Maker)%makerNumbers
@@ -90,8 +89,10 @@ func numberOf(name string) uint32 {
 // Disconnect says that a connected machine's connection has ended.
 func (r *Referee) Disconnect(m *Machine) {
 	m.connected = false
-	for _, roster := range r.rostersOf(m) {
-		roster.remove(m)
+	r.Roster("").remove(m)
+	if m.listedInGroup {
+		m.listedInGroup = false
+		r.Roster(m.Group()).remove(m)
 	}
 	r.Offer(m, m.capacity)
 }
@@ -136,11 +137,12 @@ func (r *Referee) Connected(group string) []*Machine {
 	return nil
 }
 
-func (r *Referee) rostersOf(m *Machine) []*Roster {
-	if m.Group() == "" {
-		return []*Roster{r.Roster("")}
+// listInGroup is also for a machine that joins a group while it is connected. None ever leaves its group.
+func (r *Referee) listInGroup(m *Machine) {
+	if m.connected && !m.listedInGroup && m.Group() != "" {
+		m.listedInGroup = true
+		r.Roster(m.Group()).add(m)
 	}
-	return []*Roster{r.Roster(""), r.Roster(m.Group())}
 }
 
 // Machines returns the list, for reading.

@@ -45,8 +45,9 @@ func (r *Referee) Start() { r.startedAt = r.clock() }
 // Observe tells the referee of a command that the ledger has just applied, before anything else follows from it.
 func (r *Referee) Observe(command *schema.Command, outcome ledger.Outcome) {
 	r.raised = command.GetSeal()
-	if m := r.machine(outcome.Worker); m != nil && command.GetVouch() != nil {
+	if m := r.machine(outcome.Worker); m != nil {
 		r.noteVouched(m)
+		r.listInGroup(m)
 	}
 }
 
