@@ -54,10 +54,10 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 		if err != nil {
 			return submitted, err
 		}
+		if job.State == Cancelled { // none is new yet, since variants are made in order
+			return nil, fmt.Errorf("sweep %s was submitted before, and its variant %d was stopped or cancelled: choose another id to run it again", id, i+1)
+		}
 		submitted = append(submitted, Variant{Number: i + 1, Parameters: v.Parameters, Job: job})
-	}
-	if i := slices.IndexFunc(submitted, func(v Variant) bool { return v.State == Cancelled }); i >= 0 {
-		return nil, fmt.Errorf("sweep %s was submitted before, and its variant %d was stopped or cancelled: choose another id to run it again", id, i+1)
 	}
 	return submitted, nil
 }

@@ -40,8 +40,9 @@ func TestASweepIsCutAfterAnExtensionButOnlyOnce(t *testing.T) {
 }
 
 func TestACancelledSweepIsNotCalledSubmitted(t *testing.T) {
-	pool := must(client.New(gateways(t, answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}))))
-	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}}, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "another id") {
+	another := func(http.ResponseWriter, *http.Request) { t.Error("the refused sweep made a job") }
+	pool := must(client.New(gateways(t, inTurn(answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}), another))))
+	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}, {Job: jobFile(t)}}, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "another id") {
 		t.Errorf("got %v", err)
 	}
 }
