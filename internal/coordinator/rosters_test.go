@@ -58,9 +58,11 @@ func TestAMachineMayJoinAGroupWhileItIsConnected(t *testing.T) {
 }
 
 func TestAVouchedMachineConfirmsAJobOfLargeInputs(t *testing.T) {
-	r := newRig(t, 20, 1)
+	r := newRig(t, 1, 1)
 	r.join(1, 2, 3)
-	r.do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: 1, Vouched: true}}})
+	for worker := range uint32(3) {
+		r.do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: worker + 1, Vouched: true}}})
+	}
 	terrain := contract.HashOf([]byte("terrain"))
 	for mebibytes := range uint64(32) {
 		r.do(&schema.Command{Op: &schema.Command_Chunk{Chunk: &schema.Chunk{Upload: 1, Offset: mebibytes << 20, Data: make([]byte, 1<<20)}}})

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
-	"github.com/tidepool-compute/tidepool/internal/race"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 func TestDesktopsSettingsAreRead(t *testing.T) {
