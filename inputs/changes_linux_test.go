@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,7 +27,6 @@ func describeFile(t *testing.T, folder bool, prepare func(file string)) (*Local,
 	if err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(20 * time.Millisecond) // a file's times go in ticks
 	return local, file
 }
 
@@ -42,6 +42,28 @@ func TestAFileThatKeepsItsSizeAndTimeIsJudgedByItsBytes(t *testing.T) {
 			if write(file, text); (local.CheckUnchanged() == nil) != (text == "one") {
 				t.Errorf("rewritten as %q, in a folder: %v: got %v", text, folder, local.CheckUnchanged())
 			}
+		}
+	}
+}
+
+// Only the first write to a mapped page sets any of a file's times.
+func TestAFileThatIsWrittenThroughAMappingIsJudgedByItsBytes(t *testing.T) {
+	for _, folder := range []bool{false, true} {
+		var mapped []byte
+		local, _ := describeFile(t, folder, func(path string) {
+			file, err := os.Create(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer file.Close()
+			_ = file.Truncate(3)
+			if mapped, err = syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
+				t.Fatal(err)
+			}
+			copy(mapped, "one")
+		})
+		if copy(mapped, "two"); local.CheckUnchanged() == nil {
+			t.Errorf("a file that was rewritten counts as unchanged, in a folder: %v", folder)
 		}
 	}
 }

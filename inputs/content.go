@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,16 +26,8 @@ type Content struct {
 	read   ReadFunc
 
 	root  string      // where it is on disk, if it is
-	times []fileTimes // of each file
+	times []time.Time // when each file was last written
 }
-
-// fileTimes are when a file was last written, and when anything about it last changed.
-type fileTimes struct {
-	modified time.Time
-	changed  int64
-}
-
-func timesOf(info fs.FileInfo) fileTimes { return fileTimes{info.ModTime(), changeTime(info)} }
 
 // A ReadFunc fills p from one of a content's files.
 type ReadFunc func(file int, p []byte, offset int64) error
@@ -71,7 +62,7 @@ func FromPath(root string) (*Content, error) {
 	}
 	if !info.IsDir() {
 		c := NewFile(uint64(info.Size()), func(_ int, p []byte, offset int64) error { return readFile(root, p, offset) })
-		c.root, c.times = root, []fileTimes{timesOf(info)}
+		c.root, c.times = root, []time.Time{info.ModTime()}
 		return c, nil
 	}
 	w := walk{root: root}
@@ -88,30 +79,29 @@ func FromPath(root string) (*Content, error) {
 	return c, nil
 }
 
-// checkUnchanged fails if a file has been added, removed or written to since [FromPath]. No read can tell that
-// a file has grown, or that it and another are of different moments.
-//
-// A file whose change time alone has moved may have new bytes, or only new attributes, so then all is hashed again.
-func (c *Content) checkUnchanged(input contract.Input) error {
-	if c.root == "" {
-		return nil
-	}
+// checkListing fails if a file has been added, removed or written to since [FromPath]. No read can tell that a file has grown.
+func (c *Content) checkListing() error {
 	now, err := FromPath(c.root)
 	if err != nil {
 		return fmt.Errorf("%q changed while it was being read: %w", c.root, err)
 	}
-	same := slices.Equal(c.files, now.files) && slices.EqualFunc(c.times, now.times, func(a, b fileTimes) bool { return a.modified.Equal(b.modified) })
-	if same && !slices.EqualFunc(c.times, now.times, func(a, b fileTimes) bool { return a.changed == b.changed }) {
-		hash, _, err := now.describe(input, &room{entries: MaxEntries})
-		if err != nil {
-			return err
-		}
-		same = hash == input.Hash
-	}
-	if !same {
-		return fmt.Errorf("%q changed while it was being read: try again once nothing is writing to it", c.root)
+	if !slices.Equal(c.files, now.files) || !slices.EqualFunc(c.times, now.times, time.Time.Equal) {
+		return c.errChanged()
 	}
 	return nil
+}
+
+// checkBytes hashes all again, since a writer may put a file's time back, and one that maps the file sets none.
+func (c *Content) checkBytes(input contract.Input) error {
+	hash, _, err := c.describe(input, &room{entries: MaxEntries})
+	if err == nil && hash != input.Hash {
+		return c.errChanged()
+	}
+	return err
+}
+
+func (c *Content) errChanged() error {
+	return fmt.Errorf("%q changed while it was being read: try again once nothing is writing to it", c.root)
 }
 
 // Size returns the size of all files together.
@@ -172,7 +162,7 @@ func statInput(name string) (os.FileInfo, error) {
 type walk struct {
 	root    string
 	files   []File
-	times   []fileTimes
+	times   []time.Time
 	entries int
 }
 
@@ -196,7 +186,7 @@ func (w *walk) visit(folder string) error {
 		case info.IsDir():
 			err = w.visit(name)
 		default:
-			w.files, w.times = append(w.files, File{name, uint64(info.Size())}), append(w.times, timesOf(info))
+			w.files, w.times = append(w.files, File{name, uint64(info.Size())}), append(w.times, info.ModTime())
 		}
 		if err != nil {
 			return err

@@ -44,16 +44,29 @@ func Describe(inputs []contract.Input, contents []*Content) (*Local, error) {
 	}
 	indexes, err := LoadIndexes(inputs, func(input contract.Input) ([]byte, error) { return encoded[input.Name], nil })
 	local := &Local{inputs, indexes, contents}
-	return local, cmp.Or(err, local.CheckUnchanged())
+	return local, cmp.Or(err, local.checkListings())
 }
 
-// CheckUnchanged fails if any input has changed on disk since it was found. A nil Local has none.
+// CheckUnchanged fails if any input has changed on disk since it was found. It reads them all again. A nil Local has none.
 func (l *Local) CheckUnchanged() error {
 	if l == nil {
 		return nil
 	}
+	// The listings are taken last, so that they show a file which has grown meanwhile.
+	reread := l.checkOnDisk((*Content).checkBytes)
+	return cmp.Or(l.checkListings(), reread)
+}
+
+func (l *Local) checkListings() error {
+	return l.checkOnDisk(func(c *Content, _ contract.Input) error { return c.checkListing() })
+}
+
+func (l *Local) checkOnDisk(check func(*Content, contract.Input) error) error {
 	for i, content := range l.Contents {
-		if err := content.checkUnchanged(l.Inputs[i]); err != nil {
+		if content.root == "" {
+			continue
+		}
+		if err := check(content, l.Inputs[i]); err != nil {
 			return fmt.Errorf("input %q: %w", l.Inputs[i].Name, err)
 		}
 	}

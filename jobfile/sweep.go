@@ -177,7 +177,7 @@ func readParameter(grid table, name string) (texts []string) {
 	return texts
 }
 
-// CheckUnchanged is [inputs.Local.CheckUnchanged] for a sweep. It lists the inputs that variants share only once.
+// CheckUnchanged is [inputs.Local.CheckUnchanged] for a sweep. It reads the inputs that variants share only once.
 func CheckUnchanged(variants []Variant) error {
 	checked := map[*inputs.Local]bool{}
 	for _, v := range variants {

@@ -8,6 +8,8 @@
 
 **Fix.** Every input's listing, sizes and times are noted before any is read. They are compared after hashing, before each request that can make the job, and at the end of `run`. Any difference stops the command.
 
-**Cost.** Two or three more listings of each folder. A file that is only touched, or is deleted between `jobfile.Load` and `Submit`, stops the job too. Where only a file's change time has moved, its input is hashed again, so a rewrite that keeps size and time is seen, and a change of attributes stops nothing. Windows gives no such time. Writes through a mapping set none, as `TestKnownBug_rewritten_input_keeps_its_time` shows.
+Times were not enough: a writer can put them back, and writes through a memory mapping set none (rewritten-input-keeps-its-time, found by a reader of the first fix). Hashing again only where a file's change time had moved was tried, and missed those writes and all of Windows. So the checks before a request and after a run now hash every input again.
 
-**Test.** `TestAnInputThatChangesAfterItWasFoundIsRefused`, `TestAFileThatKeepsItsSizeAndTimeIsJudgedByItsBytes` and `TestAnInputThatGrowsAfterItWasHashedMakesNoJob`.
+**Cost.** `submit` reads its inputs twice, where it read them once, and four times in place of two if it uploads them. `run` reads them once more. A file that is only touched, or is deleted between `jobfile.Load` and `Submit`, stops the job too.
+
+**Test.** `TestAnInputThatChangesAfterItWasFoundIsRefused`, `TestAFileThatKeepsItsSizeAndTimeIsJudgedByItsBytes`, `TestAFileThatIsWrittenThroughAMappingIsJudgedByItsBytes` and `TestAnInputThatGrowsAfterItWasHashedMakesNoJob`.
