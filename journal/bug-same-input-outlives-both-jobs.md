@@ -8,5 +8,4 @@ A tester who checked a record of clients' requests found this on 0.4.0. Its scri
 
 **Test.** `TestAnInputThatWasUploadedTwiceGoesWithItsLastJob`.
 
-**Still open: shared-pack-keeps-deleted-files.** A reader of the code saw that a pack stays whole while any job needs one chunk of it. So a deleted job's file stays stored if it was sent together with one that the same analyst's other job uses.
-The cure is to write such packs anew and move their users over, which needs a new command. It was not built. `TestKnownBug_shared_pack_keeps_deleted_files` shows it.
+A file in a pack that another job needs was [a second bug](bug-shared-pack-keeps-deleted-files.md).

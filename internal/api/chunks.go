@@ -30,7 +30,10 @@ func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.
 			return nil, nil, err
 		}
 	}
-	return s.files.FindChunks(c.account.Name, list.Chunks)
+	if places, missing, err = s.files.FindChunks(c.account.Name, list.Chunks); err != nil {
+		return nil, nil, err
+	}
+	return places, missing, s.spareFromTrims(c.account.Name, places)
 }
 
 func (s *server) listMissingChunks(c *call) (any, error) {

@@ -127,6 +127,10 @@ func (s *server) deleteJob(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) extendJob(c *call, extension client.Extension) (any, error) {
+	return s.withFiles(c, func() (any, error) { return s.extend(c, extension) })
+}
+
+func (s *server) extend(c *call, extension client.Extension) (any, error) {
 	parent, err := s.ownJob(c)
 	if err != nil {
 		// A retry must find its job, though the base may have been deleted since the first try.
@@ -155,6 +159,10 @@ func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id
 const leastKept = 4
 
 func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
+	return s.withFiles(c, func() (any, error) { return s.stop(c, stop) })
+}
+
+func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	job, err := s.ownJob(c)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -46,6 +47,7 @@ type server struct {
 	samples     samples
 	reading     readingRoom
 	arrivals    arrivals
+	packUsers   packUsers
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 	// calls has each *call that is under way as a key.
@@ -54,13 +56,15 @@ type server struct {
 	deeds turns
 }
 
-// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity until ctx ends.
+// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
 	s.arrivals.bytes = map[string]uint64{}
+	s.packUsers.submitting, s.packUsers.uploading = map[string]int{}, map[string]time.Time{}
 	s.admissions = newAdmissions(s.files)
 	s.reading.all = semaphore.NewWeighted(readingBytes)
 	go s.keepSampling(ctx)
+	go s.keepTrimming(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {
 		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))

@@ -35,18 +35,12 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
 		return nil, err
 	}
-	// A file may go with its last job while this one is checked. The next look then names it as missing.
-	const looks = 3
-	for look := 1; ; look++ {
-		var job any
-		err := s.findFiles(c, submission.Kernel, terms, order)
-		if err == nil {
-			job, err = s.submit(c, terms, order, settings)
+	return s.withFiles(c, func() (any, error) {
+		if err := s.findFiles(c, submission.Kernel, terms, order); err != nil {
+			return nil, err
 		}
-		if !isGone(err) || look == looks {
-			return job, err
-		}
-	}
+		return s.submit(c, terms, order, settings)
+	})
 }
 
 func isGone(err error) bool {

@@ -92,18 +92,22 @@ func (s Store) FindChunks(analyst string, hashes []contract.Hash) (places []ledg
 
 // ReadChunk returns a chunk, whoever uploaded it, or [replica.ErrNotFound].
 func (s Store) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte, error) {
-	var place ledger.Place
-	err := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) (err error) {
+	place, err := s.findChunk(hash)
+	if err != nil {
+		return nil, err
+	}
+	return s.readPlace(ctx, place)
+}
+
+func (s Store) findChunk(hash contract.Hash) (place ledger.Place, err error) {
+	err = s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		var ok bool
 		if place, ok = l.AnyChunk(hash, s.IsLost); !ok {
 			return fmt.Errorf("chunk %s: %w", hash, replica.ErrNotFound)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return s.readPlace(ctx, place)
+	return place, err
 }
 
 func (s Store) openChunkOrBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
@@ -114,8 +118,19 @@ func (s Store) openChunkOrBlob(ctx context.Context, hash contract.Hash) (io.Read
 	return bytes.NewReader(chunk), err
 }
 
-// readPlace reads only the chunk, unless that is damaged. Reading its whole pack then finds a sound copy, and mends this one.
+// readPlace follows a chunk that [Store.Trim] has moved since it was looked up.
 func (s Store) readPlace(ctx context.Context, place ledger.Place) ([]byte, error) {
+	chunk, err := s.readFromPack(ctx, place)
+	if err != nil {
+		if moved, gone := s.findChunk(place.Hash()); gone == nil && moved.Pack() != place.Pack() {
+			return s.readFromPack(ctx, moved)
+		}
+	}
+	return chunk, err
+}
+
+// readFromPack reads only the chunk, unless that is damaged. Reading its whole pack then finds a sound copy, and mends this one.
+func (s Store) readFromPack(ctx context.Context, place ledger.Place) ([]byte, error) {
 	name := objects.Name(ledger.NameOf(place.Object()))
 	chunk, err := s.Node.Objects().Read(ctx, name, objects.Range{Offset: place.Offset(), Length: place.Size()})
 	if err == nil && contract.HashOf(chunk) == place.Hash() {

@@ -131,6 +131,9 @@ func (book *fileBook) dropBlob(blob *schema.Blob) {
 	delete(book.blobs, contract.Hash(blob.Hash))
 	book.save(nameKey(blobKind, blob.Hash), nil)
 	book.deleteChunks(blob.Upload)
+	for _, extent := range blob.Extents {
+		book.loosen(extent.Pack)
+	}
 }
 
 func (book *fileBook) blobsInUse() map[contract.Hash]bool {

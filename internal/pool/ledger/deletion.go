@@ -65,12 +65,14 @@ func (l *Ledger) tidy() {
 	l.fruitless, l.unused = nil, files{}
 }
 
-// migrateDeletions lets go of the deleted sources that version 3 kept for jobs which had ended, and lets reports go with their jobs.
+// migrateDeletions lets go of the deleted sources that version 3 kept for jobs which had ended, and of the
+// deleted files in packs that others need. It lets reports go with their jobs.
 func (l *Ledger) migrateDeletions() {
 	for _, j := range l.jobs {
 		l.noteArrived(j, j.reports())
 	}
 	l.buryNeedless(l.jobs)
+	l.loosenListed()
 }
 
 func (book *jobBook) upholdsOthers(j *Job) bool {

@@ -76,11 +76,15 @@ func (book *fileBook) free(f files) {
 	slices.Sort(f.packs)
 	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool {
 		_, named := slices.BinarySearch(f.packs, pack.Id)
-		unused := (named || copies[upload{pack.Analyst, pack.Upload}]) && !listed[pack.Id]
-		if unused {
-			book.dropPack(pack)
+		switch {
+		case !named && !copies[upload{pack.Analyst, pack.Upload}]:
+			return false
+		case listed[pack.Id]:
+			book.loosen(pack.Id)
+			return false
 		}
-		return unused
+		book.dropPack(pack)
+		return true
 	})
 }
 

@@ -243,6 +243,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.storeChunk(op.Chunk)
 	case *schema.Command_AddPack:
 		return l.addPack(command.Actor, op.AddPack)
+	case *schema.Command_Trim:
+		return l.trim(op.Trim)
 	case *schema.Command_AddBlob:
 		return l.addBlob(command.Actor, op.AddBlob)
 	case *schema.Command_Sweep:

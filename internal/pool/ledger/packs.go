@@ -180,6 +180,7 @@ func (book *fileBook) dropPack(pack *schema.Pack) {
 	}
 	book.save(numberKey(packKind, pack.Id), nil)
 	book.releaseObject(pack.Object)
+	book.tighten(pack.Id)
 }
 
 // checkPacks refuses a job that lists a pack which is gone, or is not its analyst's.

@@ -63,14 +63,18 @@ func (r *packRig) must(actor string, command *schema.Command) Outcome {
 	return outcome
 }
 
-// add uploads a pack whose chunks are the letters.
-func (r *packRig) add(analyst string, upload uint64, letters string) uint64 {
+// packOf returns a pack whose chunks are the letters.
+func packOf(upload uint64, letters string) *schema.Pack {
 	hash := contract.HashOf([]byte(letters))
 	pack := &schema.Pack{Upload: upload, Object: &schema.Object{Hash: hash[:], Size: uint64(len(letters))}}
 	for _, letter := range []byte(letters) {
 		pack.Table = AppendToTable(pack.Table, contract.HashOf([]byte{letter}), 1)
 	}
-	return r.must(analyst, &schema.Command{Op: &schema.Command_AddPack{AddPack: pack}}).Pack
+	return pack
+}
+
+func (r *packRig) add(analyst string, upload uint64, letters string) uint64 {
+	return r.must(analyst, &schema.Command{Op: &schema.Command_AddPack{AddPack: packOf(upload, letters)}}).Pack
 }
 
 func (r *packRig) sweep(times int) {

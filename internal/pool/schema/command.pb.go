@@ -46,6 +46,7 @@ type Command struct {
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
+	//	*Command_Trim
 	//	*Command_Submit
 	//	*Command_Configure
 	//	*Command_Cancel
@@ -257,6 +258,15 @@ func (x *Command) GetAddPack() *Pack {
 	if x != nil {
 		if x, ok := x.Op.(*Command_AddPack); ok {
 			return x.AddPack
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTrim() *Trim {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Trim); ok {
+			return x.Trim
 		}
 	}
 	return nil
@@ -570,6 +580,10 @@ type Command_AddPack struct {
 	AddPack *Pack `protobuf:"bytes,60,opt,name=add_pack,json=addPack,proto3,oneof"`
 }
 
+type Command_Trim struct {
+	Trim *Trim `protobuf:"bytes,120,opt,name=trim,proto3,oneof"`
+}
+
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,12,opt,name=submit,proto3,oneof"`
 }
@@ -719,6 +733,8 @@ func (*Command_Chunk) isCommand_Op() {}
 func (*Command_AddBlob) isCommand_Op() {}
 
 func (*Command_AddPack) isCommand_Op() {}
+
+func (*Command_Trim) isCommand_Op() {}
 
 func (*Command_Submit) isCommand_Op() {}
 
@@ -2499,11 +2515,74 @@ func (x *Found) GetRules() uint32 {
 	return 0
 }
 
+// Ends a pack's time among the pool's loose_packs.
+type Trim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pack  uint64                 `protobuf:"varint,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// The digest of what listed the pack when the leader looked.
+	Use []byte `protobuf:"bytes,2,opt,name=use,proto3" json:"use,omitempty"`
+	// Takes the pack's place, with only the chunks that are needed. It is absent if all are.
+	Kept          *Pack `protobuf:"bytes,3,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trim) Reset() {
+	*x = Trim{}
+	mi := &file_command_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trim) ProtoMessage() {}
+
+func (x *Trim) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trim.ProtoReflect.Descriptor instead.
+func (*Trim) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Trim) GetPack() uint64 {
+	if x != nil {
+		return x.Pack
+	}
+	return 0
+}
+
+func (x *Trim) GetUse() []byte {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
+func (x *Trim) GetKept() *Pack {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\x0e\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xed\x0e\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2522,7 +2601,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
-	"\badd_pack\x18< \x01(\v2\x15.tidepool.schema.PackH\x00R\aaddPack\x121\n" +
+	"\badd_pack\x18< \x01(\v2\x15.tidepool.schema.PackH\x00R\aaddPack\x12+\n" +
+	"\x04trim\x18x \x01(\v2\x15.tidepool.schema.TrimH\x00R\x04trim\x121\n" +
 	"\x06submit\x18\f \x01(\v2\x17.tidepool.schema.SubmitH\x00R\x06submit\x12:\n" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
@@ -2686,7 +2766,11 @@ const file_command_proto_rawDesc = "" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
-	"\x05rules\x18\x03 \x01(\rR\x05rulesB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x05rules\x18\x03 \x01(\rR\x05rules\"W\n" +
+	"\x04Trim\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12\x10\n" +
+	"\x03use\x18\x02 \x01(\fR\x03use\x12)\n" +
+	"\x04kept\x18\x03 \x01(\v2\x15.tidepool.schema.PackR\x04keptB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2700,7 +2784,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Origin)(nil),      // 1: tidepool.schema.Origin
@@ -2728,17 +2812,18 @@ var file_command_proto_goTypes = []any{
 	(*Vouch)(nil),       // 23: tidepool.schema.Vouch
 	(*Close)(nil),       // 24: tidepool.schema.Close
 	(*Found)(nil),       // 25: tidepool.schema.Found
-	(*KeeperFault)(nil), // 26: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 27: tidepool.schema.Blob
-	(*Pack)(nil),        // 28: tidepool.schema.Pack
-	(*Account)(nil),     // 29: tidepool.schema.Account
-	(*Invitation)(nil),  // 30: tidepool.schema.Invitation
-	(*Failure)(nil),     // 31: tidepool.schema.Failure
-	(*Object)(nil),      // 32: tidepool.schema.Object
-	(*Subtree)(nil),     // 33: tidepool.schema.Subtree
-	(*Result)(nil),      // 34: tidepool.schema.Result
-	(*Order)(nil),       // 35: tidepool.schema.Order
-	(*Settings)(nil),    // 36: tidepool.schema.Settings
+	(*Trim)(nil),        // 26: tidepool.schema.Trim
+	(*KeeperFault)(nil), // 27: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 28: tidepool.schema.Blob
+	(*Pack)(nil),        // 29: tidepool.schema.Pack
+	(*Account)(nil),     // 30: tidepool.schema.Account
+	(*Invitation)(nil),  // 31: tidepool.schema.Invitation
+	(*Failure)(nil),     // 32: tidepool.schema.Failure
+	(*Object)(nil),      // 33: tidepool.schema.Object
+	(*Subtree)(nil),     // 34: tidepool.schema.Subtree
+	(*Result)(nil),      // 35: tidepool.schema.Result
+	(*Order)(nil),       // 36: tidepool.schema.Order
+	(*Settings)(nil),    // 37: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -2750,47 +2835,49 @@ var file_command_proto_depIdxs = []int32{
 	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	26, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	27, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	27, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	28, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	16, // 14: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	17, // 15: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	18, // 16: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	19, // 17: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	29, // 18: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	30, // 19: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	20, // 20: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	21, // 21: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	23, // 22: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	22, // 23: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	25, // 24: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	3,  // 25: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	31, // 26: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 27: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	32, // 28: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	32, // 29: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 30: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 31: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 32: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 33: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	33, // 34: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 35: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	33, // 36: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	34, // 37: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 38: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 39: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	31, // 40: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	35, // 41: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	36, // 42: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	36, // 43: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	29, // 44: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	29, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	26, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	16, // 15: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	17, // 16: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	18, // 17: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	19, // 18: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	30, // 19: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	31, // 20: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	20, // 21: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	21, // 22: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	23, // 23: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	22, // 24: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	25, // 25: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	3,  // 26: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	32, // 27: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 28: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	33, // 29: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	33, // 30: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 31: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 32: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 33: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 34: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	34, // 35: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 36: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	34, // 37: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	35, // 38: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 39: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 40: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	32, // 41: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	36, // 42: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	37, // 43: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	37, // 44: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	30, // 45: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	29, // 46: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2814,6 +2901,7 @@ func file_command_proto_init() {
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
+		(*Command_Trim)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Cancel)(nil),
@@ -2849,7 +2937,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

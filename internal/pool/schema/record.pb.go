@@ -213,7 +213,9 @@ type Pool struct {
 	// It may have forgotten workers, as in a restore. So new ones are numbered by their keys.
 	ForgotWorkers bool `protobuf:"varint,110,opt,name=forgot_workers,json=forgotWorkers,proto3" json:"forgot_workers,omitempty"`
 	// The public keys of machines that were banned before they joined.
-	BannedKeys    [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
+	BannedKeys [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
+	// The packs that have lost a user and are still listed, in order. They may hold chunks that nothing needs.
+	LoosePacks    []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Pool) GetForgotWorkers() bool {
 func (x *Pool) GetBannedKeys() [][]byte {
 	if x != nil {
 		return x.BannedKeys
+	}
+	return nil
+}
+
+func (x *Pool) GetLoosePacks() []uint64 {
+	if x != nil {
+		return x.LoosePacks
 	}
 	return nil
 }
@@ -3203,7 +3212,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xf2\x04\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x93\x05\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3226,7 +3235,9 @@ const file_record_proto_rawDesc = "" +
 	"\rkeeper_faults\x182 \x03(\v2\x1c.tidepool.schema.KeeperFaultR\fkeeperFaults\x12%\n" +
 	"\x0eforgot_workers\x18n \x01(\bR\rforgotWorkers\x12\x1f\n" +
 	"\vbanned_keys\x18o \x03(\fR\n" +
-	"bannedKeys\"c\n" +
+	"bannedKeys\x12\x1f\n" +
+	"\vloose_packs\x18x \x03(\x04R\n" +
+	"loosePacks\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +

@@ -1,0 +1,80 @@
+package api_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// writeTiles returns a job that reads a folder with those of some tiles whose numbers are a multiple of every.
+func writeTiles(t *testing.T, tiles, size, every int) string {
+	dir, files := t.TempDir(), map[string][]byte{
+		"tree.wasm": must(os.ReadFile("../../docs/vectors/kernel/tree.wasm")),
+		"job.toml":  []byte("kernel = 'tree.wasm'\nseed = 1\nshards = 1\ninputs.tiles = 'tiles'\noutputs.x = { type = 'i64', length = 1, reduce = 'concat' }"),
+	}
+	for i := 0; i < tiles; i += every {
+		files[fmt.Sprintf("tiles/%03d", i)] = noise(size, byte(i))
+	}
+	must(0, os.Mkdir(filepath.Join(dir, "tiles"), 0o700))
+	for name, data := range files {
+		must(0, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	return filepath.Join(dir, "job.toml")
+}
+
+func (p testPool) hasInObjects(data []byte) (found bool) {
+	for _, n := range p.Nodes {
+		_ = filepath.WalkDir(filepath.Join(n.Data, "objects"), func(path string, _ fs.DirEntry, _ error) error {
+			object, _ := os.ReadFile(path)
+			found = found || bytes.Contains(object, data)
+			return nil
+		})
+	}
+	return found
+}
+
+func TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds(t *testing.T) {
+	const size = 1 << 20
+	p := startPool(t, launch.Options{Agents: 3})
+	first := p.analyst.job("submit", writeTiles(t, 4, size, 1), "--wait")
+	second := p.analyst.job("submit", writeTiles(t, 4, size, 3), "--wait")
+	export, own := must(os.ReadFile(p.analyst.export(second.ID))), noise(size, 1)[:64]
+	if !p.hasInObjects(own) {
+		t.Fatal("the file was never stored")
+	}
+	p.analyst.run("job", "delete", first.ID)
+	pooltest.Eventually(t, "the file left the quota and the disks", func() bool { return p.storedBytes() < 3*size && !p.hasInObjects(own) })
+	if !bytes.Equal(export, must(os.ReadFile(p.analyst.export(second.ID)))) {
+		t.Error("the other job's export has changed")
+	}
+	longer := must(p.analyst.Extend(t.Context(), second.ID, client.Extension{Shards: 2}))
+	p.analyst.run("wait", longer.ID)
+	p.analyst.run("job", "delete", longer.ID)
+	p.analyst.run("job", "delete", second.ID)
+	if left := p.storedBytes(); left > 0 {
+		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestJobsAreAcceptedWhileTheirPacksAreTrimmed(t *testing.T) {
+	const tiles, size = 96, 512 << 10
+	p := startPool(t, smallPool(0))
+	first, half := p.analyst.job("submit", writeTiles(t, tiles, size, 1)), must(jobfile.Load(writeTiles(t, tiles, size, 2)))
+	must(p.analyst.Submit(t.Context(), half, client.SubmitOptions{}))
+	_, err := p.analyst.Cancel(t.Context(), first.ID)
+	must(0, errors.Join(err, p.analyst.Delete(t.Context(), first.ID)))
+	pooltest.Eventually(t, "the other half has gone", func() bool {
+		job := must(p.analyst.Submit(t.Context(), half, client.SubmitOptions{OnUpload: func(uint64, uint64) { t.Error("a file was sent again") }}))
+		must(p.analyst.Cancel(t.Context(), job.ID))
+		return p.storedBytes() < (tiles/2+1)*size
+	})
+}
