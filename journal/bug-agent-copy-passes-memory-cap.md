@@ -15,6 +15,9 @@
 | 256 MiB | 8 MiB | 236 MiB |
 | 128 MiB | 2 MiB | 116 MiB |
 
-**Cost.** Fewer shards with large outputs run at once under a small cap. A machine gives such a job back if its cap is under the job's limit plus nine times its outputs, and those are over 7 MiB. A `concat` output of many rows is booked only once one shard has written it: `TestKnownBug_first_rows_pass_the_memory_cap` shows that, since the agent cannot tell such an output from a scratch file while it grows.
+**Cost.** Fewer shards with large outputs run at once under a small cap. A machine gives such a job back if its cap is under the job's limit plus nine times its outputs, and those are over 7 MiB.
 
-**Test.** `TestLargeOutputsKeepToTheMemoryCap`.
+**The first rows.** A `concat` output of many rows was at first booked only once one shard had written it, so a job's first shards could pass the cap together (first-rows-pass-the-memory-cap). While a file grows, nothing tells it from scratch.
+So a shard now asks once more when its kernel has ended, before anything is copied. One that is refused starts again, which can cost a job's first shards their work.
+
+**Test.** `TestLargeOutputsKeepToTheMemoryCap` and `TestTheFirstRowsOfAJobKeepToTheMemoryCap`.

@@ -89,6 +89,7 @@ func openCell(link *child.Link) (*Program, error) {
 func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {
 	opts, began, size := RunOptions{Timeout: o.Timeout, Gate: &r.gate}, time.Now(), 0
 	opts.Room = func(outBytes uint64) error { return r.request(ctx, report{Kind: reportRoom, Length: outBytes}, nil) }
+	opts.RoomForRows = func(bytes uint64) error { return r.request(ctx, report{Kind: reportRoomForRows, Length: bytes}, nil) }
 	for i := range min(o.Count, child.MaxParts/uint64(2+len(program.contract.Outputs))) {
 		result, err := program.Run(ctx, o.Shard+i, opts)
 		if err != nil && i == 0 {

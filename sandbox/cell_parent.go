@@ -97,7 +97,7 @@ func (c *cell) isSound(m message) bool {
 		}
 		size := c.contract.Inputs[m.Input].Size
 		return 0 < m.Length && m.Length <= size && m.Offset <= size-m.Length && (m.Kind != reportRead || m.Length <= maxReadBytes)
-	case reportRoom:
+	case reportRoom, reportRoomForRows:
 		return m.Length <= MaxOutBytes
 	case reportOutputs:
 		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
@@ -218,10 +218,12 @@ func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
 	switch {
 	case r.ctx.Err() != nil:
 		return nil, r.ctx.Err()
-	case asked.Kind == reportRoom && opts.Room == nil:
+	case asked.Kind == reportRoom && opts.Room == nil, asked.Kind == reportRoomForRows && opts.RoomForRows == nil:
 		return nil, nil
 	case asked.Kind == reportRoom:
 		return nil, opts.Room(asked.Length)
+	case asked.Kind == reportRoomForRows:
+		return nil, opts.RoomForRows(asked.Length)
 	}
 	chunk := r.inputs.Indexes[asked.Input].ChunksOf(asked.Offset, asked.Length)[0]
 	if asked.Kind == reportDiscard {

@@ -70,6 +70,8 @@ type RunOptions struct {
 	// Room, if not nil, is asked for the memory that the files in /out will take, in steps of 4 MiB
 	// after the first 4. Its error ends the run, and is returned with [ErrHost].
 	Room func(outBytes uint64) error
+	// RoomForRows is like Room, for a shard that has succeeded with over 256 KiB in concat and top outputs. It is asked before they are copied.
+	RoomForRows func(bytes uint64) error
 	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
 	// run may overwrite. It spares Go's collector, which otherwise slows short shards.
 	Reuse [][]byte
@@ -130,7 +132,7 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	if err := s.system.HostFault(); err != nil {
 		return Result{}, cmp.Or(ctx.Err(), hostError(err))
 	}
-	return p.conclude(s.system, status, err, opts.Reuse[:0])
+	return p.conclude(s.system, status, err, opts)
 }
 
 func (p *Program) pages() uint32 { return uint32(p.contract.MemoryBytes / contract.PageBytes) }
@@ -150,8 +152,11 @@ func (p *Program) fill(s *slot) (err error) {
 	return err
 }
 
+// freeRowBytes spare a usual shard the round trip to its parent.
+const freeRowBytes = 256 << 10
+
 // conclude decides whether the end of a run is the shard's answer or the host's fault.
-func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error, outputs [][]byte) (Result, error) {
+func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error, opts RunOptions) (Result, error) {
 	reason, ended := system.Ended()
 	switch trap, trapped := errors.AsType[engine.Trap](runErr); {
 	case status == rewrite.HostShort:
@@ -163,6 +168,12 @@ func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr er
 	case runErr != nil && !ended:
 		return Result{}, hostError(runErr)
 	}
+	if rows := system.RowBytes(); reason == "" && rows > freeRowBytes && opts.RoomForRows != nil {
+		if err := opts.RoomForRows(rows); err != nil {
+			return Result{}, hostError(err)
+		}
+	}
+	outputs := opts.Reuse[:0]
 	for _, output := range p.contract.Outputs {
 		data, ok := system.Output(output.Name)
 		if outputs = append(outputs, data); !ok && reason == "" {

@@ -30,8 +30,8 @@ type Shard struct {
 	Office *OfficeCache
 	// Gate is closed while the shard must stand still. Paused is closed while all the agent's work must.
 	Gate, Paused *sandbox.Gate
-	// Room is as in [sandbox.RunOptions].
-	Room func(outBytes uint64) error
+	// These two are as in [sandbox.RunOptions].
+	Room, RoomForRows func(bytes uint64) error
 }
 
 // BlobSource downloads kernels, whole inputs, indexes and chunks.
@@ -58,16 +58,12 @@ func decodeJob(frame *wire.Job) (*Job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("job %x needs a newer tidepool, or is damaged: %w", frame.GetId(), err)
 	}
-	var outputBytes uint64
-	for _, output := range decoded.Outputs {
-		outputBytes += uint64(output.RowBytes())
-	}
 	return &Job{
 		ID:           frame.Id,
 		Contract:     decoded,
 		ContractHash: contract.HashOf(frame.Contract),
 		Timeout:      time.Duration(frame.TimeoutMs) * time.Millisecond,
 		frame:        frame,
-		outputBytes:  outputBytes,
+		outputBytes:  oneRowOfEach(decoded),
 	}, nil
 }

@@ -131,7 +131,9 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	if err := p.await(ctx); err != nil {
 		return sandbox.Result{}, err
 	}
-	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate, Room: shard.Room, WantedUpTo: shard.Block.End()})
+	return p.Run(ctx, shard.Index, sandbox.RunOptions{
+		Timeout: shard.Job.Timeout, Gate: shard.Gate, Room: shard.Room, RoomForRows: shard.RoomForRows, WantedUpTo: shard.Block.End(),
+	})
 }
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {

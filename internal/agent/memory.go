@@ -14,6 +14,7 @@ import (
 // much that will be, so a shard asks as its files grow, and its job's later shards book as much at the start.
 //
 // The agent's own copies of its outputs count too. The contract gives their size, but for how many rows they have.
+// A shard that has written many asks again, before they are copied.
 //
 // A shard that is refused does not wait with what it holds, or two could wait for each other. It starts
 // again once there is room for the most that it could ask. The kernel never hears of any of this.
@@ -31,22 +32,30 @@ const (
 // ErrCrowded ends a run that the agent will start again.
 var ErrCrowded = errors.New("other shards hold the memory that its files need")
 
-// compute runs a shard, a second time if it was crowded out.
+// compute runs a shard, again if it was crowded out.
 func (a *Agent) compute(ctx context.Context, r *run, shard Shard) (sandbox.Result, error) {
-	shard.Room = func(outBytes uint64) error { return a.bookOut(r, outBytes) }
-	result, err := a.config.Runner.Run(ctx, shard)
-	if errors.Is(err, ErrCrowded) {
+	var asked uint64 // for its files
+	shard.Room = func(outBytes uint64) error {
+		asked = outBytes
+		return a.bookOut(r, asked, 0)
+	}
+	shard.RoomForRows = func(bytes uint64) error { return a.bookOut(r, asked, oneRowOfEach(shard.Job.Contract)+bytes) }
+	for {
+		result, err := a.config.Runner.Run(ctx, shard)
+		if !errors.Is(err, ErrCrowded) || ctx.Err() != nil {
+			return result, err
+		}
 		now := make(chan struct{})
 		close(now)
 		a.standAside(r, now, sandbox.MaxOutBytes)
-		result, err = a.config.Runner.Run(ctx, shard)
 	}
-	if size := uint64(ending{result: result}.bytes()); size*outputCopies > freeCopyBytes {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		shard.Job.outputBytes = max(shard.Job.outputBytes, size)
+}
+
+func oneRowOfEach(c *contract.Contract) (bytes uint64) {
+	for _, output := range c.Outputs {
+		bytes += uint64(output.RowBytes())
 	}
-	return result, err
+	return bytes
 }
 
 // baseBytes is the memory of one of a job's shards, but for its files. It needs the lock held.
@@ -54,11 +63,12 @@ func (j *Job) baseBytes() uint64 {
 	return j.Contract.MemoryBytes + max(outputCopies*j.outputBytes, freeCopyBytes) - freeCopyBytes
 }
 
-// bookOut books the memory for a running shard's files.
-func (a *Agent) bookOut(r *run, outBytes uint64) error {
+// bookOut books the memory for a running shard's files, and for the copies of its outputs.
+func (a *Agent) bookOut(r *run, outBytes, outputBytes uint64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	job := r.lease.job
+	job.outputBytes = max(job.outputBytes, outputBytes)
 	if outBytes > a.mostOutBytes(job) {
 		return fmt.Errorf("its kernel and the copies of its outputs may use %d MiB, it keeps over %d MiB in /out, and only %d MiB of memory is on offer",
 			job.baseBytes()>>20, a.mostOutBytes(job)>>20, a.capacity.MemoryBytes>>20)

@@ -2,7 +2,9 @@ package volunteer
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -33,6 +35,27 @@ func TestLargeOutputsKeepToTheMemoryCap(t *testing.T) {
 		t.Fatal(err)
 	}
 	runWithinCap(t, path, shards)
+}
+
+// No contract says how many rows a concat output has, so its first shards must ask before they copy them.
+func TestTheFirstRowsOfAJobKeepToTheMemoryCap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector takes memory of its own")
+	}
+	const job = `kernel = %q
+args = ["wide", "4000000"]
+seed = 1
+shards = 8
+assurance = "screening"
+inputs.salt = "job.toml"
+limits.memory = "16MiB"
+outputs.x = { type = "f64", length = 1, reduce = "concat" }
+`
+	path := filepath.Join(t.TempDir(), "job.toml")
+	if err := os.WriteFile(path, fmt.Appendf(nil, job, must(filepath.Abs("../../../docs/vectors/kernel/kernel.wasm"))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runWithinCap(t, path, 8)
 }
 
 // runWithinCap has an agent with eight cores and a cap of 512 MiB run a job.

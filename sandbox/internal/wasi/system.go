@@ -166,6 +166,19 @@ func (s *System) Output(name string) (data []byte, ok bool) {
 	return s.out.entries[i].data.whole(), true
 }
 
+// RowBytes returns the size of the outputs that may have any number of rows. A concat past its limit fails the shard, and is left out.
+func (s *System) RowBytes() (bytes uint64) {
+	for _, output := range s.contract.Outputs {
+		if output.Reduce.OneRow() {
+			continue
+		}
+		if i, ok := s.out.find(output.Name); ok && (output.Reduce != contract.Concat || s.out.entries[i].size() <= contract.MaxConcatBytes) {
+			bytes += s.out.entries[i].size()
+		}
+	}
+	return bytes
+}
+
 // Log returns the end of what the kernel wrote to standard output and error.
 func (s *System) Log() []byte { return bytes.Clone(tail(s.log)) }
 
