@@ -77,8 +77,9 @@ func (l *slowLane) grant() {
 
 // mustYield reports whether the holder has used so much that another should go first.
 // Jobs with one kernel, such as a sweep's, would gain nothing by taking turns.
+// Each try gets twice as far as the last, or a stream of newcomers would cut every one short at the same place.
 func (l *slowLane) mustYield(used time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.waiting, func(c *claim) bool { return c.module != l.holder.module && used > turnRatio*c.cost })
+	return used > 2*l.holder.cost && slices.ContainsFunc(l.waiting, func(c *claim) bool { return c.module != l.holder.module && used > turnRatio*c.cost })
 }

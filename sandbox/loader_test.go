@@ -235,6 +235,20 @@ func TestJobsWithOneKernelTakeNoTurnsInTheSlowLane(t *testing.T) {
 	}
 }
 
+func TestAKernelThatHasMadeWayGetsFurtherEachTime(t *testing.T) {
+	long := &claim{cost: quickLimits.Processor}
+	lane := slowLane{holder: long, waiting: []*claim{{module: contract.Hash{1}, cost: quickLimits.Processor}}}
+	tries := 1
+	for used := time.Duration(0); used < CompileLimits.Processor; used += time.Second {
+		if lane.mustYield(used) {
+			long.cost, used, tries = used, 0, tries+1
+		}
+		if tries > 5 {
+			t.Fatalf("while new kernels keep coming, it gets no further than %v", long.cost)
+		}
+	}
+}
+
 func TestCostlyKernelsCanBePassedPausedAndCancelled(t *testing.T) {
 	defer func(usual Limits) { quickLimits = usual }(quickLimits)
 	quickLimits.Processor = 300 * time.Millisecond
