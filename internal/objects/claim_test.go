@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -221,4 +222,25 @@ func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
 	}
 	bucket.setFault(nil)
 	eventually(t, "it is back", func() bool { return !holders[2].CutOff() && holders[2].Report().Trouble == "" })
+}
+
+func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {
+	bucket := startMockBucket(t)
+	leader := startHoldersOf(t, bucket.config("pool"))[0]
+	eventually(t, "the bucket was listed", leader.Inventory.Claimed)
+	bucket.setFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		<-r.Context().Done()
+		return true
+	})
+	leader.claim.mu.Lock() // as a listing holds it
+	defer leader.claim.mu.Unlock()
+	var reports atomic.Pointer[[]Report]
+	go func() {
+		found, _ := leader.Inspect(t.Context())
+		reports.Store(&found)
+	}()
+	eventually(t, "the inspection ended", func() bool { return reports.Load() != nil })
+	if report := (*reports.Load())[0]; report.Trouble == "" || report.BucketFolder != "" {
+		t.Errorf("%+v", report)
+	}
 }

@@ -22,16 +22,23 @@ func (s *Store) CutOff() bool { return s.cutOff.Load() }
 func (s *Store) keepProbing(ctx context.Context) {
 	reached := time.Now()
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		err := s.Bucket.probe(ctx)
+		err := s.reach(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if pause = probeRetry; err == nil {
 			reached, pause = time.Now(), probeInterval
 		}
-		s.noteTrouble(reaching, err)
 		s.cutOff.Store(err != nil && (!s.Group().Leading || time.Since(reached) > probeInterval+leadersGrace))
 	}
+}
+
+func (s *Store) reach(ctx context.Context) error {
+	err := s.Bucket.probe(ctx)
+	if ctx.Err() == nil {
+		s.noteTrouble(reaching, err)
+	}
+	return err
 }
 
 func (b *Bucket) probe(ctx context.Context) error {
