@@ -11,3 +11,5 @@
 **Cost.** None. What a user puts into `spool/` or `cache/` after joining still goes with them.
 
 **Test.** `TestNoFileOfTheVolunteersIsReplacedOrDeleted`.
+
+That fix also refused a folder with only the agent's own log, as a service leaves that starts before `join`. A log that is empty, or begins as the agent's does, now passes: `TestAFolderWithOnlyAnAgentsLogCanBeJoined`.

@@ -84,6 +84,9 @@ func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 	}
 	a.leasesTaken++
 	l := &lease{grant: grant, key: key, job: job, order: a.leasesTaken, next: key.Start, withheld: a.draining}
+	if job == nil {
+		a.config.Logger.Warn("giving a lease back", "block", l.block(), "error", "the pool has not sent its job, or this release cannot read it")
+	}
 	if job == nil || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
 		a.session.sendRelease(grant.GetBlock())
 		return nil

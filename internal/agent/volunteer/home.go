@@ -105,7 +105,10 @@ func (h Home) hasAgentsStatus() bool {
 	return h.loadJSON(statusFile, &status) == nil && status.State != "" && status.ConfirmedShards != nil
 }
 
-// isForeign passes what a failed join leaves.
+// ownLog matches the start of an agent's log, and an empty one, which a shell makes before join starts.
+var ownLog = regexp.MustCompile(`\A(\z|tidepool: |time=\S+ level=[A-Z]+ msg=)`)
+
+// isForeign passes what a failed join leaves, and the log of an agent that had not joined.
 func (h Home) isForeign(name string) bool {
 	info, err := os.Lstat(h.path(name))
 	if err != nil {
@@ -117,6 +120,12 @@ func (h Home) isForeign(name string) bool {
 		return err != nil || len(files) > 0
 	case lockFile:
 		return !info.Mode().IsRegular() || info.Size() > 0
+	case logFile, oldLogFile:
+		if !info.Mode().IsRegular() || info.Size() > maxLogBytes {
+			return true
+		}
+		text, err := h.load(name)
+		return err != nil || !ownLog.Match(text)
 	case settingsFile:
 		_, err := h.settings()
 		return err != nil

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -67,6 +69,23 @@ func TestNoFileOfTheVolunteersIsReplacedOrDeleted(t *testing.T) {
 	for name, isKept := range kept {
 		if !isKept() || program() {
 			t.Errorf("after leaving, %s is kept: %v, and the update: %v", name, isKept(), program())
+		}
+	}
+}
+
+func TestAFolderWithOnlyAnAgentsLogCanBeJoined(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	invite := fakeGateway(t, identity, welcome)
+	for _, write := range []func(log io.Writer){
+		func(log io.Writer) { fmt.Fprint(log, "") },
+		func(log io.Writer) { fmt.Fprintln(log, "tidepool:", ErrNotJoined) },
+		func(log io.Writer) { slog.New(slog.NewTextHandler(log, nil)).Warn("no pool") },
+	} {
+		home := Home(t.TempDir())
+		write(home.Log())
+		if _, err := home.Join(t.Context(), invite, sameTerms); err != nil {
+			t.Error(err)
 		}
 	}
 }
