@@ -94,7 +94,7 @@ type Dispute struct {
 	FirstShard uint64    `json:"first_shard"`
 	Shards     uint64    `json:"shards"`
 	Found      time.Time `json:"found"`
-	// Source is set if the block is another job's, on whose result this one rests. It is that job's id, unless this one's analyst may not see it.
+	// Source is set if the block is another job's, on whose result this one rests. It is that job's id, unless the reader may not see it.
 	Source string `json:"source,omitempty"`
 }
 

@@ -9,3 +9,5 @@ The tester of the edges found this. Bob ran Alice's contract in a confidential g
 **Cost.** None.
 
 **Test.** The two tests of [the deleted twin](bug-dispute-misses-reader.md).
+
+A reader of that fix saw that someone with whom a job is shared was told what its analyst may see. A job's view now hides each source that its reader may not see. `TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed` checks that.

@@ -124,4 +124,8 @@ func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
 	if told := bob.send(http.MethodGet, "/jobs/"+his.ID, "").body + pooltest.Run(t, bob.path, "submit", path).Stderr; strings.Contains(told, source.ID) {
 		t.Errorf("Bob is told: %s", told)
 	}
+	p.analyst.run("job", "share", later.ID, "bob")
+	if told := bob.send(http.MethodGet, "/jobs/"+later.ID, "").body + bob.send(http.MethodGet, "/jobs", "").body; strings.Contains(told, source.ID) || !strings.Contains(told, "rests on job") {
+		t.Errorf("of a job that is shared with him, Bob is told: %s", told)
+	}
 }

@@ -55,7 +55,7 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		if j.Order().Analyst != c.account.Name {
 			c.sharedJob.Store(id)
 		}
-		return snapshot{id, s.viewJob(l, j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
+		return snapshot{id, s.viewJob(l, j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})
 }
 
@@ -90,7 +90,7 @@ func stateOf(j *ledger.Job) client.State {
 	return states[j.State()]
 }
 
-func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher) client.Job {
+func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
@@ -128,6 +128,12 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 		job.StoppedFrom = ledger.JobName(j.StoppedFrom())
 	}
 	job.Dispute = viewDispute(l, j)
+	if reader != job.Analyst {
+		job.Waiting, job.Failure = l.HideSources(reader, job.Waiting), l.HideSources(reader, job.Failure)
+		if job.Dispute != nil && job.Dispute.Source != "" {
+			job.Dispute.Source = l.SourceName(reader, j.Dispute().Job)
+		}
+	}
 	return job
 }
 
@@ -197,7 +203,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		case len(list.Jobs) == size:
 			list.Next = list.Jobs[size-1].ID
 		default:
-			job := s.viewJob(l, j, d)
+			job := s.viewJob(l, j, d, c.account.Name)
 			job.Log = ""
 			list.Jobs = append(list.Jobs, job)
 		}
