@@ -41,7 +41,7 @@ func (c *Client) checkGateways(ctx context.Context) []Finding {
 	return findings
 }
 
-// addGateways completes the diagnosis that the web page shows. The pool cannot know of a gateway that is down.
+// addGateways completes the diagnosis that the web page shows. The pool cannot know which gateways this machine reaches.
 func (c *Client) addGateways(response *http.Response) error {
 	defer response.Body.Close()
 	var inner Diagnosis

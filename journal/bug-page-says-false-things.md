@@ -8,8 +8,8 @@ The tester of the web page found these in Chromium. A button's failure stayed as
 
 Typed text now moves with its form, and a state's link searches for it. A coordinator's port is never broken over two lines. A report's axis has room for a currency with no symbol.
 
-**What stays.** A page that is opened at a gateway shows no dead gateway, since the pool has no list of them. `TestKnownBug_page_at_a_gateway_hides_a_dead_one` shows it.
+A page that was opened at a gateway still showed no dead one, since the pool had no list of them (page-at-a-gateway-hides-a-dead-one). The ledger now notes each gateway that a leader hears, and the diagnosis warns of those that it hears no more. A list in the leader's memory would forget at each restart. So a gateway that is retired must be revoked, to end the warning.
 
 **Cost.** An operator's page asks each gateway once for each refresh. The rate leaves out up to ten seconds of an extension's own work.
 
-**Test.** The tests in `internal/api/browser_truth_test.go`, `TestThePageFitsAPhoneAndAPrintedPage`, and `TestInheritedShardsAreNoPartOfTheRate`.
+**Test.** The tests in `internal/api/browser_truth_test.go`, `TestThePageFitsAPhoneAndAPrintedPage`, `TestAPageAtAGatewayShowsThatAnotherIsDown`, and `TestInheritedShardsAreNoPartOfTheRate`.

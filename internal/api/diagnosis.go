@@ -29,6 +29,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	inspecting.Wait()
 	coordinators, health := viewCoordinators(status), s.node.Health()
 	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
+	gateways := s.heardGateways()
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
@@ -36,7 +37,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			checkHalt(l), checkCoordinators(coordinators, status.Lost), checkRules(l, coordinators), checkStates(status), keys,
+			checkHalt(l), checkCoordinators(coordinators, status.Lost), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})

@@ -56,7 +56,7 @@ type server struct {
 	deeds turns
 }
 
-// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity, and trims its packs, until ctx ends.
+// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
 	s.arrivals.bytes = map[string]uint64{}
@@ -65,6 +65,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 	s.reading.all = semaphore.NewWeighted(readingBytes)
 	go s.keepSampling(ctx)
 	go s.keepTrimming(ctx)
+	go s.keepNotingGateways(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {
 		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))

@@ -189,6 +189,10 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		if !slices.Contains(l.pool.RevokedGateways, op.RevokeGateway) {
 			l.pool.RevokedGateways = append(l.pool.RevokedGateways, op.RevokeGateway)
 		}
+	case *schema.Command_NoteGateway:
+		if !slices.Contains(l.pool.Gateways, op.NoteGateway) {
+			l.pool.Gateways = append(l.pool.Gateways, op.NoteGateway)
+		}
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_OldestAgent:

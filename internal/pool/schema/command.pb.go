@@ -70,6 +70,7 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_Note
 	//	*Command_RevokeGateway
+	//	*Command_NoteGateway
 	//	*Command_RaiseRules
 	//	*Command_Compare
 	//	*Command_Recount
@@ -479,6 +480,15 @@ func (x *Command) GetRevokeGateway() string {
 	return ""
 }
 
+func (x *Command) GetNoteGateway() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteGateway); ok {
+			return x.NoteGateway
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetRaiseRules() uint32 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_RaiseRules); ok {
@@ -686,6 +696,11 @@ type Command_RevokeGateway struct {
 	RevokeGateway string `protobuf:"bytes,40,opt,name=revoke_gateway,json=revokeGateway,proto3,oneof"`
 }
 
+type Command_NoteGateway struct {
+	// Carries the name of one that the leader has heard.
+	NoteGateway string `protobuf:"bytes,121,opt,name=note_gateway,json=noteGateway,proto3,oneof"`
+}
+
 type Command_RaiseRules struct {
 	// Starts a version of the rules. It is proposed only once every coordinator supports it.
 	RaiseRules uint32 `protobuf:"varint,41,opt,name=raise_rules,json=raiseRules,proto3,oneof"`
@@ -781,6 +796,8 @@ func (*Command_Sweep) isCommand_Op() {}
 func (*Command_Note) isCommand_Op() {}
 
 func (*Command_RevokeGateway) isCommand_Op() {}
+
+func (*Command_NoteGateway) isCommand_Op() {}
 
 func (*Command_RaiseRules) isCommand_Op() {}
 
@@ -2582,7 +2599,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xed\x0e\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x92\x0f\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2626,7 +2643,8 @@ const file_command_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\" \x01(\rH\x00R\vheartbeatMs\x12\x16\n" +
 	"\x05sweep\x18# \x01(\bH\x00R\x05sweep\x12\x14\n" +
 	"\x04note\x18$ \x01(\tH\x00R\x04note\x12'\n" +
-	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGateway\x12!\n" +
+	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGateway\x12#\n" +
+	"\fnote_gateway\x18y \x01(\tH\x00R\vnoteGateway\x12!\n" +
 	"\vraise_rules\x18) \x01(\rH\x00R\n" +
 	"raiseRules\x12\x1a\n" +
 	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
@@ -2925,6 +2943,7 @@ func file_command_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_Note)(nil),
 		(*Command_RevokeGateway)(nil),
+		(*Command_NoteGateway)(nil),
 		(*Command_RaiseRules)(nil),
 		(*Command_Compare)(nil),
 		(*Command_Recount)(nil),

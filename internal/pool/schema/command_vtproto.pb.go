@@ -390,6 +390,15 @@ func (m *Command_RevokeGateway) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_NoteGateway) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_NoteGateway)(nil)
+	}
+	r := new(Command_NoteGateway)
+	r.NoteGateway = m.NoteGateway
+	return r
+}
+
 func (m *Command_RaiseRules) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_RaiseRules)(nil)
@@ -1849,6 +1858,22 @@ func (m *Command_Trim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_NoteGateway) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NoteGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.NoteGateway)
+	copy(dAtA[i:], m.NoteGateway)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoteGateway)))
+	i--
+	dAtA[i] = 0x7
+	i--
+	dAtA[i] = 0xca
 	return len(dAtA) - i, nil
 }
 func (m *Command_Leave) MarshalToVT(dAtA []byte) (int, error) {
@@ -3998,6 +4023,16 @@ func (m *Command_Trim) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_NoteGateway) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.NoteGateway)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Command_Leave) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6106,6 +6141,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Op = &Command_Trim{Trim: v}
 			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteGateway", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_NoteGateway{NoteGateway: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {
@@ -11503,6 +11570,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Op = &Command_Trim{Trim: v}
 			}
+			iNdEx = postIndex
+		case 121:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteGateway", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_NoteGateway{NoteGateway: stringValue}
 			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {

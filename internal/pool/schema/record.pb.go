@@ -215,7 +215,9 @@ type Pool struct {
 	// The public keys of machines that were banned before they joined.
 	BannedKeys [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
 	// The packs that have lost a user and are still listed, in order. They may hold chunks that nothing needs.
-	LoosePacks    []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
+	LoosePacks []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
+	// Every gateway that a leader has heard, by name.
+	Gateways      []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Pool) GetBannedKeys() [][]byte {
 func (x *Pool) GetLoosePacks() []uint64 {
 	if x != nil {
 		return x.LoosePacks
+	}
+	return nil
+}
+
+func (x *Pool) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
 	}
 	return nil
 }
@@ -3212,7 +3221,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x93\x05\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xaf\x05\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3237,7 +3246,8 @@ const file_record_proto_rawDesc = "" +
 	"\vbanned_keys\x18o \x03(\fR\n" +
 	"bannedKeys\x12\x1f\n" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
-	"loosePacks\"c\n" +
+	"loosePacks\x12\x1a\n" +
+	"\bgateways\x18y \x03(\tR\bgateways\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
