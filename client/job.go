@@ -227,6 +227,6 @@ type EstimateRequest struct {
 	Group        string  `json:"group,omitempty"`
 	// LongestSeconds, if set, is the longest of the shards that were timed.
 	LongestSeconds float64 `json:"longest_seconds,omitempty"`
-	// ResultBytes, if set, has the estimate refused unless the pool has room for so much. [reduce.MaxKeptBytes] gives it.
+	// ResultBytes, if set, has the estimate refused unless the pool has room for so much. [reduce.RoomFor] gives it.
 	ResultBytes uint64 `json:"result_bytes,omitempty"`
 }

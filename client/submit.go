@@ -80,6 +80,8 @@ type SubmitOptions struct {
 	// RestsOn has the result hashes of earlier jobs that went into this one's inputs. The pool seals it only while those
 	// are in no doubt, and passes their disputes on to it. Results that the job file names as inputs are added.
 	RestsOn []contract.Hash `json:"rests_on,omitempty"`
+	// ConcatBytes is what a shard is expected to write to its concat outputs, for which the pool then keeps room. Zero stands for one row of each.
+	ConcatBytes float64 `json:"-"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
@@ -114,8 +116,8 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
-	// This is no field of the body, since an older leader would refuse that.
-	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","))
+	// These are no fields of the body, since an older leader would refuse that.
+	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes)
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)

@@ -87,6 +87,11 @@ func KeptLevel(c *contract.Contract, shards uint64) uint8 {
 	return level
 }
 
+// RoomFor is [MaxKeptBytes], and the kept subtrees' and the root's copies of so many bytes of concat outputs from each shard.
+func RoomFor(c *contract.Contract, concatBytes float64) uint64 {
+	return MaxKeptBytes(c) + 2*uint64(min(concatBytes*float64(c.Shards), contract.MaxPoolConcatBytes))
+}
+
 // MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together. It leaves
 // out concat outputs, whose size no contract shows.
 func MaxKeptBytes(c *contract.Contract) (bytes uint64) {

@@ -33,6 +33,8 @@ type sample struct {
 	longest time.Duration
 	// fewestRows is the least that any of them wrote to each output.
 	fewestRows map[string]int
+	// concatBytes is what all of them wrote to concat outputs.
+	concatBytes int
 	// allSame says that they were several, and all wrote what the first did.
 	allSame bool
 	first   *reduce.Value
@@ -64,6 +66,11 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 				s.fewestRows[name] = table.Rows()
 			}
 		}
+		for _, o := range file.Contract.Outputs {
+			if o.Reduce == contract.Concat {
+				s.concatBytes += leaf.Outputs()[o.Name].Rows() * o.RowBytes()
+			}
+		}
 	}
 	return s, nil
 }
@@ -76,8 +83,16 @@ func within(patience time.Duration) func(sample) bool {
 func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateRequest {
 	return client.EstimateRequest{
 		Shards: shards, ShardSeconds: (s.took / time.Duration(s.shards)).Seconds(), LongestSeconds: s.longest.Seconds(),
-		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
+		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs * reduce.RoomFor(file.Contract, s.meanConcatBytes()),
 	}
+}
+
+// meanConcatBytes is zero only if no shard has ended, so that it can be [client.SubmitOptions.ConcatBytes].
+func (s sample) meanConcatBytes() float64 {
+	if s.shards == 0 {
+		return 0
+	}
+	return float64(max(s.concatBytes, 1)) / float64(s.shards)
 }
 
 // checkConcats refuses a job that is all but certain to pass the limit of a concat output.
@@ -96,14 +111,14 @@ func (s sample) checkConcats(c *contract.Contract) error {
 	return nil
 }
 
-// tryConcats runs a job that has a concat output for a moment, to see whether that can fit. Any other fault is for the pool to find.
-func tryConcats(ctx context.Context, file *jobfile.Job) error {
+// tryConcats runs a job that has a concat output for a moment, to see whether that can fit, and what a shard writes to it. Any other fault is for the pool to find.
+func tryConcats(ctx context.Context, file *jobfile.Job) (shardBytes float64, err error) {
 	const patience, hardLimit = time.Second / 2, 3 * time.Second
 	if !slices.ContainsFunc(file.Contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat }) {
-		return nil
+		return 0, nil
 	}
 	ctx, stop := context.WithTimeout(ctx, hardLimit)
 	defer stop()
 	s, _ := takeSample(ctx, file, within(patience))
-	return s.checkConcats(file.Contract)
+	return s.meanConcatBytes(), s.checkConcats(file.Contract)
 }

@@ -18,7 +18,7 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := tryConcats(cmd.Context(), file); err != nil {
+			if options.ConcatBytes, err = tryConcats(cmd.Context(), file); err != nil {
 				return err
 			}
 			job, err := submitJob(cmd, pool, file, options)

@@ -33,7 +33,7 @@ func newSweepSubmitCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			files, err := jobfile.LoadSweep(args[0])
 			if err == nil {
-				err = tryConcats(cmd.Context(), files[0].Job)
+				options.ConcatBytes, err = tryConcats(cmd.Context(), files[0].Job)
 			}
 			if err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
@@ -18,6 +19,20 @@ const passingBytes = 256 << 20
 type arrivals struct {
 	mu    sync.Mutex
 	bytes map[string]uint64
+}
+
+// expectedConcatBytes returns what the caller expects of a shard, or else one row of each concat output that has room for so many.
+func expectedConcatBytes(c *call, terms *contract.Contract) (float64, error) {
+	bytes, err := c.number("concat_bytes", contract.MaxOutputs*contract.MaxConcatBytes)
+	if bytes > 0 || err != nil {
+		return bytes, err
+	}
+	for _, o := range terms.Outputs {
+		if row := float64(o.RowBytes()); o.Reduce == contract.Concat && row > 0 && row*float64(terms.Shards) <= contract.MaxConcatBytes {
+			bytes += row
+		}
+	}
+	return bytes, nil
 }
 
 // checkStorage refuses to store so many more bytes for an analyst, if the disks or their quota lack the room.
@@ -68,5 +83,5 @@ func besides(booked uint64) string {
 	if booked == 0 {
 		return ""
 	}
-	return ", besides " + humanize.IBytes(booked) + " kept for the results of unfinished jobs"
+	return ", besides " + humanize.IBytes(booked) + " kept for the results of unfinished jobs until they end or are cancelled"
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -61,4 +62,38 @@ func TestUnfinishedJobsKeepTheRoomForTheirResults(t *testing.T) {
 	}
 	must(p.analyst.Cancel(t.Context(), first.ID))
 	must(p.analyst.Submit(t.Context(), file, client.SubmitOptions{}))
+}
+
+// writeRows returns a job with 8 MB of concat outputs, in rows of some length.
+func writeRows(t *testing.T, length int) string {
+	path := writeJob(t, kernels.Job{Shards: 1000, Sums: 1000})
+	text := strings.NewReplacer("'sum'", "'concat'", "length = 1000", fmt.Sprint("length = ", length)).Replace(string(must(os.ReadFile(path))))
+	must(0, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// refusedInTime checks that a quota with room for two jobs of [writeRows] takes no more.
+func refusedInTime(p testPool, submit func() error) {
+	p.operator.run("account", "quota", "analyst", "40MB")
+	must(0, errors.Join(submit(), submit()))
+	if err := submit(); err == nil || !strings.Contains(err.Error(), "quota") {
+		p.t.Errorf("a third job got %v", err)
+	}
+}
+
+func submitRows(p testPool, length int, options client.SubmitOptions) func() error {
+	return func() error {
+		_, err := p.analyst.Submit(p.t.Context(), must(jobfile.Load(writeRows(p.t, length))), options)
+		return err
+	}
+}
+
+func TestRoomIsKeptForOneRowFromEachShard(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	refusedInTime(p, submitRows(p, 1000, client.SubmitOptions{}))
+}
+
+func TestRoomIsKeptForTheRowsThatTheSubmitterExpects(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	refusedInTime(p, submitRows(p, 1, client.SubmitOptions{ConcatBytes: 8000}))
 }

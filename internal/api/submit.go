@@ -32,6 +32,9 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
 	}
+	if order.ConcatBytes, err = expectedConcatBytes(c, terms); err != nil {
+		return nil, err
+	}
 	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
 		return nil, err
 	}
@@ -112,6 +115,9 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
 	submit, err := read(s, func(l *ledger.Ledger) (_ *schema.Submit, err error) {
+		if l.RulesVersion() < 4 {
+			order.ConcatBytes = 0
+		}
 		release, err = s.letIn(l, terms, order)
 		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, err
 	})
@@ -154,5 +160,5 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, order *schema
 	if open >= maxOpenJobs {
 		return nil, refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
 	}
-	return s.bookRoom(l, order.Analyst, reduce.MaxKeptBytes(terms))
+	return s.bookRoom(l, order.Analyst, reduce.RoomFor(terms, order.ConcatBytes))
 }

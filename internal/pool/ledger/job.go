@@ -15,7 +15,7 @@ type Job struct {
 	contract     *contract.Contract
 	contractHash contract.Hash
 	pageLevel    uint8 // of all but its last few pages
-	// resultBytes bounds its result, if it was open when it was indexed.
+	// resultBytes is the room for its result, if it was open when it was indexed.
 	resultBytes uint64
 
 	restsOn []*Job // its sources, while it is open

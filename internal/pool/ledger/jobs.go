@@ -70,7 +70,7 @@ func (book *jobBook) indexJob(j *Job) {
 		book.remembered = append(book.remembered, j)
 	}
 	if j.Open() {
-		book.open, j.resultBytes = append(book.open, j), reduce.MaxKeptBytes(j.contract)
+		book.open, j.resultBytes = append(book.open, j), reduce.RoomFor(j.contract, j.record.Order.ConcatBytes)
 		book.linkSources(j)
 	}
 	if j.recounting() {

@@ -1801,7 +1801,9 @@ type Order struct {
 	// It keeps level with its analyst's other such jobs of its size, as a sweep's variants do.
 	Abreast bool `protobuf:"varint,70,opt,name=abreast,proto3" json:"abreast,omitempty"`
 	// Sealed jobs whose results went into its inputs.
-	RestsOn       []uint64 `protobuf:"fixed64,40,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
+	RestsOn []uint64 `protobuf:"fixed64,40,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
+	// What a shard is expected to write to its concat outputs. Only the room that is kept for the job depends on it.
+	ConcatBytes   float64 `protobuf:"fixed64,120,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1932,6 +1934,13 @@ func (x *Order) GetRestsOn() []uint64 {
 		return x.RestsOn
 	}
 	return nil
+}
+
+func (x *Order) GetConcatBytes() float64 {
+	if x != nil {
+		return x.ConcatBytes
+	}
+	return 0
 }
 
 // What an analyst can change afterwards.
@@ -3370,7 +3379,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\x95\x03\n" +
+	"idleSweeps\"\xb8\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -3387,7 +3396,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05packs\x18\x1e \x03(\x04R\x05packs\x12\x18\n" +
 	"\avouched\x18\x19 \x01(\bR\avouched\x12\x18\n" +
 	"\aabreast\x18F \x01(\bR\aabreast\x12\x19\n" +
-	"\brests_on\x18( \x03(\x06R\arestsOn\"\xfe\x01\n" +
+	"\brests_on\x18( \x03(\x06R\arestsOn\x12!\n" +
+	"\fconcat_bytes\x18x \x01(\x01R\vconcatBytes\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +

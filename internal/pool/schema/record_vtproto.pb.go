@@ -512,6 +512,7 @@ func (m *Order) CloneVT() *Order {
 	r.Extends = m.Extends
 	r.Vouched = m.Vouched
 	r.Abreast = m.Abreast
+	r.ConcatBytes = m.ConcatBytes
 	if rhs := m.Contract; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2318,6 +2319,14 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConcatBytes != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ConcatBytes))))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Abreast {
 		i--
@@ -4265,6 +4274,9 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.Abreast {
 		n += 3
+	}
+	if m.ConcatBytes != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8701,6 +8713,17 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abreast = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcatBytes", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ConcatBytes = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15706,6 +15729,17 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Abreast = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcatBytes", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ConcatBytes = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
