@@ -9,3 +9,5 @@ The tester of the clients and a review of the code both found this. While two an
 **Cost.** Such an export may pause before its outputs, if the room is then full.
 
 **Test.** `TestStalledExportsHoldUpNobodysOutputs` in `internal/api`.
+
+**Again.** A second tester of the clients, a model, had seven slow exports of large outputs hang another analyst's `wait` on 2 MB, since reads entered strictly in turn. Outputs of up to 16 MiB now have 64 MiB of their own while the room is full. To let any read that fits pass would not help when none does. It costs up to about 200 MiB more memory, and larger reads still wait. `TestLargeReadsTakeTurnsAndOneAnalystCannotTakeAll` checks it.

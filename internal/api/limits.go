@@ -105,11 +105,17 @@ const (
 	readingBytes = 512 << 20
 	// Outputs of under smallBytes never wait behind large ones.
 	smallBytes = 1 << 20
+	// Those of up to modestBytes do not either: while the room is full, they have asideBytes to themselves.
+	modestBytes, asideBytes = 16 << 20, 64 << 20
 )
 
 type readingRoom struct {
-	all      *semaphore.Weighted
-	analysts turns
+	all, aside *semaphore.Weighted
+	analysts   turns
+}
+
+func newReadingRoom() *readingRoom {
+	return &readingRoom{all: semaphore.NewWeighted(readingBytes), aside: semaphore.NewWeighted(asideBytes)}
 }
 
 // enter waits until there is room for outputs of some size.
@@ -119,11 +125,17 @@ func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (l
 	if err := own.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}
-	if err := r.all.Acquire(ctx, bytes); err != nil {
-		own.Release(bytes)
-		return nil, err
+	room := r.all
+	if !room.TryAcquire(bytes) {
+		if bytes <= modestBytes {
+			room = r.aside
+		}
+		if err := room.Acquire(ctx, bytes); err != nil {
+			own.Release(bytes)
+			return nil, err
+		}
 	}
-	return func() { r.all.Release(bytes); own.Release(bytes) }, nil
+	return func() { room.Release(bytes); own.Release(bytes) }, nil
 }
 
 // outputBytes returns the room that reading a job's outputs takes. A contract gives only the largest

@@ -4,13 +4,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-
-	"golang.org/x/sync/semaphore"
 )
 
 func TestLargeReadsTakeTurnsAndOneAnalystCannotTakeAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room, ended := readingRoom{all: semaphore.NewWeighted(readingBytes)}, make(chan struct{})
+		room, ended := newReadingRoom(), make(chan struct{})
 		read := func(analyst string, times int) (entered *atomic.Int64) {
 			entered = new(atomic.Int64)
 			for range times {
@@ -28,6 +26,9 @@ func TestLargeReadsTakeTurnsAndOneAnalystCannotTakeAll(t *testing.T) {
 		if ana.Load() != 2 || bo.Load() != 2 || cy.Load() != 0 {
 			t.Errorf("%d, %d and %d are reading", ana.Load(), bo.Load(), cy.Load())
 		}
+		// The bubble fails if this waits.
+		leave, _ := room.enter(t.Context(), "di", modestBytes)
+		leave()
 		close(ended)
 		if synctest.Wait(); ana.Load() != 8 || cy.Load() != 1 {
 			t.Errorf("in the end %d and %d have read", ana.Load(), cy.Load())

@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
@@ -45,7 +43,7 @@ type server struct {
 	workerPages reused[client.WorkerPage]
 	owners      reused[[]ownerActivity]
 	samples     samples
-	reading     readingRoom
+	reading     *readingRoom
 	arrivals    arrivals
 	packUsers   packUsers
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
@@ -62,7 +60,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 	s.arrivals.bytes = map[string]uint64{}
 	s.packUsers.submitting, s.packUsers.uploading = map[string]int{}, map[string]time.Time{}
 	s.admissions = newAdmissions(s.files)
-	s.reading.all = semaphore.NewWeighted(readingBytes)
+	s.reading = newReadingRoom()
 	go s.keepSampling(ctx)
 	go s.keepTrimming(ctx)
 	go s.keepNotingGateways(ctx)
