@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -129,12 +130,24 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	}
 	job.Dispute = viewDispute(l, j)
 	if reader != job.Analyst {
-		job.Waiting, job.Failure = l.HideSources(reader, job.Waiting), l.HideSources(reader, job.Failure)
+		job.Waiting, job.Failure = hideSource(l, reader, job.Waiting), hideSource(l, reader, job.Failure)
 		if job.Dispute != nil && job.Dispute.Source != "" {
 			job.Dispute.Source = l.SourceName(reader, j.Dispute().Job)
 		}
 	}
 	return job
+}
+
+var namedSource = regexp.MustCompile(`rests on job ([0-9a-f]{16})`)
+
+// hideSource makes a message that was written for a job's analyst fit for another reader.
+func hideSource(l *ledger.Ledger, reader, message string) string {
+	if match := namedSource.FindStringSubmatch(message); match != nil {
+		if id, _ := ledger.ParseJobName(match[1]); l.Job(id) != nil {
+			return strings.Replace(message, match[1], l.SourceName(reader, id), 1)
+		}
+	}
+	return message
 }
 
 // getJob holds its answer for up to "wait" seconds, until the job ends.

@@ -3,9 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -78,18 +76,6 @@ func (book *jobBook) SourceName(analyst string, source uint64) string {
 		return HiddenJob
 	}
 	return JobName(source)
-}
-
-var namedSource = regexp.MustCompile(`rests on job ([0-9a-f]{16})`)
-
-// HideSources makes a message that was written for a job's analyst fit for another reader.
-func (book *jobBook) HideSources(reader, message string) string {
-	if match := namedSource.FindStringSubmatch(message); match != nil {
-		if id, _ := ParseJobName(match[1]); book.Job(id) != nil {
-			return strings.Replace(message, match[1], book.SourceName(reader, id), 1)
-		}
-	}
-	return message
 }
 
 // migrateTwins mends the links of version 3, which tied a result to its newest job, whoever's that was and even if it was deleted.
