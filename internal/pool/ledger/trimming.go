@@ -127,8 +127,7 @@ func (book *fileBook) trim(trim *schema.Trim) error {
 	kept := book.pack(book.outcome.Pack)
 	book.moveBlobs(use, func(hash contract.Hash) Place { return Place{pack: kept, number: numbers[hash]} })
 	for _, j := range book.jobsListing(old.Id) {
-		others := slices.DeleteFunc(slices.Clone(j.record.Order.Packs), func(id uint64) bool { return id == old.Id })
-		j.record.Order.Packs = append(others, kept.Id)
+		j.record.Order.Packs = slices.DeleteFunc(slices.Concat(j.record.Order.Packs, []uint64{kept.Id}), func(id uint64) bool { return id == old.Id })
 		book.saveJob(j)
 	}
 	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool { return pack == old })
