@@ -244,3 +244,22 @@ func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {
 		t.Errorf("%+v", report)
 	}
 }
+
+func TestAnAddedKeeperReadsWhatIsOnlyInAnEarlierEpochsFolder(t *testing.T) {
+	bucket, data := startMockBucket(t), []byte("depths")
+	h, name := startHoldersOf(t, bucket.config("pool"))[0], NameOf(1, data)
+	h.Inventory.Follow(Change{Added: []Name{name}, Epoch: 1})
+	must(0, h.Put(t.Context(), name, data))
+	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool { // so that it is not copied
+		refused := r.Method == http.MethodPut
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	})
+	h.Inventory.Follow(Change{Epoch: 2})
+	keeper := OpenRemote(h.Group, nil, h.Logger)
+	if got, err := keeper.Get(t.Context(), name); string(got) != string(data) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

@@ -109,8 +109,10 @@ func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
 		return nil, fmt.Errorf("%.80q is no range of %s", r.URL.RawQuery, name)
 	}
 	data, err := s.readHome(r.Context(), name, part)
-	if s.Bucket != nil && lacks(err) {
-		data, err = s.Folder.Read(r.Context(), name, part)
+	for _, earlier := range s.earlierHomes() {
+		if lacks(err) {
+			data, err = earlier.Read(r.Context(), name, part)
+		}
 	}
 	if lacks(err) {
 		err = ErrNotFound

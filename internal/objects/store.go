@@ -350,6 +350,14 @@ func (s *Store) isDamaged(name Name) bool {
 	return s.damaged.has(name)
 }
 
+// earlierHomes are where objects were kept before the pool was given its bucket, or was restored.
+func (s *Store) earlierHomes() []Source {
+	if s.Bucket == nil {
+		return nil
+	}
+	return []Source{s.Folder, otherEpochs{s.Bucket}}
+}
+
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
 // It is [ErrNotFound] if all say so, or if minorityMayFail and most do.
 func (s *Store) readOthers(ctx context.Context, read partReader, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
@@ -361,10 +369,7 @@ func (s *Store) readOthers(ctx context.Context, read partReader, name Name, part
 	if minorityMayFail {
 		mayFail = len(sources) / 2
 	}
-	if s.Bucket != nil {
-		// From before the pool was restored, or given its bucket.
-		sources = append([]Source{s.Folder, otherEpochs{s.Bucket}}, sources...)
-	}
+	sources = append(s.earlierHomes(), sources...)
 	var failures []error
 	if !lacks(homeErr) {
 		failures = append(failures, homeErr)
