@@ -48,7 +48,8 @@ class Pool:
                     answer: Json = json.load(response)
                     return answer
             except urllib.error.HTTPError as error:
-                problem = json.load(error)["error"]
+                from_pool = error.headers.get_content_type() == "application/json"  # a proxy answers in HTML
+                problem = json.load(error)["error"] if from_pool else f"{gateway}: {error}"
                 if error.code not in PASSING:
                     break
             except (OSError, http.client.HTTPException) as error:

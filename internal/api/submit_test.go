@@ -1,14 +1,17 @@
 package api_test
 
 import (
+	"encoding/pem"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -164,6 +167,29 @@ func TestATrappingKernelFailsOnlyItsOwnJob(t *testing.T) {
 	contains(t, p.analyst.run("job", "log", bad.ID), "trapping as asked")
 	p.analyst.refused("is failed", "export", bad.ID, "-o", filepath.Join(t.TempDir(), "job.zip"))
 	p.analyst.refused("is sealed", "job", "log", sealed.ID)
+}
+
+func TestThePythonExampleGetsPastAProxysErrorPage(t *testing.T) {
+	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
+		t.Skip("Python 3.11 is not installed")
+	}
+	var asked atomic.Bool
+	proxy := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Swap(true) {
+			fmt.Fprint(w, "{}")
+		} else {
+			http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+		}
+	}))
+	defer proxy.Close()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	writeFile(t, authority, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})))
+	const script = "import submit, sys; submit.Pool({'gateways': [sys.argv[1]], 'token': 't'}, sys.argv[2]).call('GET', '/me')"
+	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, proxy.Listener.Addr().String(), authority)
+	python.Dir, python.Env = "../../examples/python", append(os.Environ(), "no_proxy=*")
+	if output, err := python.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
 }
 
 func TestThePythonExampleGetsTheHashOfRun(t *testing.T) {
