@@ -51,7 +51,8 @@ func newCrowd(t testing.TB, enrolled, attached, jobs int) crowd {
 		time.Sleep(10 * time.Millisecond)
 	}
 
-	c, hash := crowd{t, node, New(t.Context(), node, Options{SigningKey: key})}, contract.HashOf([]byte("analyst"))
+	public, _ := New(t.Context(), node, Options{SigningKey: key})
+	c, hash := crowd{t, node, public}, contract.HashOf([]byte("analyst"))
 	for _, command := range []*schema.Command{
 		{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "analyst", TokenHash: hash[:]}}},
 		{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: "volunteer", OwnerEach: true, MaxUses: math.MaxUint32}}},

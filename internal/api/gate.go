@@ -72,7 +72,7 @@ func (s *server) admit(c *call) error {
 		lost, err = s.findLost(promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys()), account != nil)
 	}
 	if err == nil && lost != "" {
-		halted, err = s.haltForRollback(c, lost)
+		halted, err = s.haltForRollback(c.Context(), "A client", lost)
 	}
 	switch {
 	case err != nil:

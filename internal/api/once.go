@@ -61,6 +61,7 @@ func (s *server) commit(c *call, command *schema.Command) (ledger.Outcome, error
 		return ledger.Outcome{}, err
 	}
 	command.Actor = c.account.Name
+	defer s.changes.ring()
 	return s.node.Do(context.WithoutCancel(c.Context()), command)
 }
 

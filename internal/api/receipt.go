@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
@@ -192,10 +193,10 @@ func (r receipt) lostBy(l *ledger.Ledger) string {
 }
 
 // haltForRollback stops the pool, and returns the reason.
-func (s *server) haltForRollback(c *call, lost string) (string, error) {
-	reason := "it was rolled back to an earlier state. A client holds its receipt for " + lost +
+func (s *server) haltForRollback(ctx context.Context, holder, lost string) (string, error) {
+	reason := "it was rolled back to an earlier state. " + holder + " holds its receipt for " + lost +
 		". An operator must restore the newer disks, or accept the loss with `tidepool pool new-epoch`"
 	s.Logger.Error("halting the pool", "reason", reason)
-	_, err := s.node.Do(c.Context(), &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}})
+	_, err := s.node.Do(ctx, &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}})
 	return reason, err
 }

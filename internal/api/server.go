@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
@@ -52,10 +53,13 @@ type server struct {
 	calls sync.Map
 	// deeds keeps the copies of one request apart.
 	deeds turns
+	// changes is rung after each command.
+	changes bell
 }
 
-// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
-func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
+// New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath].
+// It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
+func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
 	s.arrivals.bytes = map[string]uint64{}
 	s.packUsers.submitting, s.packUsers.uploading = map[string]int{}, map[string]time.Time{}
@@ -81,7 +85,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
 		timed.ServeHTTP(w, r)
-	})
+	}), peer.Handler(s.hearWitness)
 }
 
 func (s *server) handler(route route) http.Handler {

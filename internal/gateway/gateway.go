@@ -65,7 +65,7 @@ type Gateway struct {
 	pool    *peer.Directory
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
-	// toKeepers carries parcels.
+	// toKeepers carries parcels, and receipts to the leader.
 	toKeepers peer.Client
 
 	connections                           *semaphore.Weighted // agents, whether or not they have proved a key
@@ -140,6 +140,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	g.mu.Lock()
 	g.dialAll()
 	g.mu.Unlock()
+	g.dialling.Go(func() { g.pool.Witness(g.ctx, g.toKeepers, g.Leader) })
 
 	g.heard.Store(int64(uptime()))
 	cutOffAfter := cmp.Or(g.config.CutOffAfter, DefaultCutOffAfter)

@@ -75,8 +75,9 @@ type Added struct {
 	pool   *peer.Directory
 
 	mu sync.Mutex
-	// roster is the last that a leader has sent, at heard.
+	// roster is the last that a leader has sent, from that address at heard.
 	roster Roster
+	leader string
 	heard  time.Time
 }
 
@@ -91,6 +92,7 @@ func NewAdded(config AddedConfig) *Added {
 func (a *Added) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	parts.Go(func() { a.store.Run(ctx) })
+	parts.Go(func() { a.pool.Witness(ctx, a.client, a.followed) })
 	for ok := true; ok; ok = wait.For(ctx, GreetingInterval) {
 		for _, address := range a.Coordinators() {
 			parts.Go(func() {
@@ -123,12 +125,19 @@ func (a *Added) greet(ctx context.Context, address string) error {
 		return nil
 	}
 	if err := a.pool.HearLeader(addresses, roster.Origin); err != nil {
+		a.pool.Show(ctx, a.client, address)
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.roster, a.heard = roster, time.Now()
+	a.roster, a.leader, a.heard = roster, address, time.Now()
 	return nil
+}
+
+func (a *Added) followed() (address string, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.leader, time.Since(a.heard) < GreetingLife
 }
 
 func (a *Added) lastRoster() Roster {

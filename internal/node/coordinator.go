@@ -61,8 +61,8 @@ func (s *server) startCoordinator() error {
 	})
 
 	callers := newCallers(s.config.Name, authority)
-	public := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, NodeKeys: callers.list, Logger: s.log})
-	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public)))
+	public, witnesses := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, NodeKeys: callers.list, Logger: s.log})
+	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
 	s.parts.Go(func() error { defer closeTally(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
@@ -80,7 +80,7 @@ func isReady(status replica.Status) error {
 }
 
 // coordinatorRoutes gives each path to the one role that needs it.
-func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public http.Handler) http.Handler {
+func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public, witnesses http.Handler) http.Handler {
 	forGateways := func(next http.Handler) http.Handler { return pki.Only(pki.Gateway, untilRevoked(c, next)) }
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
@@ -93,6 +93,13 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	nodes.Handle("GET "+wire.LinkPath, forGateways(http.HandlerFunc(c.ServeLink)))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(files.Store{Node: c}))
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))
+	nodes.HandleFunc("POST "+peer.WitnessPath, func(w http.ResponseWriter, r *http.Request) {
+		if pki.PeerOf(r).Role == pki.Keeper {
+			forKeepers(c, witnesses).ServeHTTP(w, r)
+		} else {
+			forGateways(witnesses).ServeHTTP(w, r)
+		}
+	})
 	public = forGateways(public)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -55,6 +55,8 @@ type Directory struct {
 	// roster has the addresses that the last leader gave, at ledAt.
 	roster []string
 	ledAt  time.Time
+	// receipts has the newest that a leader gave, or at first the one of each folder.
+	receipts []string
 }
 
 // vacancy is how long the pool must have had no leader before one on wholly other hosts may take its place.
@@ -72,8 +74,9 @@ func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs .
 		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
 		var noted string
 		var founded, adopted uint64
-		if _, err := fmt.Sscan(strings.Join(readWords(filepath.Join(dir, originFile)), " "), &noted, &founded, &adopted); err == nil && noted == keys {
-			d.founded, d.adopted = min(d.founded, founded), max(d.adopted, adopted)
+		words := readWords(filepath.Join(dir, originFile))
+		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted); err == nil && noted == keys {
+			d.founded, d.adopted, d.receipts = min(d.founded, founded), max(d.adopted, adopted), union(d.receipts, words[min(read, len(words)):])
 		}
 	}
 	d.roster, d.ledAt = d.learnt, time.Now()
@@ -100,7 +103,8 @@ var (
 	errSecondPool = errors.New("a coordinator leads a second, empty pool that was founded with the same keys: " +
 		"restore the pool, or empty that coordinator's data folder while the others run")
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
-		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them")
+		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them. " +
+		"If it was restored last, a host's clock was wrong then or at the restore before, and the same deletion helps")
 	errBesidePool = errors.New("a coordinator leads a restored copy of the pool on other hosts, which counts only once the pool has been without a leader for a while")
 )
 
@@ -136,13 +140,19 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	}
 	addresses = union(addresses, nil)
 	d.mu.Lock()
-	adopted := max(d.adopted, origin.adopted())
-	d.learnt, d.founded, d.adopted = addresses, origin.Founded, adopted
+	d.learnt, d.founded, d.adopted = addresses, origin.Founded, max(d.adopted, origin.adopted())
 	d.roster, d.ledAt = addresses, time.Now()
 	d.mu.Unlock()
-	d.save(originFile, []string{d.keys, fmt.Sprint(origin.Founded), fmt.Sprint(adopted)})
+	d.saveOrigin()
 	d.save(addressesFile, addresses)
 	return nil
+}
+
+func (d *Directory) saveOrigin() {
+	d.mu.Lock()
+	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted)}, d.receipts...)
+	d.mu.Unlock()
+	d.save(originFile, words)
 }
 
 func (d *Directory) save(file string, words []string) {

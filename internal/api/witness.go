@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// witnessedRules is the first version under which every coordinator makes the same entries in the audit log.
+const witnessedRules = 4
+
+// A bell wakes all that wait for the next change.
+type bell struct {
+	mu   sync.Mutex
+	rung chan struct{}
+}
+
+func (b *bell) next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung == nil {
+		b.rung = make(chan struct{})
+	}
+	return b.rung
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung != nil {
+		close(b.rung)
+		b.rung = nil
+	}
+}
+
+// hearWitness is for [peer.WitnessPath].
+func (s *server) hearWitness(r *http.Request, testimony peer.Testimony) (newest string, err error) {
+	changed := s.changes.next()
+	if newest, err = s.checkTestimony(r.Context(), testimony); err != nil {
+		return "", err
+	}
+	if !testimony.Hold || newest != "" && !slices.Contains(testimony.Receipts, newest) {
+		return newest, nil
+	}
+	held, stop := context.WithTimeout(r.Context(), peer.WitnessHold)
+	defer stop()
+	select {
+	case <-changed:
+		return s.checkTestimony(r.Context(), testimony)
+	case <-held.Done():
+		return "", nil
+	}
+}
+
+// checkTestimony halts the pool if it lacks what a witness has seen, and otherwise gives a receipt that stands for that too.
+// A halted pool gives none, or its witnesses would halt the newer disks in turn.
+func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (newest string, err error) {
+	var own changeReceipt
+	var heeds bool
+	err = s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		own, heeds = changeReceipt{l.Pool().Epoch, l.LastAudit()}, l.Pool().Halted == ""
+		if l.RulesVersion() < witnessedRules {
+			own.Index = 0
+		}
+		return nil
+	})
+	if err != nil || !heeds {
+		return "", err
+	}
+	// A later epoch may be that of a drill. Whether to follow the earlier one is for the witness to say.
+	shown := slices.DeleteFunc(promisesIn(testimony.Receipts, s.signingKeys()), func(p shownPromise) bool { return p.epoch() > own.Epoch })
+	switch lost, err := s.findLost(shown, true); {
+	case lost != "":
+		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost)
+		return "", err
+	case err != nil || own.Index == 0:
+		return "", err
+	}
+	return signPromise(s.SigningKey, own), nil
+}

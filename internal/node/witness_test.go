@@ -1,0 +1,154 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+// snapshot copies all that stopped hosts have, with their settings' folders.
+func (p *pool) snapshot(names ...string) (goBack func(names ...string)) {
+	copies := p.t.TempDir()
+	folders := func(name string) map[string]string {
+		return map[string]string{p.Folder(name): filepath.Join(copies, name), p.config(name).Data: filepath.Join(copies, name+".data")}
+	}
+	for _, name := range names {
+		for folder, copied := range folders(name) {
+			p.check(errors.Join(os.MkdirAll(folder, 0o700), os.CopyFS(copied, os.DirFS(folder))))
+		}
+	}
+	return func(names ...string) {
+		for _, name := range names {
+			for folder, copied := range folders(name) {
+				p.check(errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(copied))))
+			}
+		}
+	}
+}
+
+func (p *pool) noteOf(witness string) string {
+	note, _ := os.ReadFile(filepath.Join(p.Folder(witness), "founded.v1"))
+	return string(note)
+}
+
+// witnessed makes a change, and waits until a gateway or keeper has stored a receipt for it. Its client keeps none.
+func (p *pool) witnessed(witness string, change func(*client.Client)) {
+	p.t.Helper()
+	last := p.noteOf(witness)
+	settle := func(what string) {
+		p.eventually(witness+" has noted "+what, func() bool { return p.noteOf(witness) != last && len(strings.Fields(p.noteOf(witness))) == 4 })
+		last = p.noteOf(witness)
+	}
+	change(p.operator(0))
+	settle("the change")
+	must(p.operator(0).SetHeartbeat(p.t.Context(), time.Second)) // in case that receipt was for an earlier one
+	settle("a later one")
+}
+
+func (p *pool) awaitHalt(gateway int, words string) {
+	p.t.Helper()
+	p.eventually("the pool halted, since "+words, func() bool {
+		pool, _ := p.operator(gateway).Pool(p.t.Context())
+		return strings.Contains(pool.Halted, words)
+	})
+}
+
+func TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation(t *testing.T) {
+	all := []string{"c1", "c2", "c3"}
+	p := newPool(t, 3, "c1", "c2", "c3", "g1")
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	analyst := p.ClientConfig(must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})).Token)
+	p.stop(all...)
+	goBack := p.snapshot(all...)
+	p.start(all...)
+	p.awaitReady("c1", "c2", "c3", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(t.Context(), "hydrology")) })
+	p.stop("c1", "c2", "c3", "g1")
+	goForward := p.snapshot(all...)
+	isRefused := func(words string) {
+		p.eventually("the token is refused, since "+words, func() bool {
+			_, err := pooltest.Client(t, analyst).Jobs(t.Context(), client.JobFilter{})
+			if err == nil {
+				t.Fatal("the revoked token works")
+			}
+			return strings.Contains(err.Error(), words)
+		})
+	}
+	goBack(all...)
+	p.start("c1", "c2", "c3", "g1")
+	isRefused("rolled back")
+
+	p.stop(all...)
+	goForward(all...)
+	p.start(all...)
+	isRefused("was revoked")
+	if halted := must(p.operator(0).Pool(t.Context())).Halted; halted != "" {
+		t.Errorf("the newer disks are halted too: %s", halted)
+	}
+}
+
+// The host is put back whole, and so is the gateway through which it is asked.
+func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before it grew", "before its first start"} {
+		for _, witness := range []string{"g2", "k1"} {
+			t.Run(when+" "+witness, func(t *testing.T) {
+				p := newPool(t, 1, "c1", "g1", "g2")
+				p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
+				if when == "before it grew" {
+					p.start("c1", "g1")
+					p.awaitReady("c1", "g1")
+					p.stop("c1", "g1")
+				}
+				goBack := p.snapshot("c1", "g1")
+				p.start("c1", "g1", witness)
+				p.awaitReady("c1", "g1", witness)
+				p.grow("c2")
+				p.witnessed(witness, func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+				p.stop("c1", "c2", "g1", witness)
+				goBack("c1", "g1")
+				p.start("c1", "g1", witness)
+				p.awaitHalt(0, "A gateway or keeper holds its receipt")
+
+				if halted := must(p.operator(0).NewEpoch(t.Context())).Halted; halted != "" {
+					t.Fatal(halted)
+				}
+				p.awaitReady(witness)
+				p.witnessed(witness, func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+			})
+		}
+	}
+}
+
+// No gateway or client has seen the later state, so only the coordinator can tell.
+func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
+	all := []string{"c1", "c2", "c3", "g1"}
+	p := newPool(t, 3, all...)
+	p.start(all...)
+	p.awaitReady(all...)
+	p.stop(all...)
+	goBack := p.snapshot(all...)
+	for range 2 { // so that c3's log says that the first is committed
+		p.start(all...)
+		p.awaitReady(all...)
+		p.witnessed("g1", func(operator *client.Client) { must(operator.SetHeartbeat(t.Context(), time.Minute)) })
+		p.stop(all...)
+	}
+	goForward := p.snapshot("c3")
+	goBack(all...)
+	p.start(all...)
+	p.awaitReady(all...)
+	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+	p.stop("c3")
+	goForward("c3")
+	p.start("c3")
+	p.awaitHalt(0, "c3 says that it holds confirmed writes")
+}
