@@ -10,7 +10,6 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,8 +54,6 @@ type Coordinator struct {
 	entries decodings
 	// links counts the gateways that are linked, for the replica, which may not wait for mu.
 	links atomic.Int64
-	// revoked is the ledger's list of gateways and keepers at the last tick, for the same reader.
-	revoked atomic.Pointer[[]string]
 
 	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
 	removing sync.Mutex
@@ -88,8 +85,6 @@ func Open(config Config) (*Coordinator, error) {
 	})
 	config.Replica.Version = schema.Version
 	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
-	c.revoked.Store(new([]string))
-	config.Replica.Revoked = func() []string { return *c.revoked.Load() }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }
 	if config.Bucket != nil {
 		config.Replica.Incomplete = func() bool { return !inventory.BucketFilled() }
@@ -129,7 +124,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		var chores []*Chore
 		c.locked(func() {
 			c.core.Tick()
-			c.revoked.Store(new(slices.Clone(c.core.ledger.Pool().RevokedGateways)))
 			chores = c.core.Chores()
 			inTick := time.Since(c.mu.since)
 			c.core.Spent(inTick, max(c.mu.total-told, 0))

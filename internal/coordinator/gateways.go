@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -162,14 +161,4 @@ func writeFrame(conn *websocket.Conn, frame *wire.ToGateway) error {
 	stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
 	defer stuck.Stop()
 	return conn.Write(context.Background(), websocket.MessageBinary, data)
-}
-
-// GatewayRevoked reports whether an operator has shut the gateway out, as far as this coordinator knows.
-func (c *Coordinator) GatewayRevoked(name string) bool {
-	if c.host.LeaderRevoked(name) {
-		return true
-	}
-	c.mu.lockAhead() // every request asks
-	defer c.mu.unlockAhead()
-	return slices.Contains(c.core.ledger.Pool().RevokedGateways, name)
 }

@@ -81,26 +81,26 @@ func isReady(status replica.Status) error {
 
 // coordinatorRoutes gives each path to the one role that needs it.
 func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public, witnesses http.Handler) http.Handler {
-	forGateways := func(next http.Handler) http.Handler { return pki.Only(pki.Gateway, untilRevoked(c, next)) }
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
-	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", forGateways(c.Dock()))
+	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", forGateways(c, c.Dock()))
 	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, peer.Handler(func(r *http.Request, greeting keeper.Greeting) (keeper.Roster, error) {
 		return c.Greet(pki.PeerOf(r).Name, greeting), nil
 	}))))
 	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, peer.Handler(c.DoTask)))
-	nodes.Handle("GET "+wire.LinkPath, forGateways(http.HandlerFunc(c.ServeLink)))
-	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(files.Store{Node: c}))
+	nodes.Handle("POST "+coordinator.RevokedPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerRevoked)))
+	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(c.ServeLink)))
+	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(c, files.Store{Node: c}))
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))
 	nodes.HandleFunc("POST "+peer.WitnessPath, func(w http.ResponseWriter, r *http.Request) {
 		if pki.PeerOf(r).Role == pki.Keeper {
 			forKeepers(c, witnesses).ServeHTTP(w, r)
 		} else {
-			forGateways(witnesses).ServeHTTP(w, r)
+			forGateways(c, witnesses).ServeHTTP(w, r)
 		}
 	})
-	public = forGateways(public)
+	public = forGateways(c, public)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(gateway.PublicHeader) != "" {

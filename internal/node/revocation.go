@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -13,48 +15,60 @@ import (
 // revocationPoll is how long a revoked gateway or keeper may go on with what it has under way.
 const revocationPoll = 200 * time.Millisecond
 
-// forKeepers lets in coordinators, and added keepers that are not revoked. A coordinator
-// that is loading, rejoining, behind or cut off may not have heard of a revocation, so it lets no keeper in.
+// forKeepers lets in coordinators, and added keepers that the leader has not revoked.
 func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	coordinators, added := pki.Only(pki.Coordinator, next), pki.Only(pki.Keeper, untilRevoked(c, next))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		peer := pki.PeerOf(r)
-		if peer.Role != pki.Keeper {
-			coordinators.ServeHTTP(w, r)
-			return
+	coordinators := pki.Only(pki.Coordinator, next)
+	added := pki.Only(pki.Keeper, untilRefused(next, func(ctx context.Context, name string) (int, error) {
+		if c.GatewayRevoked(name) {
+			return http.StatusForbidden, errors.New("keeper " + name + " is revoked")
 		}
-		switch notReady := isReady(c.Replica().Status()); {
-		case c.GatewayRevoked(peer.Name):
-			http.Error(w, "keeper "+peer.Name+" is revoked", http.StatusForbidden)
-		case notReady != nil:
-			http.Error(w, notReady.Error(), http.StatusServiceUnavailable)
-		default:
+		if err := isReady(c.Replica().Status()); err != nil {
+			return http.StatusServiceUnavailable, err
+		}
+		return http.StatusServiceUnavailable, c.ConfirmKeeper(ctx, name)
+	}))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pki.PeerOf(r).Role == pki.Keeper {
 			added.ServeHTTP(w, r)
+		} else {
+			coordinators.ServeHTTP(w, r)
 		}
 	})
 }
 
-// untilRevoked refuses a revoked gateway or keeper, and ends what it has under way, such as a link or a download.
-func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name := pki.PeerOf(r).Name
+// forGateways lets in those that are not revoked. Only a serving leader gives them anything, so its own ledger decides.
+func forGateways(c *coordinator.Coordinator, next http.Handler) http.Handler {
+	return pki.Only(pki.Gateway, untilRefused(next, func(_ context.Context, name string) (int, error) {
 		if c.GatewayRevoked(name) {
 			// To an analyst this is one more gateway that cannot help, and so a reason to try the next.
-			http.Error(w, "gateway "+name+" is revoked", http.StatusServiceUnavailable)
+			return http.StatusServiceUnavailable, errors.New("gateway " + name + " is revoked")
+		}
+		return http.StatusOK, nil
+	}))
+}
+
+// untilRefused checks a node before each request, and again while that is under way, as a link or a download is.
+func untilRefused(next http.Handler, check func(ctx context.Context, name string) (status int, refusal error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := pki.PeerOf(r).Name
+		if status, err := check(r.Context(), name); err != nil {
+			http.Error(w, err.Error(), status)
 			return
 		}
 		ctx, end := context.WithCancel(r.Context())
+		var checking sync.WaitGroup
+		defer checking.Wait() // or it might end the connection's next request
 		defer end()
-		go func() {
+		checking.Go(func() {
 			defer end()
 			for wait.For(ctx, revocationPoll) {
-				if c.GatewayRevoked(name) {
+				if _, err := check(ctx, name); err != nil && ctx.Err() == nil {
 					control := http.NewResponseController(w) // a read or a write heeds no context
 					_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now())
 					return
 				}
 			}
-		}()
+		})
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }

@@ -44,8 +44,6 @@ type Config struct {
 	Incomplete func() bool
 	// Reached, if set, reports whether this member, leading or not, is linked to a client and to all else that it needs to serve one. It must not block.
 	Reached func() bool
-	// Revoked, if set, returns the clients that the machine has shut out for good. It must not block, or change what it has returned.
-	Revoked func() []string
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.

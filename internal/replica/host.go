@@ -198,9 +198,6 @@ func (h *Host) Propose(entry []byte, done func(result any, err error)) { h.node.
 // Read implements [Log].
 func (h *Host) Read(done func(err error)) { h.node.Read(done) }
 
-// LeaderRevoked is [Node.LeaderRevoked].
-func (h *Host) LeaderRevoked(client string) bool { return h.node.LeaderRevoked(client) }
-
 // Doubted is [Node.Doubted].
 func (h *Host) Doubted() bool { return h.node.Doubted() }
 

@@ -72,8 +72,6 @@ type Hello struct {
 	EchoTick int64 `json:"echo_tick,omitempty"`
 	// Distance is the sender's round trip to a majority, in ticks and at least 1. It is 0 if that is no reason to have it lead.
 	Distance int64 `json:"distance,omitempty"`
-	// Revoked is as in [Config]. It reaches a member that lags behind the log.
-	Revoked []string `json:"revoked,omitempty"`
 	// History is the sender's, from where the receiver is known to share it.
 	History History `json:"history,omitzero"`
 	// WasFar says that the sender has lately given way for its distance. FromCopies is as in [Status].

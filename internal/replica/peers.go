@@ -123,9 +123,6 @@ func (n *Node) greet(p *peer) {
 	m.Hello.History = n.history().since(p.hello.History)
 	m.Hello.FromCopies = n.fromCopies
 	n.describeLinks(m.Hello, p)
-	if n.cfg.Revoked != nil && n.leads() {
-		m.Hello.Revoked = n.cfg.Revoked()
-	}
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}
@@ -135,13 +132,6 @@ func (n *Node) greet(p *peer) {
 	for _, address := range n.addressesOf(p) {
 		n.env.Send(address, m)
 	}
-}
-
-// LeaderRevoked reports whether a leader has said that a client is shut out, which this member's machine may have yet to apply.
-func (n *Node) LeaderRevoked(client string) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.peers, func(p *peer) bool { return n.fellow(p, Fit) && slices.Contains(p.hello.Revoked, client) })
 }
 
 // addressesOf seeks a silent peer wherever it is said to be, since the settings or the roster may be out of date.

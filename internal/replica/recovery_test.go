@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -294,22 +293,6 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 	}
 	loadIt()
 	g.converge()
-}
-
-func TestAFollowerThatAppliesNothingHearsOfARevocation(t *testing.T) {
-	t.Parallel()
-	g := newGroup(t, 3, nil)
-	var revoked atomic.Bool
-	for _, m := range g.members {
-		m.cfg.Revoked = func() []string { return map[bool][]string{true: {"k1"}}[revoked.Load()] }
-	}
-	g.start(g.members...)
-	g.converge()
-	revoked.Store(true)
-	g.eventually("a follower has heard", func() bool { return g.others(g.leader())[0].host().LeaderRevoked("k1") })
-	if g.others(g.leader())[0].host().LeaderRevoked("k2") {
-		t.Error("k2 is taken for revoked")
-	}
 }
 
 func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {

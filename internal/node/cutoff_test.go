@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package node_test
 
 import (
@@ -47,8 +45,8 @@ func relay(t *testing.T, from, to string) (cut *atomic.Bool) {
 	return cut
 }
 
-// A follower goes by its own ledger, and takes a few seconds to learn that it is cut off or behind.
-func TestKnownBug_revoked_keeper_reads_from_a_late_follower(t *testing.T) {
+// A follower takes half a second to learn that it is cut off.
+func TestAFollowerThatHasJustBeenCutOffServesNoRevokedKeeper(t *testing.T) {
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	config := p.config("c3")
 	config.Coordinator.Listen = must(loopback.FreeAddress())
@@ -59,7 +57,10 @@ func TestKnownBug_revoked_keeper_reads_from_a_late_follower(t *testing.T) {
 	p.start("c1", "c2", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
 	operator, keeper := p.operator(0), p.identity(pki.Keeper, "k1", 0).DialTLS()
-	must(operator.Drain(t.Context(), "c3"))
+	p.eventually("another leads", func() bool {
+		_, _ = operator.Drain(t.Context(), "c3") // its answer may be lost with its leadership
+		return p.coordinator("c3").Role == "follower"
+	})
 	isServed := func() bool {
 		status, _ := call(keeper, "GET https://"+config.Coordinator.Listen+objects.PathPrefix+"held")
 		return status == http.StatusOK
