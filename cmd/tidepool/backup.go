@@ -67,7 +67,10 @@ func newRestoreCommand() *cobra.Command {
 		}
 		members := slices.Sorted(maps.Keys(config.Coordinators))
 		return cli.Printf(cmd, map[string]any{"data": config.Data, "coordinators": members},
-			"Restored into %s. Now start %s: the empty ones catch up from %s.\n", config.Data, strings.Join(members, ", "), config.Name)
+			"Restored into %s. Now start %s: the empty ones catch up from %s.\n"+
+				"Tokens are as they were then: one that was replaced or revoked since works again, and a newer one does not. "+
+				"So use an operator's config from that time, and repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n",
+			config.Data, strings.Join(members, ", "), config.Name)
 	}
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -115,7 +116,9 @@ func (r repeat) Error() string { return r.refusal.Message }
 
 // answerRepeat gives what the first copy got, if it can.
 func (s *server) answerRepeat(c *call, r repeat) (any, error) {
-	if c.Method == http.MethodDelete {
+	if c.Method == http.MethodDelete && strings.HasPrefix(c.URL.Path, client.Prefix+"/coordinators/") {
+		return s.readPool()
+	} else if c.Method == http.MethodDelete {
 		return struct{}{}, nil
 	}
 	named, _ := ledger.ParseJobName(c.PathValue("job"))

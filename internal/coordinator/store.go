@@ -72,10 +72,13 @@ func (c *Coordinator) RemoveMember(ctx context.Context, name string, acceptLoss 
 	// The last one, or an unknown one, is refused below for a better reason.
 	if len(members) > 1 && slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name }) {
 		up := slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name && m.Reachable })
-		if err := c.awaitFence(ctx); err != nil {
-			return err
+		err := c.awaitFence(ctx)
+		if err == nil {
+			err = c.objects.CheckLeaving(ctx, objects.Leaver{Name: name, Up: up, AcceptLoss: acceptLoss})
 		}
-		if err := c.objects.CheckLeaving(ctx, objects.Leaver{Name: name, Up: up, AcceptLoss: acceptLoss}); err != nil {
+		if err != nil && (ctx.Err() != nil || errors.Is(err, replica.ErrNotLeader)) {
+			return cmp.Or(ctx.Err(), err) // no refusal, so another try of this request may succeed
+		} else if err != nil {
 			return fmt.Errorf("%w: %s cannot leave yet: %w", replica.ErrRefused, name, err)
 		}
 	}
@@ -92,7 +95,7 @@ func (c *Coordinator) awaitFence(ctx context.Context) error {
 	c.locked(func() { fence, leads = c.core.Fence() })
 	for leads && !passed {
 		if !wait.For(ctx, TickInterval) {
-			return fmt.Errorf("%w: objects are still being stored: try again later", replica.ErrRefused)
+			return errors.New("objects are still being stored: try again later")
 		}
 		c.locked(func() { leads, passed = c.core.reign != nil, c.core.ledger.Pool().ObjectFloor >= fence })
 	}

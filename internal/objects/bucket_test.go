@@ -141,11 +141,14 @@ func BenchmarkPut(b *testing.B) {
 func TestNothingCountsAsInANewEpochsFolderUntilItIsCopiedThere(t *testing.T) {
 	listed, late := NameOf(1, []byte("depths")), NameOf(1, []byte("losses"))
 	putBegan, epochRose := make(chan struct{}), make(chan struct{})
+	var listable atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.Method == http.MethodPut:
+		case r.Method == http.MethodPut && !listable.Load():
 			close(putBegan)
 			<-epochRose
+		case r.URL.Query().Get("prefix") == "2/" && listable.Load():
+			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
 		case r.URL.Query().Get("prefix") == "1/":
 			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>1/%s</Key></Contents></ListBucketResult>", listed)
 		default:
@@ -167,5 +170,9 @@ func TestNothingCountsAsInANewEpochsFolderUntilItIsCopiedThere(t *testing.T) {
 	}
 	if reports, _ := h.Inspect(t.Context()); reports[0].Missing != 2 || reports[0].BucketFolder != "" {
 		t.Errorf("both objects are only in the first folder, the second cannot be listed, and the report is %+v", reports[0])
+	}
+	listable.Store(true)
+	if reports, _ := h.Inspect(t.Context()); reports[0].Missing != 2 || reports[0].BucketFolder != "2/" {
+		t.Errorf("both objects are only in the first folder, the second is empty, and the report is %+v", reports[0])
 	}
 }

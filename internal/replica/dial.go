@@ -233,6 +233,7 @@ func (h *Host) streamSnapshot(address string, s *Snapshot) error {
 		return err
 	}
 	defer conn.Close()
+	defer h.BeginTransfer()()
 	stored := make(chan error, 1)
 	go func() { stored <- conn.followPulse() }()
 	if err := s.Stream(&wait.Impatient{To: conn, SetDeadline: conn.SetWriteDeadline, Patience: h.cfg.Patience}); err != nil {

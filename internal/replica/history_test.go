@@ -96,6 +96,9 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 			g.says(m, "restore the pool from its data folder")
 		}
 		time.Sleep(time.Second)
+		if status := g.members[2].host().Status(); i == 0 && len(status.Members) != len(g.members) {
+			t.Errorf("the witness was given a learner's seat: %+v", status.Members)
+		}
 	}
 	g.stop(g.members...)
 	g.start(g.members...)

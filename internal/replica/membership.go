@@ -154,7 +154,7 @@ func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 	seat := r.Seats[i]
 	has := n.state.ID
 	if seat.Name != n.cfg.Name {
-		if !n.present(p) {
+		if !n.present(p) || n.forkWith(p) != 0 {
 			return nil
 		}
 		has = p.hello.Joining

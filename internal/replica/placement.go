@@ -99,8 +99,9 @@ func (n *Node) tickPlacement() {
 		n.cfg.Logger.Warn("handing over the leadership", "because", "this coordinator is cut off from the gateways or the bucket")
 	}
 	far := some(nearer)
-	m.loaded = far && (m.loaded || n.transfers.Load() > 0 || some(func(p *peer) bool { return p.hello.WasFar }))
-	if lasted(&m.far, far && !m.loaded) >= farLimit {
+	m.loaded = far && (m.loaded || some(func(p *peer) bool { return p.hello.WasFar }))
+	// The count rests during a transfer. It does not start again, or snapshots that keep failing would hide a real lag.
+	if n.transfers.Load() == 0 && lasted(&m.far, far && !m.loaded) >= farLimit {
 		n.placement.farUntil = n.now + farPause
 		n.abdicate("this coordinator's links lag far more than the others'")
 		return

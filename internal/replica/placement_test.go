@@ -56,15 +56,7 @@ func TestALeaderThatIsFarFromTheRestStepsDown(t *testing.T) {
 	g.start(g.members...)
 	g.converge()
 	old := g.leader()
-	for _, m := range g.members {
-		m.intercept(func(address string, _ Message, send func()) {
-			if m == old || address == old.cfg.Address {
-				time.AfterFunc(150*time.Millisecond, send)
-			} else {
-				send()
-			}
-		})
-	}
+	g.slowLinksOf(func() *member { return old })
 	g.leadPassesFrom(old)
 }
 
@@ -77,15 +69,7 @@ func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
 			g.start(g.members...)
 			g.converge()
 			var loaded atomic.Pointer[member]
-			for _, m := range g.members {
-				m.intercept(func(address string, _ Message, send func()) {
-					if slow := loaded.Load(); slow != nil && (m == slow || address == slow.cfg.Address) {
-						time.AfterFunc(150*time.Millisecond, send)
-					} else {
-						send()
-					}
-				})
-			}
+			g.slowLinksOf(loaded.Load)
 			if loaded.Store(g.leader()); backup {
 				defer loaded.Load().host().BeginTransfer()()
 			} else {
@@ -93,12 +77,54 @@ func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
 				loaded.Store(g.leader())
 			}
 			time.Sleep(time.Duration(farLimit+3*second) * TickInterval)
-			node := loaded.Load().host().node
-			node.mu.Lock()
-			defer node.mu.Unlock()
-			if node.placement.farUntil != 0 {
+			if loaded.Load().gaveWayForItsDistance() {
 				t.Error("it gave way for its own load")
 			}
 		})
 	}
+}
+
+func TestALeaderWhoseLinksASnapshotFillsStaysUntilThatEnds(t *testing.T) {
+	g, away, disk := awayUntilItNeedsASnapshot(t)
+	rest := g.others(away)
+	g.stop(rest...)
+	for _, m := range rest {
+		m.cfg.Patience = time.Minute
+	}
+	g.start(rest...)
+	g.write(1, 100)
+	old := g.leader()
+	disk.hangs.Store(true)
+	defer disk.hangs.Store(false)
+	g.start(away)
+	g.eventually("a snapshot is on its way", func() (receiving bool) {
+		n := away.host().node
+		n.locked(func() { receiving = n.snapshot.receiving })
+		return receiving
+	})
+	g.slowLinksOf(func() *member { return old })
+	time.Sleep(time.Duration(farLimit+2*second) * TickInterval)
+	if old.gaveWayForItsDistance() {
+		t.Fatal("it broke its own snapshot off")
+	}
+	disk.hangs.Store(false)
+	g.leadPassesFrom(old)
+}
+
+func (g *group) slowLinksOf(chosen func() *member) {
+	for _, m := range g.members {
+		m.intercept(func(address string, _ Message, send func()) {
+			if slow := chosen(); slow != nil && (m == slow || address == slow.cfg.Address) {
+				time.AfterFunc(150*time.Millisecond, send)
+			} else {
+				send()
+			}
+		})
+	}
+}
+
+func (m *member) gaveWayForItsDistance() (gave bool) {
+	n := m.host().node
+	n.locked(func() { gave = n.placement.farUntil != 0 })
+	return gave
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/heap"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 func TestMain(m *testing.M) {
@@ -127,14 +128,16 @@ func (s *sim) longestPause(span time.Duration) (longest time.Duration) {
 
 // B goes back to an image of its disk while A, the only witness, is down. No
 // protocol can notice that. But when A returns, the pool must stop, not diverge in silence.
+// Here A leaves the log, and is heard. TestACoordinatorThatComesBackWithLostWritesHaltsThePool, in package node, shows the halt.
 func TestUnseenRollbackStopsThePool(t *testing.T) {
 	s := newSim(1, Options{LogOnly: true})
+	var a *member
 	violation := s.catch(func() {
 		for _, m := range s.members {
 			m.start()
 		}
 		s.runFor(2 * time.Second)
-		a := s.leader().member
+		a = s.leader().member
 		others := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m == a })
 		b, blind, holders := others[0], others[1:1+s.size/2], slices.Concat(others[1+s.size/2:], []*member{a})
 		for _, from := range s.members {
@@ -161,8 +164,11 @@ func TestUnseenRollbackStopsThePool(t *testing.T) {
 			s.runFor(time.Millisecond)
 		}
 	})
-	if violation == nil || !strings.Contains(violation.What, "writes that the others have lost") {
-		t.Errorf("got %v", violation)
+	if violation == nil || !strings.Contains(violation.What, a.name+" says that it holds confirmed writes that the others have lost") {
+		t.Fatalf("got %v", violation)
+	}
+	if status := a.process.node.Status(); status.Role != replica.Waiting || !strings.Contains(status.Why, "the others have lost") {
+		t.Errorf("the witness goes on: %+v", status)
 	}
 }
 
