@@ -10,9 +10,10 @@
 
 Clearing `founder` in `add-host` was rejected: a pool that gets a host before its first start would never start. So was telling pools apart by their Raft group, which a restore changes.
 
-One case passes all three: every founder and gateway is set up afresh, from a copy of the folder that is older than `add-host`. A receipt then halts that pool.
-It also needs the later coordinators to be down or cut off, since a lone founder waits 0.5 s for their calls. A second look found no way to close it: every byte that those hosts hold, and all that they hear, is as at the pool's first start. Only a one-time step by the operator could tell the two apart, and the guide's set-up has none. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on it.
+One case passes all three: the founder and one gateway are set up afresh, from a copy of the folder that is older than `add-host`, while the later coordinators are down. The other gateways refused that second pool, but it went on confirming writes through the fresh one. Now [gateways and keepers keep a receipt](bug-rollback-undoes-revocation.md), and show it also to a leader that they refuse. So any one of them halts the second pool, as a client's receipt does.
+
+**What stays.** If none of them is up, no fix is possible. The founder and the gateway then start from the very files of the pool's first start, and hear the same: each other. A program that founds a pool in the one case does so in the other. Only the date differs, and a founding that expires would refuse a pool that is set up a while after `init`, yet allow a second one until then. A one-time step by the operator would tell the two apart, and break every set-up that follows the released guide. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on it.
 
 **Cost.** A pool whose data folders are all emptied now waits, and says which file to delete. A coordinator that is planned before the first start must be up for it. The ledger has one new field.
 
-**Test.** `TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins` and `TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored`, in `internal/node`.
+**Test.** `TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack`, `TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins` and `TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored`, in `internal/node`.

@@ -14,8 +14,12 @@ A receipt for the log's own index was rejected. The rolled-back pool soon passes
 
 A later fix gave each coordinator [a tally beside its keys](bug-rsync-copy-keeps-its-vote.md). A data folder whose device has gone back is now found out at its start, and does not vote.
 
-**What stays.** If the whole host goes back, the revoked token works until that operator calls or the witness returns. A bare majority cannot tell a snapshot of a host from the original, and waiting for all coordinators would end fail-over.
+That left a whole host that goes back: the revoked token worked until that operator called. So gateways and keepers are now witnesses. Each holds a request open at the leader, gets the receipt for a change within a few hundredths of a second, and stores it in `founded.v1` within a second. A gateway shows it to each new leader before it follows that one, so the pool has halted before the first request or agent comes through it.
 
-**Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files.
+Three rules keep this from stopping a sound pool. Only the pool can sign a receipt, and one of a retired key does not count here. A receipt of a later epoch is ignored, since it may come from a restore drill. A halted pool gives none out, so the newer disks can be put back. A leader that does not answer the gateway within 3 s is followed anyway.
 
-**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, `TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans` in `internal/coordinator`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`. `TestKnownBug_rollback_undoes_revocation`, in `internal/replica`, fails on what stays.
+**What stays.** If every gateway and keeper that saw the change is down, or went back too, no running server holds a byte that differs from those of a pool which was merely switched off at the earlier time. That pool must resume with a bare majority, so no rule can stop the one and not the other. A halted pool still serves operators, even one whose token was revoked in the lost writes. Votes and seals are not in the audit log, so their loss shows only by an analyst's receipt.
+
+**Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files. A gateway makes one request more before it follows a new leader, and two a second while nothing changes. A pool that is started on earlier copies halts at once.
+
+**Test.** `TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation` and `TestACoordinatorThatComesBackWithLostWritesHaltsThePool` in `internal/node`, `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, `TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans` in `internal/coordinator`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`. `TestKnownBug_rollback_undoes_revocation`, in `internal/replica`, fails on what stays.

@@ -15,7 +15,7 @@ groups:
       - alert: TidepoolHalted
         expr: max(tidepool_halted) == 1
         labels: {severity: critical}
-        annotations: {summary: "A client's receipt shows that the pool was rolled back. See `tidepool doctor`."}
+        annotations: {summary: "A receipt shows that the pool was rolled back. See `tidepool doctor`."}
       - alert: TidepoolStateDiffers
         expr: max(tidepool_state_differences) > 0
         labels: {severity: critical}

@@ -127,6 +127,19 @@ func snapshot(t *testing.T, dir string) (rollBack func()) {
 	}
 }
 
+// forgetAtGateways leaves clients as the only holders of receipts.
+func (p testPool) forgetAtGateways() {
+	err := filepath.WalkDir(p.Dir, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && entry.Name() == "founded.v1" {
+			return os.Remove(path)
+		}
+		return err
+	})
+	if err != nil {
+		p.t.Fatal(err)
+	}
+}
+
 func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	options, path := launch.Options{Dir: p.Dir}, writeJob(t, kernels.Job{Shards: 4})
@@ -137,6 +150,7 @@ func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 	lost := p.analyst.job("submit", path)
 	p.Stop()
 	rollBack()
+	p.forgetAtGateways()
 	p = resumePool(t, options)
 
 	// This client has no receipt, and cannot tell. The command has kept one.
@@ -166,6 +180,7 @@ func TestReceiptsCoverRevocationsAndOutliveNewKeys(t *testing.T) {
 	p.operator.run("account", "revoke", "leaver")
 	p.Stop()
 	rollBack()
+	p.forgetAtGateways()
 	p.operator.run("replace-keys", filepath.Join(p.Dir, launch.ConfigDir))
 	p = resumePool(t, options)
 	contains(t, p.operator.run("pool", "status"), "HALTED", "which the audit log lacks")

@@ -85,7 +85,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
 		timed.ServeHTTP(w, r)
-	}), peer.Handler(s.hearWitness)
+	}), http.MaxBytesHandler(peer.Handler(s.hearWitness), maxTestimonyBytes)
 }
 
 func (s *server) handler(route route) http.Handler {

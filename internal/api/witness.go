@@ -11,8 +11,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-// witnessedRules is the first version under which every coordinator makes the same entries in the audit log.
-const witnessedRules = 4
+const (
+	// witnessedRules is the first version under which every coordinator makes the same entries in the audit log.
+	witnessedRules = 4
+	// maxTestimonyBytes holds more receipts than are checked.
+	maxTestimonyBytes = 4 << 10
+)
 
 // A bell wakes all that wait for the next change.
 type bell struct {
@@ -74,7 +78,7 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 	}
 	// A later epoch may be that of a drill. Whether to follow the earlier one is for the witness to say.
 	shown := slices.DeleteFunc(promisesIn(testimony.Receipts, s.signingKeys()), func(p shownPromise) bool { return p.epoch() > own.Epoch })
-	switch lost, err := s.findLost(shown, true); {
+	switch lost, err := s.findLost(shown, false); {
 	case lost != "":
 		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost)
 		return "", err

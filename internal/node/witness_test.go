@@ -11,6 +11,8 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // snapshot copies all that stopped hosts have, with their settings' folders.
@@ -151,4 +153,33 @@ func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
 	goForward("c3")
 	p.start("c3")
 	p.awaitHalt(0, "c3 says that it holds confirmed writes")
+}
+
+func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	receipt := func(change func(*client.Client)) string {
+		p.witnessed("g1", change)
+		return strings.Fields(p.noteOf("g1"))[3]
+	}
+	genuine := receipt(func(operator *client.Client) { must(operator.SetHeartbeat(t.Context(), time.Minute)) })
+	p.stop("c1", "g1")
+	goBack := p.snapshot("c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	drill := receipt(func(operator *client.Client) { must(operator.NewEpoch(t.Context())) })
+	p.stop("c1", "g1")
+	goBack("c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+
+	thief := peer.NewClient(p.identity(pki.Gateway, "g1", 0).DialTLS())
+	defer thief.CloseIdleConnections()
+	const indexAt = 12 // a letter among the high bits of the entry's index
+	testimony := peer.Testimony{Receipts: []string{drill, genuine, genuine[:indexAt] + "B" + genuine[indexAt+1:], "junk"}}
+	p.check(thief.Call(t.Context(), p.Coordinators[0].Address+peer.WitnessPath, testimony, new(string)))
+	if halted := must(p.operator(0).Pool(t.Context())).Halted; halted != "" {
+		t.Error(halted)
+	}
 }
