@@ -6,9 +6,11 @@
 
 **Cause.** A gateway took any later epoch at first sight.
 
-**Fix.** A later epoch whose coordinators share no address with the pool's counts only once the pool has had no leader for 15 s. The refusal of an older pool names the file that ends it.
-Dropping retired addresses was weighed, but a real restore may use such a host, and an address in the settings may be another name for a member.
+**A fix that failed.** A later epoch whose coordinators shared no address with the pool's counted only once the pool had had no leader for 15 s. Another tester of the operator's tools broke that twice. The time was that of the gateway, so one that was frozen for 20 s followed the drill. And a new gateway, whose settings list every host that was ever planned, followed whichever leader it heard first. A sealed job was then gone, with no halt.
 
-**Cost.** A real restore on wholly other hosts is served 15 s later. A drill at an address that gateways know still takes over if the pool is down that long, or from a new gateway that meets it first: nothing tells that from a real restore.
+**Fix.** No clock counts now. A gateway or keeper notes which addresses its settings had when it last followed a leader, and refuses such a stranger until the operator has changed them. A real restore on new hosts needs that change anyway. After a change, or with no note, it first tries every address in its settings, and refuses if any answers for another pool.
+Dropping retired addresses was weighed, but an address in the settings may be another name for a member.
 
-**Test.** `TestARestoredCopyOnOtherHostsTakesOnlyAVacantPool`.
+**Cost.** A real restore on retired hosts alone needs the gateways' settings changed. A new gateway of a pool that was once restored, or founded by 0.4.0, may wait 5 s for a silent retired host, and waits for as long as one answers for another pool. Each refusal says what to do. A new gateway that reaches a drill, and none of the pool's coordinators, still follows it: nothing tells that from a real restore.
+
+**Test.** `TestARestoredCopyOnOtherHostsCountsOnlyOnceTheSettingsHaveChanged` and `TestANewNodeFollowsARestoredPoolOnlyIfNoOtherAnswers` in `internal/peer`, and `TestNoGatewayOrKeeperFollowsADrillOnARetiredHostUntilItsSettingsSaySo` in `internal/node`.

@@ -118,6 +118,7 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
+	g.pool.HearAt(l.address, news.Coordinators)
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
 	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(origin, news.Term) {
 		g.pool.HearFollower(news.Coordinators)

@@ -113,14 +113,15 @@ func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
 	var roster Roster
-	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster); err != nil {
-		return err
-	}
+	err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster)
 	var addresses []string
 	for _, member := range roster.Group.Members {
 		addresses = append(addresses, member.Address)
 	}
-	if !roster.Group.Leading {
+	a.pool.HearAt(address, addresses)
+	if err != nil {
+		return err
+	} else if !roster.Group.Leading {
 		a.pool.HearFollower(addresses)
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/api"
@@ -122,7 +123,16 @@ func Restore(config *Config, from string) error {
 	if err := replica.BeginRestore(member); err != nil {
 		return err
 	}
-	return backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from)
+	authority, err := pki.LoadAuthority(config.dir)
+	if err != nil {
+		return err
+	}
+	if err := backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from); err != nil {
+		return err
+	}
+	// Otherwise it could wait for former members. If this fails, it says which files to delete then.
+	_ = writeMembers(filepath.Join(config.dir, membersFile), authority.FirstPin(), config.Coordinators)
+	return nil
 }
 
 // withTunnels lets clients reach the API either as a gateway's requests, or through a tunnel that it cannot read.

@@ -50,9 +50,18 @@ func (c *Config) addresses() []string { return slices.Collect(maps.Values(c.Coor
 func (c *Config) remember(member *replica.Config, pool pki.Pin, logger *slog.Logger) {
 	member.Others = map[string]string{}
 	added, _ := c.readMembers(addedFile, pool)
-	maps.Copy(member.Others, added)
 	noted, err := c.readMembers(membersFile, pool)
-	maps.Copy(member.Others, noted)
+	for _, note := range []map[string]string{added, noted} {
+		// With another address of its own, this may be a copy of the folder for a drill. It must not take a seat in the real pool.
+		ours := note[c.Name] == c.Coordinators[c.Name]
+		for name, address := range note {
+			if ours {
+				member.Others[name] = address
+			} else if _, known := member.Others[name]; !known {
+				member.Others[name] = ""
+			}
+		}
+	}
 	member.Members = slices.Sorted(maps.Keys(noted))
 	path := filepath.Join(c.dir, membersFile)
 	if !errors.Is(err, os.ErrNotExist) {

@@ -45,7 +45,7 @@ func (p *pool) witnessed(witness string, change func(*client.Client)) {
 	p.t.Helper()
 	last := p.noteOf(witness)
 	settle := func(what string) {
-		p.eventually(witness+" has noted "+what, func() bool { return p.noteOf(witness) != last && len(strings.Fields(p.noteOf(witness))) == 4 })
+		p.eventually(witness+" has noted "+what, func() bool { return p.noteOf(witness) != last && len(strings.Fields(p.noteOf(witness))) == 5 })
 		last = p.noteOf(witness)
 	}
 	change(p.operator(0))
@@ -114,7 +114,9 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 				p.start("c1", "g1", witness)
 				p.awaitReady("c1", "g1", witness)
 				p.grow("c2")
-				p.witnessed(witness, func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+				p.witnessed(witness, func(operator *client.Client) {
+					must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+				})
 				p.stop("c1", "c2", "g1", witness)
 				goBack("c1", "g1")
 				p.start("c1", "g1", witness)
@@ -124,7 +126,9 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 					t.Fatal(halted)
 				}
 				p.awaitReady(witness)
-				p.witnessed(witness, func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+				p.witnessed(witness, func(operator *client.Client) {
+					must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+				})
 			})
 		}
 	}
@@ -148,7 +152,9 @@ func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
 	goBack(all...)
 	p.start(all...)
 	p.awaitReady(all...)
-	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"})) })
+	p.witnessed("g1", func(operator *client.Client) {
+		must(operator.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	})
 	p.stop("c3")
 	goForward("c3")
 	p.start("c3")
@@ -161,7 +167,7 @@ func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	receipt := func(change func(*client.Client)) string {
 		p.witnessed("g1", change)
-		return strings.Fields(p.noteOf("g1"))[3]
+		return strings.Fields(p.noteOf("g1"))[4]
 	}
 	genuine := receipt(func(operator *client.Client) { must(operator.SetHeartbeat(t.Context(), time.Minute)) })
 	p.stop("c1", "g1")

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
@@ -52,34 +51,34 @@ type Directory struct {
 	learnt []string
 	// founded is that of the last leader, and adopted the latest of any.
 	founded, adopted uint64
-	// roster has the addresses that the last leader gave, at ledAt.
-	roster []string
-	ledAt  time.Time
+	// roster has the addresses that the last leader gave. ledAsConfigured says that the configured ones were then the same as now.
+	roster          []string
+	ledAsConfigured bool
+	// answers has what was last heard at each address.
+	answers map[string][]string
 	// receipts has the newest that a leader gave, or at first the one of each folder.
 	receipts []string
 }
-
-// vacancy is how long the pool must have had no leader before one on wholly other hosts may take its place.
-// That one may be a restore drill on a retired host, and must not be followed during an election.
-const vacancy = 15 * time.Second
 
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
 // keys is a word for the pool's, so that what was noted of a pool with others does not count.
 func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs ...string) *Directory {
 	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string][]string{}, founded: math.MaxUint64}
+	d.answers = map[string][]string{}
 	for _, dir := range dirs {
 		if dir == "" {
 			continue
 		}
 		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
-		var noted string
+		var noted, settings string
 		var founded, adopted uint64
 		words := readWords(filepath.Join(dir, originFile))
-		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted); err == nil && noted == keys {
+		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted, &settings); err == nil && noted == keys {
 			d.founded, d.adopted, d.receipts = min(d.founded, founded), max(d.adopted, adopted), union(d.receipts, words[min(read, len(words)):])
+			d.ledAsConfigured = d.ledAsConfigured || settings == wordFor(configured)
 		}
 	}
-	d.roster, d.ledAt = d.learnt, time.Now()
+	d.roster = d.learnt
 	return d
 }
 
@@ -105,21 +104,19 @@ var (
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
 		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them. " +
 		"If it was restored last, a host's clock was wrong then or at the restore before, and the same deletion helps")
-	errBesidePool = errors.New("a coordinator leads a restored copy of the pool on other hosts, which counts only once the pool has been without a leader for a while")
 )
 
 // Check says why the leader of such a pool may not be followed, if so.
 func (d *Directory) Check(addresses []string, origin Origin) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	elsewhere := len(d.roster) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(d.roster, address) })
 	switch {
 	case origin.Founded > d.founded && origin.adopted() == 0:
 		return errSecondPool
 	case origin.Epoch != 0 && origin.Epoch < d.adopted:
 		return errReplacedPool
-	case origin.adopted() > d.adopted && elsewhere && time.Since(d.ledAt) < vacancy:
-		return errBesidePool
+	case origin.adopted() > d.adopted && !overlap(addresses, d.roster):
+		return d.checkStranger(addresses)
 	}
 	return nil
 }
@@ -141,7 +138,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	addresses = union(addresses, nil)
 	d.mu.Lock()
 	d.learnt, d.founded, d.adopted = addresses, origin.Founded, max(d.adopted, origin.adopted())
-	d.roster, d.ledAt = addresses, time.Now()
+	d.roster, d.ledAsConfigured = addresses, true
 	d.mu.Unlock()
 	d.saveOrigin()
 	d.save(addressesFile, addresses)
@@ -150,7 +147,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 
 func (d *Directory) saveOrigin() {
 	d.mu.Lock()
-	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted)}, d.receipts...)
+	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted), wordFor(d.configured)}, d.receipts...)
 	d.mu.Unlock()
 	d.save(originFile, words)
 }

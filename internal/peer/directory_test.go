@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 )
 
 func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
@@ -49,20 +47,50 @@ func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 	}
 }
 
-func TestARestoredCopyOnOtherHostsTakesOnlyAVacantPool(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler))
-		for range 10 {
-			if err := d.HearLeader([]string{"c1", "c2"}, Origin{10, 10}); err != nil {
-				t.Fatal(err)
-			}
-			if time.Sleep(vacancy / 2); d.HearLeader([]string{"c3"}, Origin{10, 20}) == nil {
-				t.Fatal("a drill took the pool's place")
-			}
+func TestARestoredCopyOnOtherHostsCountsOnlyOnceTheSettingsHaveChanged(t *testing.T) {
+	dir, drill := t.TempDir(), []string{"c3"}
+	open := func(configured ...string) *Directory {
+		d := OpenDirectory("keys", configured, slog.New(slog.DiscardHandler), dir)
+		d.HearAt("c3", drill)
+		for _, address := range []string{"c1", "c2"} {
+			d.HearAt(address, nil)
 		}
-		time.Sleep(vacancy)
-		if err := d.HearLeader([]string{"c3"}, Origin{10, 20}); err != nil {
-			t.Error(err)
+		return d
+	}
+	d := open("c1", "c2", "c3")
+	if err := d.HearLeader([]string{"c1", "c2"}, Origin{10, 10}); err != nil {
+		t.Fatal(err)
+	}
+	if d.HearLeader(drill, Origin{10, 20}) == nil || open("c3", "c2", "c1").HearLeader(drill, Origin{10, 20}) == nil {
+		t.Fatal("a drill took the place of a pool that is down")
+	}
+	if err := open("c1", "c2", "c3").Check([]string{"c2", "c3"}, Origin{10, 20}); err != nil {
+		t.Errorf("a restore on one of the pool's hosts: %v", err)
+	}
+	if err := open("c3").HearLeader(drill, Origin{10, 20}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewNodeFollowsARestoredPoolOnlyIfNoOtherAnswers(t *testing.T) {
+	d := OpenDirectory("keys", []string{"c1", "c2", "c3"}, slog.New(slog.DiscardHandler))
+	drill := []string{"c3"}
+	for i, step := range []struct {
+		at      string
+		answer  []string
+		follows bool
+	}{
+		{"c1", nil, false},
+		{"c2", nil, true}, // but c3 has not been heard so far
+		{"c3", drill, false},
+		{"c1", nil, false},
+		{"c2", []string{"c1", "c2"}, false},
+		{"c1", nil, false},
+		{"c2", nil, true},
+	} {
+		d.HearAt(step.at, step.answer)
+		if err := d.Check(drill, Origin{10, 20}); (err == nil) != step.follows {
+			t.Fatalf("step %d: %v", i, err)
 		}
-	})
+	}
 }

@@ -21,7 +21,7 @@ type Config struct {
 	// Peers maps names to addresses. If it includes Name, and all of them are
 	// empty, they found a group. Otherwise it only says whom to ask first.
 	Peers map[string]string
-	// Others are coordinators that may have joined since. They are asked too, and no group is founded unless they are up and empty.
+	// Others are coordinators that may have joined since. They are asked too, unless their address is empty, and no group is founded unless they are up and empty.
 	Others map[string]string
 	// Members are those that OnMembers last got. A copy of the folder that lacks one of them is not taken as moved.
 	Members []string

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -16,15 +17,16 @@ type peer struct {
 	roundTrip     int64 // in ticks and at least 1, or 0 if unknown
 }
 
-// meet returns the named peer. The address counts only if the peer is new.
+// meet returns the named peer. The address counts only if the peer has none yet.
 func (n *Node) meet(name, address string) *peer {
 	if name == n.cfg.Name {
 		return nil
 	}
 	i, found := slices.BinarySearchFunc(n.peers, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
 	if !found {
-		n.peers = slices.Insert(n.peers, i, &peer{name: name, address: address, heardAt: idle})
+		n.peers = slices.Insert(n.peers, i, &peer{name: name, heardAt: idle})
 	}
+	n.peers[i].address = cmp.Or(n.peers[i].address, address)
 	return n.peers[i]
 }
 
@@ -136,11 +138,11 @@ func (n *Node) greet(p *peer) {
 
 // addressesOf seeks a silent peer wherever it is said to be, since the settings or the roster may be out of date.
 func (n *Node) addressesOf(p *peer) []string {
-	addresses := []string{p.address}
 	if n.heardLately(p) {
-		return addresses
+		return []string{p.address}
 	}
-	said := []string{n.cfg.Peers[p.name]}
+	var addresses []string
+	said := []string{p.address, n.cfg.Peers[p.name]}
 	if i := n.newest.find(p.name); i >= 0 {
 		said = append(said, n.newest.Seats[i].Address)
 	}

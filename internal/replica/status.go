@@ -169,6 +169,8 @@ func (n *Node) aboutPeers() string {
 	for _, p := range n.peers {
 		switch {
 		case len(n.newest.Seats) > 0 && n.newest.find(p.name) < 0:
+		case p.address == "":
+			notes = append(notes, p.name+" has not called, and the settings lack its address")
 		case !n.heardLately(p):
 			notes = append(notes, p.name+" is silent")
 		case !n.present(p):
