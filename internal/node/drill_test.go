@@ -38,12 +38,13 @@ func TestAnEmptyCoordinatorOfADrillTakesNoSeatInTheRealPool(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	p.grow("c2", "c3")
 	p.stop("c1")
+	p.eventually("c1 is missed", func() bool { c := p.coordinator("c1"); return c.Name != "" && c.Rules == 0 })
 	p.check(os.RemoveAll(p.config("c1").Data))
-	drill := must(launch.LoopbackHosts("c1", "c2"))
+	drill := must(launch.LoopbackHosts("c1", "c9"))
 	p.list("c1", drill...)
 	p.start("c1")
 	p.says("c1", "c3 has not called")
-	if time.Sleep(time.Second); p.isReady("c1") || p.coordinator("c1").Address == drill[0].Address {
+	if time.Sleep(2 * time.Second); p.isReady("c1") || p.coordinator("c1").Address == drill[0].Address {
 		t.Fatal("it has joined the real pool")
 	}
 
