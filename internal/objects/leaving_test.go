@@ -18,6 +18,7 @@ func TestWhichObjectsALeaverWouldStrand(t *testing.T) {
 		"y yy": false, "y yyn": false, "? yyf": false, "n nn": false, "x nn": false, "x yf": false, "x yyff": false, "n yf": false,
 		"? nn": true, "? yf": true, "? yyff": true, "x yn": true,
 		"y nn": true, "y yn": true, "y yf": true, "? yn": true, "? y?": true, "n ynn": true, "? yff": true, "? yyfn": true,
+		"x y?": true, "x yff": true, "x yyfn": true,
 	} {
 		var all []Holding
 		for _, letter := range strings.ReplaceAll(pool, " ", "") {

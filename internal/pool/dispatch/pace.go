@@ -12,8 +12,9 @@ import (
 const (
 	// Straggler checks may fill the leader's time up to fullShare, and always have leastShare of it.
 	fullShare, leastShare = 0.8, 0.1
-	// While all else alone takes over fullShare, blocks double in each doublingSeconds, up to mostDoublings times. Otherwise they shrink.
-	doublingSeconds, halvingSeconds, mostDoublings = 3, 15, 2
+	// While all else alone takes over fullShare, blocks double in each doublingSeconds, up to mostDoublings times. Otherwise they shrink,
+	// but slowly, or the leader would soon be behind again.
+	doublingSeconds, halvingSeconds, mostDoublings = 3, 30, 2
 	// However late a tick is, it catches up on at most longestStride seconds.
 	longestStride = 0.02
 	// It goes by about the last paceWindow seconds.

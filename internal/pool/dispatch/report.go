@@ -121,16 +121,17 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		return fmt.Sprintf("none of its shards has ended, and some were stopped after %v to give other analysts their share: cancel it if they cannot end",
 			time.Duration(w.lostRun)*time.Second)
 	}
-	needed := int(d.runsPerShard(w))
+	// With so many owners as are wanted, no block need wait for one who could not finish it.
+	needed, wanted := int(d.runsPerShard(w)), int(d.runsPerShard(w))
 	for _, t := range w.firstWaiting() {
 		if t.place >= 0 {
-			needed = max(needed, t.Heard()+t.missing+t.trouble.abstainers())
+			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
 	owners, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0
 	for _, m := range d.referee.Connected(j.Order().Group) {
 		switch a := d.agentOf(m); {
-		case len(owners) >= needed:
+		case len(owners) >= wanted:
 			return ""
 		case !a.MayVote() || a.Capacity.Slots == 0:
 		case w.rests[a.ID()].releases >= unableAfter && a.Capacity.MemoryBytes < compileBytes:
@@ -143,8 +144,10 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			tooSmall++
 		}
 	}
-	if len(owners) >= needed {
+	if len(owners) >= wanted {
 		return ""
+	} else if len(owners) >= needed {
+		return "a shard crashed or ran out of time on a machine whose owner's vote it needs, so that owner must try it again"
 	}
 	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
 	if j.Order().Group != "" {

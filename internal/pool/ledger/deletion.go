@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -46,8 +47,10 @@ func (l *Ledger) delete(j *Job) error {
 
 // buryNeedless buries those of the jobs that are deleted, and that no other needs.
 func (l *Ledger) buryNeedless(jobs []*Job) {
-	for _, j := range jobs {
-		if j.record.Deleted && !l.upholdsOthers(j) {
+	deleted := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.record.Deleted })
+	needed := l.upholders(deleted)
+	for _, j := range deleted {
+		if !needed[j.ID()] || !j.hasVotes() {
 			l.end(j, schema.State_STATE_DELETED)
 			l.bury(j)
 		}
@@ -75,9 +78,27 @@ func (l *Ledger) migrateDeletions() {
 	l.loosenListed()
 }
 
-func (book *jobBook) upholdsOthers(j *Job) bool {
-	return j.Sealed() && !j.record.VotesDropped &&
-		slices.ContainsFunc(book.dependantsOf(j), func(other *Job) bool { return !other.Deleted() && other.mayHaveResult() })
+func (j *Job) hasVotes() bool { return j.Sealed() && !j.record.VotesDropped }
+
+// upholders returns the ids of the sources of all jobs that may have a result. It is right for those of some jobs that have votes.
+func (book *jobBook) upholders(among []*Job) map[uint64]bool {
+	oldest, needed := uint64(math.MaxUint64), map[uint64]bool{}
+	for _, j := range among {
+		if j.hasVotes() {
+			oldest = min(oldest, j.Serial())
+		}
+	}
+	for _, j := range slices.Backward(book.jobs) {
+		if j.Serial() <= oldest {
+			break
+		}
+		if needed[j.ID()] || !j.Deleted() && j.mayHaveResult() {
+			for _, id := range j.directSources() {
+				needed[id] = true
+			}
+		}
+	}
+	return needed
 }
 
 // bury leaves of a job what receipts and retries need, and what tells the holder of an export or a report of a dispute.

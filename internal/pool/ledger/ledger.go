@@ -279,6 +279,9 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Vouch:
 		return l.vouch(op.Vouch)
 	case *schema.Command_Close:
+		if j := l.Job(op.Close.Job); j != nil && j.Sealed() && l.RulesVersion() >= 4 {
+			return l.closeVote(j, op.Close) // even if it is deleted, since others rest on it
+		}
 		return l.withJob(op.Close.Job, func(j *Job) error { return l.closeVote(j, op.Close) })
 	}
 	panic(fmt.Sprintf("the ledger has no rule for the command %T", command.Op)) // schema.CheckCommand let it pass
