@@ -8,6 +8,6 @@
 
 **Fix.** Pools of up to four owners and under 1,000 machines keep their pairs.
 
-**Cost.** [Two machines that share a bug](bug-two-faulty-machines-agree.md) can still win in such a pool.
+**Cost.** [Two machines that share a bug](bug-two-faulty-machines-agree.md) can still win in such a pool. Among five or more owners of one class every block needs a third owner, so two large ones still wait for the small ones. That is the price of withstanding two who are wrong.
 
-**Test.** `bugs/fixed/smallest-of-three-owners-sets-the-pace.py`, on real processes.
+**Test.** `TestOneLaptopDoesNotSetThePace`, and `bugs/fixed/smallest-of-three-owners-sets-the-pace.py`, on real processes.

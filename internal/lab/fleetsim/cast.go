@@ -40,6 +40,12 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	c.config.Delays.Vote = t.VoteTime
 	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
 	c.config.Reseat, c.config.Tactics.Gambles, c.config.LiarsStay = c.reseat, c.gambles, t.Kind == SmallPool
+	c.config.Lab = func(seat fleet.Seat) string {
+		if t.OneInvitation && seat.Kind() == fleet.Plotter {
+			return "plot"
+		}
+		return ""
+	}
 	for c.Kind == ClassBug && len(c.config.BadShards) < c.BadShards {
 		c.config.BadShards = append(c.config.BadShards, c.random.Uint64N(c.Shards))
 	}

@@ -41,16 +41,19 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	t.Parallel()
 	var stretches []float64
 	for _, seed := range []int64{0, 1, 5, 18, 26} { // the first shards once stood still on these
-		stretches = append(stretches, checkRisingCosts(t, seed))
+		stretches = append(stretches, checkRisingCosts(t, seed, 8))
+	}
+	if stretch := checkRisingCosts(t, 1, 1); stretch > 2.2+thirdRun {
+		t.Errorf("on one class the stretch is %.3f", stretch)
 	}
 	if slices.Sort(stretches); stretches[2] > 2.2 {
 		t.Errorf("the stretches are %.3f", stretches)
 	}
 }
 
-func checkRisingCosts(t *testing.T, seed int64) (stretch float64) {
+func checkRisingCosts(t *testing.T, seed int64, classes int) (stretch float64) {
 	const shards, looks = 40_000, 8
-	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, 8 })
+	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, classes })
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
 	for look := range looks {
 		s.Run(2 * j.Ideal / looks)

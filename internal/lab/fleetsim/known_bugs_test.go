@@ -4,7 +4,6 @@ package fleetsim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
@@ -24,21 +23,5 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	trial.Agents, trial.Shards, trial.BadShards = 60, 600, 1
 	if risk := riskOf(t, trial, 10); risk.Wrong > 0 {
 		t.Errorf("%+v", risk)
-	}
-}
-
-// These limits hold on some seeds only.
-func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
-	for _, seed := range []int64{1, 7, 8} {
-		if stretch := checkRisingCosts(t, seed); stretch > 2.2 {
-			t.Errorf("seed %d: with rising costs the stretch is %.3f", seed, stretch)
-		}
-		checkKeepsUp(t, seed)
-		checkUpsets(t, seed, 2.6)
-		s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
-		s.config.Delays.Vote = 40 * 60 * time.Microsecond
-		if j := finish(t, s, s.Submit(Order{Shards: 50_000})); j.Stretch() > 3.5 || s.answerCount > 75_000 {
-			t.Errorf("seed %d: behind a slow leader the stretch is %.2f, with %d votes", seed, j.Stretch(), s.answerCount)
-		}
 	}
 }

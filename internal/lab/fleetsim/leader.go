@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -84,7 +85,10 @@ func newLeader(s *Sim) *leader {
 	l.link = l.core.OpenLink(func() {})
 	l.setUp(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: kernel[:]}}})
 	for office := range s.config.Fleet.Offices.Count + 1 {
-		invitation := &schema.Invitation{Hash: invitationOf(office), Owner: fmt.Sprint("office-", office), OwnerEach: office == 0, MaxUses: math.MaxUint32}
+		invitation := &schema.Invitation{Hash: invitationOf(office), Owner: " ", OwnerEach: office == 0, MaxUses: math.MaxUint32}
+		if office > 0 { // a blank name makes no batch, so the rest pass for strangers with an invitation each
+			invitation.Owner = fmt.Sprint("office-", office)
+		}
 		l.setUp(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
 	}
 	return l
@@ -202,9 +206,25 @@ func (l *leader) report() {
 	l.flush()
 }
 
+// invite returns the hash of a seat's invitation. A lab's is made before time begins.
+func (l *leader) invite(seat fleet.Seat) []byte {
+	lab := ""
+	if l.sim.config.Lab != nil {
+		lab = l.sim.config.Lab(seat)
+	}
+	if lab == "" {
+		return invitationOf(seat.Office)
+	}
+	hash := contract.HashOf([]byte(lab))
+	if !l.sim.begun {
+		l.setUp(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: lab, OwnerEach: true, MaxUses: math.MaxUint32}}})
+	}
+	return hash[:]
+}
+
 func (l *leader) enrol(m *machine) {
 	m.key = wire.DeriveVoteKey(l.core.Ledger().Pool().Secret, m.publicKey())
-	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: invitationOf(m.Office)}}}
+	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: l.invite(m.Seat)}}}
 	if l.sim.begun {
 		l.request(command, func(ledger.Outcome) { l.sim.After(0, m.connect) })
 		return

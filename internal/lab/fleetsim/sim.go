@@ -25,6 +25,8 @@ type Config struct {
 	Tactics Tactics
 	// Reseat, if set, changes each seat in ways that a fleet file has no keys for.
 	Reseat func(*fleet.Seat)
+	// Lab, if set, names the invitation that a seat shares with others, which makes an owner of each machine. Otherwise the owners are strangers.
+	Lab func(fleet.Seat) string
 	// BadShards, if set, are the shards that same-bug machines get wrong, whatever their rate.
 	BadShards []uint64
 	// LiarsStay keeps liars from leaving, since each newcomer in their place would be one more owner who lies.

@@ -3,7 +3,6 @@ package fleetsim
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -26,11 +25,8 @@ func small(agents int) Run {
 	return run
 }
 
-// mixed spreads a run's machines over eight classes, so that most blocks take two votes.
-func mixed(run Run) Run {
-	run.Fleet.Platforms = 8
-	return run
-}
+// thirdRun is what a fleet of one class adds to a stretch, since no two of its machines are a quorum.
+const thirdRun = 1
 
 func TestASeedRepeatsExactly(t *testing.T) {
 	t.Parallel()
@@ -93,15 +89,17 @@ func FuzzSmallHonestPool(f *testing.F) {
 
 func TestStretchOfASmallFleet(t *testing.T) {
 	t.Parallel()
-	race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
-	race.Fleet.Liars = nil // rounded up, they would be too many
-	laps, err := race.Repeat(t.Context(), 1, 3)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, most := range []float64{2.4, 2.2, 1.3} {
-		if lap := laps[i]; lap.Stretch.Median > most || lap.Wrong > 0 {
-			t.Errorf("%s: stretch %.2f is over %.2f, or %d jobs were wrong", lap.Job, lap.Stretch.Median, most, lap.Wrong)
+	for classes, limits := range map[int][]float64{8: {2.4, 2.2, 1.3}, 1: {2.4 + thirdRun, 2.2 + thirdRun, 1.3}} {
+		race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
+		race.Fleet.Platforms, race.Fleet.Liars = classes, nil // rounded up, liars would be too many
+		laps, err := race.Repeat(t.Context(), 1, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, most := range limits {
+			if lap := laps[i]; lap.Stretch.Median > most || lap.Wrong > 0 {
+				t.Errorf("%d classes, %s: stretch %.2f is over %.2f, or %d jobs were wrong", classes, lap.Job, lap.Stretch.Median, most, lap.Wrong)
+			}
 		}
 	}
 }
@@ -137,26 +135,30 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 	}
 }
 
-// Each upset is tried with liars and without. Liars who spend a job's risk budget cost it a third run, whatever else befalls it.
-// So their jobs must be right here, and are timed in TestKnownBug_tests_pass_by_their_seeds.
+// Liars who spend a job's risk budget cost it a third run, whatever else befalls it. So with them it is the median job that is timed.
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
-	checkUpsets(t, 1, math.Inf(1))
-	checkUpsets(t, 8, math.Inf(1))
-}
-
-func checkUpsets(t *testing.T, seed int64, mostWithLiars float64) {
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
-		race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
-		for _, most := range []float64{mostWithLiars, 2.6} {
-			laps, err := race.Repeat(t.Context(), seed, 1)
-			if err != nil {
-				t.Fatal(err)
+		warmLap := func(classes int, liars bool, seed int64, seeds int) Lap {
+			race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
+			if race.Fleet.Platforms = classes; !liars {
+				race.Fleet.Liars = nil
 			}
-			if warm := laps[1]; warm.Stretch.Worst > most || warm.Wrong > 0 {
-				t.Errorf("%s, with %d kinds of liar: stretch %.2f, and %d wrong", upset, len(race.Fleet.Liars), warm.Stretch.Worst, warm.Wrong)
+			laps, err := race.Repeat(t.Context(), seed, seeds)
+			if err != nil || laps[1].Wrong > 0 {
+				t.Fatalf("%s: %+v, %v", upset, laps, err)
 			}
-			race.Fleet.Liars = nil
+			return laps[1]
+		}
+		for classes, most := range map[int]float64{8: 2.6, 1: 2.6 + thirdRun} {
+			if stretch := warmLap(classes, true, 1, 7).Stretch; stretch.Median > most || stretch.Worst > 2.6*3/2 {
+				t.Errorf("%s, on %d classes with liars: %+v", upset, classes, stretch)
+			}
+		}
+		for _, seed := range []int64{1, 8} {
+			if stretch := warmLap(8, false, seed, 1).Stretch.Worst; stretch > 2.6 {
+				t.Errorf("%s, seed %d: stretch %.2f", upset, seed, stretch)
+			}
 		}
 	}
 }

@@ -63,9 +63,20 @@ func riskBound(trial Trial) float64 {
 
 func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
 	t.Parallel()
+	checkPlottersWins(t, 8)
+}
+
+func TestPlottersWinNoPairsOnOneClass(t *testing.T) {
+	t.Parallel()
+	if all := checkPlottersWins(t, 1); all.WrongByTwo > 0 || all.ExpectedByTwo > 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+func checkPlottersWins(t *testing.T, classes int) (all Risk) {
 	const jobs = 40
-	trial, all := trialOf(Standard, fleet.Plotter, 0.02), Risk{}
-	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 300, 700, 8 // one class would give them no pairs
+	trial := trialOf(Standard, fleet.Plotter, 0.02)
+	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 300, 700, classes
 	for number, tactics := range Repertoire() {
 		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
 		risk, err := trial.Repeat(t.Context(), int64(number*jobs), jobs, func(Risk) {})
@@ -74,12 +85,13 @@ func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
 		}
 	}
 	tries := jobs * len(Repertoire())
-	if all.Wrong == 0 || all.Wrong > most(tries, riskBound(trial)) {
+	if all.Wrong == 0 && classes > 1 || all.Wrong > most(tries, riskBound(trial)) {
 		t.Errorf("plotters spoiled %d of %d jobs, and may win %.1f%%", all.Wrong, tries, 100*riskBound(trial))
 	}
 	if odds := all.ExpectedByTwo / float64(tries); odds > riskBound(trial) || all.WrongByTwo > most(tries, odds) {
 		t.Errorf("their draws gave them odds of %.1f%%, and they won %d jobs by those", 100*odds, all.WrongByTwo)
 	}
+	return all
 }
 
 // Among offices of two classes, one look is worth more to plotters than a job's whole allowance.

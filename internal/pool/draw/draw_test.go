@@ -95,7 +95,7 @@ func TestColludersGainNoMoreThanCandidatesCost(t *testing.T) {
 				members[i] = Member{Capacity: 1e6, Owner: uint32(1e6 + i), Model: Model{Class: 99}}
 			}
 			odds, u, kind := Survey(members, false, 0.8), urnOf(agents), Kind(first)
-			u.Price, u.Weight = odds.Price(kind, Model{Class: first}, false), func(a int) float64 { return odds.Weight(members[a], kind) }
+			u.Price, u.Weight = odds.Price(kind, Model{Class: first}, false, 0), func(a int) float64 { return odds.Weight(members[a], kind) }
 			u.Eligible = func(a int) bool { return !members[a].Paused && (members[a].Class != first || odds.Dominant(first)) }
 			if exact, paid := u.Odds(func(a int) bool { return a < colluders }), float64(u.Price)/FairPrice*colluders/agents; math.Abs(exact/paid-1) > 0.02 {
 				t.Errorf("classes %v, first vote from %d: a candidate has odds of %.5f, and pays for %.5f", classes, first, exact, paid)

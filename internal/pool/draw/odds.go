@@ -61,6 +61,8 @@ type Member struct {
 	// Capacity is its speed times its slots.
 	Capacity float64
 	Owner    uint32
+	// Batch is the same for the owners that one invitation has made, and zero for one that had its own.
+	Batch uint32
 	Model
 	// Paused members count for their class, but cannot be drawn.
 	Paused bool
@@ -79,15 +81,17 @@ type Odds struct {
 	hasDominant      bool
 	// dominantModel has most of the capacity by itself, if any has.
 	dominantModel Model
+	batchShares   map[uint32]float64
 }
 
 // pairOdds are those of one kind of draw for a pair.
 type pairOdds struct {
 	ownerWeights map[uint32]float64 // of the large ones
-	// The mean weight of a member, and each class's and model's part in that.
+	// The mean weight of a member, and each class's, model's and batch's part in that.
 	meanWeight   float64
 	classWeights map[uint32]float64
 	modelWeights map[Model]float64
+	batchWeights map[uint32]float64
 }
 
 // Survey works out the odds from all of a job's agents, or from a sample of them. Confirming
@@ -99,17 +103,19 @@ func Survey(members []Member, sampled bool, load float64) *Odds {
 	o.limitOwners(members)
 	for kind := range ForFullQuorum {
 		pair := &o.pairs[kind]
-		pair.classWeights, pair.modelWeights = map[uint32]float64{}, map[Model]float64{}
+		pair.classWeights, pair.modelWeights, pair.batchWeights = map[uint32]float64{}, map[Model]float64{}, map[uint32]float64{}
 		for _, m := range members {
 			if !m.Paused {
 				weight := o.Weight(m, kind) / float64(len(members))
 				pair.meanWeight += weight
 				pair.classWeights[m.Class] += weight
 				pair.modelWeights[m.Model] += weight
+				pair.batchWeights[m.Batch] += weight
 			}
 		}
 	}
 	o.findDominant(members, limit, sampled)
+	o.weighBatches(members)
 	return o
 }
 
@@ -215,11 +221,12 @@ func (o *Odds) Weight(m Member, kind Kind) float64 {
 
 // Price returns what one candidate costs, in a kind of draw for a pair with a first vote from a model.
 // The draw leaves out that model's class, unless it is dominant. With otherMaker it leaves out the model.
+// It leaves out the first vote's batch too, if that needs an outsider.
 //
 // A colluder can have a full chance, never pause, and claim a class and a maker that are not the first voter's.
 // Whatever takes weight from honest agents therefore raises its odds. If the draw keeps half of
 // the weight that so many full chances would have, a candidate is worth two fair ones, and costs as much.
-func (o *Odds) Price(pair Kind, first Model, otherMaker bool) int {
+func (o *Odds) Price(pair Kind, first Model, otherMaker bool, batch uint32) int {
 	const dearest = 100
 	if o.Owners <= FewOwners {
 		return FairPrice
@@ -230,6 +237,9 @@ func (o *Odds) Price(pair Kind, first Model, otherMaker bool) int {
 		weight -= o.pairs[pair].classWeights[first.Class]
 	case otherMaker:
 		weight -= o.pairs[pair].modelWeights[first]
+	}
+	if o.NeedsOutsider(batch) {
+		weight -= o.pairs[pair].batchWeights[batch]
 	}
 	return int(math.Round(FairPrice / max(weight, 1.0/dearest)))
 }

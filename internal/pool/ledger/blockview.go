@@ -125,6 +125,8 @@ type Voter struct {
 	Role   quorum.Role
 	// Seconds is how long it took, or zero if that is not known.
 	Seconds float64
+	// Agrees says that it gave the leading answer.
+	Agrees bool
 }
 
 // Count counts a block's votes. It puts the voters in space, if they fit.
@@ -142,7 +144,7 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 		if role != quorum.Voided && counted.Contested() && mayRecast(b.record, v) {
 			role = quorum.Uncounted
 		}
-		c.Voters = append(c.Voters, Voter{counter.voter(v), role, float64(v.Seconds)})
+		c.Voters = append(c.Voters, Voter{counter.voter(v), role, float64(v.Seconds), counted.First >= 0 && v.Answer == votes[counted.First].Answer})
 		if place == counted.First {
 			c.First = len(c.Voters) - 1
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil

@@ -130,3 +130,12 @@ func (l *Ledger) migrateOwners() {
 		l.saveOwner(w.Owner())
 	}
 }
+
+// Batch returns the name that the worker's owner shares with others if its invitation made an owner of each machine, or else nothing.
+func (book *workerBook) Batch(w *Worker) string {
+	at := strings.LastIndexByte(w.owner.Name, '#')
+	if at < 0 || strings.Trim(w.owner.Name[at+1:], "0123456789") != "" {
+		return ""
+	}
+	return book.ownerKey(w.owner.Name[:at])
+}

@@ -23,6 +23,8 @@ type Block struct {
 	freshFrom  uint64
 	firstOwner uint32
 	firstModel draw.Model
+	// soleBatch has given all votes for the leading answer, unless it is zero.
+	soleBatch uint32
 	// budget is how much may be spent to find the second of only two voters, who with mixedPairs must be of another class.
 	mixedPairs                               bool
 	budget                                   int
@@ -64,7 +66,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
-	b.closable, b.closeAgainAt, b.voters = 0, 0, b.voters[:0]
+	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
 	b.upholds = c.Upholds
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
@@ -78,7 +80,9 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	for place, v := range c.Voters {
 		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), v.Role, v.Worker.Vouched()})
 		if place == c.First {
-			b.firstOwner = v.Worker.Owner()
+			b.firstOwner, b.soleBatch = v.Worker.Owner(), b.job.referee.batchOf(v.Worker)
+		} else if b.soleBatch != 0 && v.Agrees && v.Role != quorum.Voided && b.job.referee.batchOf(v.Worker) != b.soleBatch {
+			b.soleBatch = 0
 		}
 	}
 	return c

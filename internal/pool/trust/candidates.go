@@ -30,13 +30,18 @@ type Draw struct {
 	// The voter must be vouched for, or of another class than the first vote's.
 	arbiter, otherClass bool
 	freeVetoes          bool
+	// The voter must be from outside this batch, unless it is zero.
+	notBatch uint32
 }
 
 // Draw works out whom the block needs next.
 func (b *Block) Draw(request Request) Draw {
 	d := Draw{Request: request, block: b, freeVetoes: b.job.HasFewOwners()}
 	if b.firstIndex != 0 {
-		d.pairing = b.job.pairingOf(b.firstOwner, b.firstModel)
+		d.pairing = b.job.pairingOf(b.firstOwner, b.soleBatch, b.firstModel)
+	}
+	if b.job.odds().NeedsOutsider(b.soleBatch) {
+		d.notBatch = b.soleBatch
 	}
 	if !b.SeeksPair() {
 		d.kind = draw.ForFullQuorum
@@ -89,7 +94,7 @@ func (d *Draw) Accepts(g Grant) bool {
 
 // Affordable reports whether one more candidate would leave the block's quorum as it is.
 func (b *Block) Affordable() bool {
-	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.firstModel).price <= b.budget
+	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.soleBatch, b.firstModel).price <= b.budget
 }
 
 // HasHadItsChoice reports whether a block that needs a full quorum has had all the candidates that the scheduler may choose among.
@@ -147,13 +152,13 @@ func (d *Draw) isEligible(m *Machine) bool {
 	switch {
 	case d.arbiter:
 		return d.mayArbitrate(m)
-	case d.otherClass && m.model.Class == b.firstModel.Class, d.otherMaker && m.model == b.firstModel:
+	case d.otherClass && m.model.Class == b.firstModel.Class, d.otherMaker && m.model == b.firstModel, d.notBatch != 0 && m.batch == d.notBatch:
 		return false
 	}
 	return d.mayBack(m) && !b.has(m.owner, quorum.Reserve)
 }
 
-// isLastResort is true of a new owner of the wrong class or maker, a backer once more, or a backer's machine of another class.
+// isLastResort is true of a new owner of the wrong class, maker or batch, a backer once more, or a backer's machine of another class.
 func (d *Draw) isLastResort(m *Machine) bool {
 	b := d.block
 	if d.mayBack(m) {

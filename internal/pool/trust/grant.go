@@ -157,5 +157,5 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 		return 0
 	}
 	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), j.roster.Size())
-	return draw.Stake(left, min(j.pairingOf(m.owner, m.model).price, budget), expected)
+	return draw.Stake(left, min(j.pairingOf(m.owner, m.batch, m.model).price, budget), expected)
 }

@@ -132,12 +132,12 @@ type pairing struct {
 }
 
 // pairingOf seeks another maker only if the job can still afford a candidate at the price that this has.
-func (j *Job) pairingOf(owner uint32, model draw.Model) pairing {
+func (j *Job) pairingOf(owner, batch uint32, model draw.Model) pairing {
 	odds, owned := j.odds(), grown(j.referee.owned, int(owner))[owner]
 	p := pairing{kind: draw.PairKind(int(owned))}
 	budget, priced := j.job.Budget()
-	p.otherMaker = odds.HasOtherMakers(model) && (budget == 0 || odds.Price(p.kind, model, true) <= budget)
-	p.price = odds.Price(p.kind, model, p.otherMaker)
+	p.otherMaker = odds.HasOtherMakers(model) && (budget == 0 || odds.Price(p.kind, model, true, batch) <= budget)
+	p.price = odds.Price(p.kind, model, p.otherMaker, batch)
 	if !priced && j.job.Runs() > 0 {
 		p.price = 1 // the job is from a release that counted whole candidates
 	}

@@ -32,6 +32,7 @@ type Machine struct {
 	// These are its worker's, which draws would otherwise fetch from far away in memory.
 	id    ledger.WorkerID
 	owner uint32
+	batch uint32
 
 	speed    float64
 	model    draw.Model
@@ -54,13 +55,13 @@ func (m *Machine) Owner() uint32 { return m.owner }
 func (m *Machine) Weigh(speed float64) { m.speed = speed }
 
 func (m *Machine) asMember() draw.Member {
-	return draw.Member{Capacity: m.speed * float64(m.slots), Owner: m.owner, Model: m.model, Paused: !m.open}
+	return draw.Member{Capacity: m.speed * float64(m.slots), Owner: m.owner, Batch: m.batch, Model: m.model, Paused: !m.open}
 }
 
 // Connect says that a worker has connected. m is empty the first time, and the same from then on.
 func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	if m.Worker == nil {
-		m.Worker, m.id, m.owner, m.speed = w, w.ID(), w.Owner(), w.Speed()
+		m.Worker, m.id, m.owner, m.batch, m.speed = w, w.ID(), w.Owner(), r.batchOf(w), w.Speed()
 		r.machines, r.owned = grown(r.machines, int(m.id)), grown(r.owned, int(m.owner))
 		r.machines[m.id] = m
 		r.owned[m.owner]++

@@ -20,6 +20,7 @@ type Referee struct {
 	machines []*Machine         // by worker id, and nil for those that this leader has not met
 	rosters  map[string]*Roster // of the connected, by group; "" has them all
 	arbiters []*Machine         // those that are vouched for
+	batches  map[string]uint32  // numbered from 1
 	owned    []int32            // how many machines each owner has had connected, by its number
 	// offerChanges counts the times that a machine has come, gone or changed its offer.
 	offerChanges int
@@ -36,7 +37,7 @@ type Referee struct {
 
 // New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}}
+	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}}
 }
 
 // Start says that most machines have had time to connect.
@@ -62,6 +63,17 @@ func (r *Referee) machine(id ledger.WorkerID) *Machine {
 		return nil
 	}
 	return r.machines[id]
+}
+
+func (r *Referee) batchOf(w *ledger.Worker) uint32 {
+	if m := r.machine(w.ID()); m != nil {
+		return m.batch
+	}
+	name := r.ledger.Batch(w)
+	if name != "" && r.batches[name] == 0 {
+		r.batches[name] = uint32(len(r.batches) + 1)
+	}
+	return r.batches[name]
 }
 
 func (r *Referee) noteVouched(m *Machine) {
