@@ -25,8 +25,20 @@ The old check found none of them. Nothing sound was refused among 4,400 shifts o
 | The same with 40 ft cells | 22 | 200 |
 | Charleston, raised by 5 m | 11 | 91 |
 
+**Sound channels.** A tester found that straight ones were refused if their banks fall about three times as fast as their beds: 22 of 300 that I made up. So the unit must also explain a step better than an even slope does. None is then refused, and of 1,200 tiles on Muncie 1,146 are found, for 1,165. Asking twice as good a fit found only 928.
+
 **Still open** for a tile whose edges are blurred by resampling, or cross only level ground, and for many on cells as coarse as Charleston's. Such an edge is also a natural bank's.
+
+**Blurred edges were tried**, by letting one or two cells lie between a seam's sides. The tiles lay at any angle on Muncie, with cells of 80 and 40 ft.
+
+| Cells between | Of 100 tiles blurred over one cell, refused | Over two cells | Sound terrains that were refused |
+|---|---|---|---|
+| None, as now | 0 | 0 | none |
+| One | 32 and 52 | 1 | 5 of 960 shifts and turns of Charleston |
+| Up to two | 40 and 60 | 9 and 20 | 49 of 1,000 shifts of Muncie |
+
+Each misses about half and refuses some sound land, with no way past the refusal. So neither was kept.
 
 **Cost.** About 0.07 s for each million cells.
 
-**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.
+**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.

@@ -8,10 +8,11 @@ Open.
 
 **Cause.** The study's files do not contradict each other. Each changed grid is also the true terrain of some flatter valley with a shallower channel, for which the loss is right. So no check of these files can tell them apart for certain. A unit in the grid's own metadata, or the buildings' grounds, does catch the second.
 
-**What was weighed.** None of these was built.
+**Tried.** Smoothing leaves few short waves, so I measured the mean square of the heights' second differences, as a share of that of their first. Muncie has 1.35, and 0.44 once smoothed. But its sound grid of 40 ft has 0.41 when it is interpolated to 20 ft, and 0.27 at 13 ft. No limit parts them.
+
+**What else was weighed.**
 
 - A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.
-- Smoothing leaves few short waves in the heights, but so does a sound grid that is finer than its survey, and so does a made-up one.
 - The outflow's slope could be compared with the bed's. But it is an energy slope that is often fitted, and a factor of three is usual.
 
 A fix needs a fact from outside the grid, such as one gauged level with its flow, and that would be a new input which every study must give.

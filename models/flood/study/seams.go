@@ -22,6 +22,8 @@ type seam struct {
 	first, cells, gap int
 	// These are sums over its cells: of the step, and of what is left of that in one unit.
 	step, stepSquared, misfitSquared float64
+	// And these of how far along it a cell is, of that squared, and of that times the step.
+	far, farSquared, farStep float64
 	// The step changed by at most jump from one cell to the next.
 	lastStep, jump float64
 	// It has gone so many cells along and aside. A straight line from its start through every cell has a slope between these two.
@@ -30,12 +32,15 @@ type seam struct {
 	slants       bool
 }
 
-// fitsUnit reports whether the unit explains the step far better than a step of one height would.
+// fitsUnit reports whether the unit explains the step far better than a step of one height would,
+// and better than one that grows evenly, as a channel's bank may.
 // Slanting lines are so many that some join the walls of two blocks, so there it must also beat a step of two heights.
 func (s seam) fitsUnit() bool {
 	cells := float64(s.cells)
 	spread := s.stepSquared - float64(s.step*s.step)/cells
-	return s.misfitSquared < spread/4 && (!s.slants || s.misfitSquared < spread-float64(s.jump*s.jump*cells/4))
+	trend := s.farStep - float64(s.far*s.step)/cells
+	uneven := spread - float64(trend*trend)/(s.farSquared-float64(s.far*s.far)/cells)
+	return s.misfitSquared < min(spread/4, uneven) && (!s.slants || s.misfitSquared < spread-float64(s.jump*s.jump*cells/4))
 }
 
 func (s surface) checkSeams() error {
@@ -109,6 +114,8 @@ func (s *seam) add(step, misfit float64) {
 		s.jump = max(s.jump, math.Abs(step-s.lastStep))
 	}
 	s.cells, s.gap, s.lastStep = s.cells+1, 0, step
+	far := float64(s.along)
+	s.far, s.farSquared, s.farStep = s.far+far, s.farSquared+float64(far*far), s.farStep+float64(far*step)
 	s.step, s.stepSquared, s.misfitSquared = s.step+step, s.stepSquared+float64(step*step), s.misfitSquared+float64(misfit*misfit)
 }
 

@@ -62,3 +62,21 @@ func TestSoundLowlandOnSmallerCellsHasNoSeam(t *testing.T) {
 		}
 	}
 }
+
+func TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam(t *testing.T) {
+	const columns, rows = 100, 12
+	for seed := range uint64(300) {
+		random, g := rand.New(rand.NewPCG(seed, 2)), &grid.Grid{Frame: grid.Frame{Columns: columns, Rows: rows}}
+		bed, depth, fall, noise := 0.2+2*random.Float64(), 1+3*random.Float64(), 0.02*random.Float64(), 0.02*float64(seed%2)
+		for cell := range columns * rows {
+			height := bed + fall*float64(cell%columns)
+			if row := cell / columns; row < 4 || row > 7 {
+				height = bed + depth + 3*fall*float64(cell%columns)
+			}
+			g.Values = append(g.Values, height+noise*random.NormFloat64())
+		}
+		if err := (surface{g, metre, 10}).checkSeams(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
