@@ -55,13 +55,16 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 	}
 	row("", func(s flood.Scenario) string { return s.Name })
 	row("average annual loss", func(s flood.Scenario) string { return money.Exact(s.AverageAnnualLoss) })
-	if results.Scenarios[0].Range != nil {
+	if results.Ranged() {
 		row(fmt.Sprintf("90%% range from %d years of record", results.RecordYears), func(s flood.Scenario) string {
 			return money.Span(s.Range)
 		})
-	}
-	if results.Scenarios[0].ExpectedAnnualLoss != nil {
-		row("expected over that doubt", func(s flood.Scenario) string { return money.Exact(*s.ExpectedAnnualLoss) })
+		row("expected over that doubt", func(s flood.Scenario) string {
+			if s.ExpectedAnnualLoss == nil {
+				return "unknown"
+			}
+			return money.Exact(*s.ExpectedAnnualLoss)
+		})
 	}
 	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
 	for i, loss := range results.Scenarios[0].Losses {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -221,5 +222,21 @@ func TestDrawnYearsErrorsAreHonest(t *testing.T) {
 	t.Logf("with failures by their chance %+v, and plain %+v: %.1f times fewer years; the 95%% interval held the truth in %.1f%% of seeds", truth, unaided, saving, 100*share)
 	if share < 0.92 || share > 0.98 || math.Abs(truth.Mean-unaided.Mean) > 3*unaided.SD/math.Sqrt(float64(len(plain))) {
 		t.Error("want 92 to 98%, and the same mean")
+	}
+}
+
+// The river hardly matters beside the fixed tributary, which wets the house only under a large factor.
+func TestADrawnFlowFactorMultipliesFixedFlowsToo(t *testing.T) {
+	t.Parallel()
+	with := func(mode string) brook.Site {
+		return oneHouse(275, 0, "years = 200\nmode = '"+mode+"'\ntributary = [{ point = [25, 175], flow = 150 }]").
+			Replace("study.toml", "log_mean = 2.1", "log_mean = 0").Append("study.toml", "[[scenario]]\nname = 'drawn'\nflow_factor = [0.5, 1, 3]")
+	}
+	got := run(t, load(t, with(sim.Full), nil), t.TempDir(), nil).Scenarios[1]
+	if chance := got.BuildingChance[0]; chance < 0.05 || chance > 0.95 {
+		t.Errorf("the house is damaged in %v of the years", chance)
+	}
+	if _, err := study.Load(with(sim.Fast).Write(t), nil); err == nil || !strings.Contains(err.Error(), `set mode = "full"`) {
+		t.Errorf("fast mode: %v", err)
 	}
 }

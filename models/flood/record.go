@@ -146,9 +146,6 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 func (r *Results) addRanges(records []*Job) {
 	r.RecordYears = r.Study.Ladder.Gauge.RecordYears()
 	r.Peaks = peakLimits(records[0].Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
-	if baseline := &r.Scenarios[0]; baseline.AverageAnnualLoss == 0 && baseline.StandardError > 0 {
-		return // only rarer floods do damage, and these years cannot say how much the record matters to that
-	}
 	var gauges []refits
 	for _, record := range records {
 		gauges = append(gauges, readRefits(record.Result.Outputs[sim.RefitsOutput]))
@@ -163,16 +160,24 @@ func (r *Results) addRanges(records []*Job) {
 		averages, periodLosses := reweigh(s)
 		if s.Difference == nil {
 			baseline = slices.Clone(averages)
-		} else {
+		} else if s.AverageAnnualLoss > 0 || r.Scenarios[0].AverageAnnualLoss > 0 || s.Difference.StandardError == 0 {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
 				changes[refit] = averages[refit] - baseline[refit]
 			}
 			s.Difference.Range = rangeOf(changes)
 		}
+		if s.AverageAnnualLoss == 0 && s.StandardError > 0 {
+			continue // only rarer floods do damage, and these years cannot say how much the record matters to that
+		}
 		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), rangeOf(averages)
 		for j := range s.Losses {
 			s.Losses[j].Range = rangeOf(periodLosses[j])
 		}
 	}
+}
+
+// Ranged reports whether any scenario has a range.
+func (r *Results) Ranged() bool {
+	return slices.ContainsFunc(r.Scenarios, func(s Scenario) bool { return s.Range != nil })
 }

@@ -61,3 +61,16 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 		t.Errorf("the 5-year loss lies within %+v, want %+v", got, want)
 	}
 }
+
+func TestOnlyAScenarioWhoseYearsDoDamageHasARange(t *testing.T) {
+	t.Parallel()
+	with := func(floor float64, scenario string) []Scenario {
+		site := oneHouse(275, floor, "years = 50").Replace("study.toml", "sizes = 12", "sizes = 12, record_years = 20")
+		return run(t, load(t, site.Append("study.toml", "[[scenario]]\nname = 'other'\n"+scenario), nil), t.TempDir(), nil).Scenarios
+	}
+	for _, s := range slices.Concat(with(0, "raise_floors = 1"), with(1, "flow_factor = 3")) {
+		if s.StandardError == 0 || (s.Range == nil) != (s.AverageAnnualLoss == 0) || (s.Range == nil) != (s.ExpectedAnnualLoss == nil) {
+			t.Errorf("%s loses %v ± %v, with the range %v", s.Name, s.AverageAnnualLoss, s.StandardError, s.Range)
+		}
+	}
+}

@@ -100,3 +100,30 @@ hydraulics = { duration_hours = 12 }
 		}
 	}
 }
+
+func TestAPolderThatHasYetToReachItsFloorsStopsTheStudy(t *testing.T) {
+	t.Parallel()
+	site := madeUp(12, 16, 100, func(x, y float64) float64 {
+		switch {
+		case y > 100 && y < 300:
+			return 6 - x/5000
+		case y > 400:
+			return 7
+		case y > 300 && x > 500 && x < 700:
+			return 10
+		}
+		return 16
+	}, "town,550,850,RES,2,1000000,0\n", `years = 200
+mode = "full"
+inflow = { edge = "west", from = 100, to = 300 }
+outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0002 }]
+flows = { unit = "m3/s", log_mean = 2.7, log_sd = 0.12, log_skew = 0 }
+hydraulics = { duration_hours = 4 }
+`)
+	results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+	if err == nil {
+		t.Errorf("the town loses %v", results.Scenarios[0].AverageAnnualLoss)
+	} else if !strings.Contains(err.Error(), "floods that do the damage have not settled") {
+		t.Error(err)
+	}
+}

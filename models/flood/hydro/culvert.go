@@ -5,7 +5,8 @@ import "math"
 // Culvert is pipes or boxes with square edges in a headwall. Its flow is the smaller of those under
 // inlet and outlet control, as in the FHWA's Hydraulic Design of Highway Culverts (HDS 5).
 type Culvert struct {
-	Link
+	// Links lie side by side across its width, with the middle one first.
+	Links                []Link
 	FromInvert, ToInvert float64 // the levels of its floor
 	Width, Height        float64 // of a barrel; a pipe has no Width
 	Barrels              float64
@@ -27,6 +28,22 @@ var (
 
 // drowningIntensity is where an inlet starts to go under.
 const drowningIntensity = 3.5
+
+// drive shares the culvert among its links by their depths, since it may be wider than its stream.
+func (c *Culvert) drive(s *solver, links []link) {
+	depthIn := func(l *link) float64 { return max(s.level(l.from), s.level(l.to)) - max(l.from.bed, l.to.bed) }
+	all := 0.0
+	for i := range links {
+		all += depthIn(&links[i])
+	}
+	for i := range links {
+		share := depthIn(&links[i]) / all // NaN if all are dry, which drives nothing
+		s.drive(&links[i], c.Length, func(high, low float64, forward bool) (flow, area float64) {
+			flow, area = c.rate(high, low, forward)
+			return share * flow, share * area
+		})
+	}
+}
 
 func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {
 	inlet, outlet := c.FromInvert, c.ToInvert

@@ -68,6 +68,7 @@ type Flood struct {
 	land    float64 // the area that rain falls on, once some is about to
 	bands   []band
 	bores   bores
+	rises   []float64 // at each gauge, in metres an hour
 
 	structures structures
 }

@@ -26,13 +26,21 @@ type link struct {
 }
 
 type end struct {
-	at  int
-	bed float64
+	cell, at int
+	bed      float64
+	calm     float64 // its depth over the last calmSeconds
 }
 
-func (s *solver) newEnd(cell int) end { return end{s.place(cell), s.terrain.Bed[cell]} }
+func (s *solver) newEnd(cell int) end {
+	return end{cell: cell, at: s.place(cell), bed: s.terrain.Bed[cell]}
+}
 
-func (s *solver) newLink(l Link) link { return link{from: s.newEnd(l.From), to: s.newEnd(l.To)} }
+func (s *solver) newLinks(all []Link) (links []link) {
+	for _, l := range all {
+		links = append(links, link{from: s.newEnd(l.From), to: s.newEnd(l.To)})
+	}
+	return links
+}
 
 func (s *solver) level(e end) float64 { return e.bed + float64(positive(s.depth[e.at])) }
 
@@ -80,53 +88,50 @@ func (p *Passage) add(flow, dt float64) {
 	p.Flow, p.Volume, p.Peak = flow, p.Volume+flow*dt, max(p.Peak, math.Abs(flow))
 }
 
-// structures is the breaches and culverts of a flood.
-type structures struct {
-	breaches [][]link
-	culverts []link
-}
+// structures is the links of each breach and culvert of a flood.
+type structures struct{ breaches, culverts [][]link }
 
 // linked reports whether the river has anything that joins cells of different bands. It is then stepped as one.
 func (r *River) linked() bool { return len(r.Breaches)+len(r.Culverts) > 0 }
 
 func (f *Flood) buildStructures() {
 	for _, breach := range f.river.Breaches {
-		var links []link
-		for _, l := range breach.Links {
-			links = append(links, f.solver.newLink(l))
-		}
-		f.structures.breaches = append(f.structures.breaches, links)
+		f.structures.breaches = append(f.structures.breaches, f.solver.newLinks(breach.Links))
 		f.Breaches = append(f.Breaches, Failure{Load: f.river.Terrain.Bed[breach.Links[0].From]})
 	}
 	for _, culvert := range f.river.Culverts {
-		f.structures.culverts = append(f.structures.culverts, f.solver.newLink(culvert.Link))
+		f.structures.culverts = append(f.structures.culverts, f.solver.newLinks(culvert.Links))
 	}
 	f.Culverts = make([]Passage, len(f.river.Culverts))
 }
 
 // carryLinks moves a step's water.
 func (f *Flood) carryLinks() {
-	s := f.solver
 	for i, links := range f.structures.breaches {
-		flow := 0.0
-		for j := range links {
-			flow += s.carry(&links[j])
-		}
-		f.Breaches[i].add(flow, s.dt)
+		f.solver.carryAll(links, &f.Breaches[i].Passage)
 	}
-	for i := range f.structures.culverts {
-		f.Culverts[i].add(s.carry(&f.structures.culverts[i]), s.dt)
+	for i, links := range f.structures.culverts {
+		f.solver.carryAll(links, &f.Culverts[i])
 	}
+}
+
+func (s *solver) carryAll(links []link, p *Passage) {
+	flow := 0.0
+	for i := range links {
+		flow += s.carry(&links[i])
+	}
+	p.add(flow, s.dt)
 }
 
 // driveLinks ends a step at a time.
 func (f *Flood) driveLinks(now float64) {
 	s := f.solver
 	for i, links := range f.structures.breaches {
+		s.stillWells(&links[0])
 		f.river.Breaches[i].drive(s, links, &f.Breaches[i], now)
 	}
-	for i := range f.structures.culverts {
-		culvert := &f.river.Culverts[i]
-		s.drive(&f.structures.culverts[i], culvert.Length, culvert.rate)
+	for i, links := range f.structures.culverts {
+		s.stillWells(&links[0])
+		f.river.Culverts[i].drive(s, links)
 	}
 }

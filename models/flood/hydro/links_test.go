@@ -96,7 +96,7 @@ func TestCulvertPassesTheStandardFormulasFlow(t *testing.T) {
 				t.Parallel()
 				river, link := barrage(cellSize, c.tail)
 				river.Culverts = []hydro.Culvert{c.culvert}
-				river.Culverts[0].Link = link(4)
+				river.Culverts[0].Links = []hydro.Link{link(4)}
 				head := headwater(t, river, c.flow(3))
 				if c.culvert.Width > 0 {
 					head *= 3
@@ -113,7 +113,7 @@ func TestCulvertPassesTheStandardFormulasFlow(t *testing.T) {
 func TestFlapLetsNoWaterBack(t *testing.T) {
 	for _, flap := range []bool{false, true} {
 		river, link := barrage(10, 2)
-		river.Seconds, river.Culverts = 500, []hydro.Culvert{{Link: link(4), Height: 1, Barrels: 1, Length: 20, Manning: 0.013, Flap: flap}}
+		river.Seconds, river.Culverts = 500, []hydro.Culvert{{Links: []hydro.Link{link(4)}, Height: 1, Barrels: 1, Length: 20, Manning: 0.013, Flap: flap}}
 		if volume := river.Flood(0).Culverts[0].Volume; (volume == 0) != flap || volume > 0 {
 			t.Errorf("flap %v: %v m³ went through", flap, volume)
 		}

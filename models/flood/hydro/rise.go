@@ -1,8 +1,12 @@
 package hydro
 
+import "slices"
+
 // gaugedTiles is how many tiles the grid is cut into along each side, and leastTile the fewest cells along one.
 // A tile's mean depth shows land that is filling, and hardly a ripple, or a trickle into a pit.
 const gaugedTiles, leastTile = 16, 4
+
+const calmSeconds = 60
 
 // A gauge reads the depth of the water near a cell.
 type gauge struct {
@@ -10,10 +14,21 @@ type gauge struct {
 	depth float64
 }
 
+func (t *Terrain) tileSize() (columns, rows int) {
+	return max((t.Columns+gaugedTiles-1)/gaugedTiles, leastTile), max((t.Rows+gaugedTiles-1)/gaugedTiles, leastTile)
+}
+
+// RisingNear returns how fast the water in a cell's tile was still rising, in metres an hour.
+func (f *Flood) RisingNear(cell int) float64 {
+	t := &f.river.Terrain
+	width, height := t.tileSize()
+	return max(f.rises[cell/t.Columns/height*((t.Columns+width-1)/width)+cell%t.Columns/width], 0)
+}
+
 // readGauges returns the mean depth in each tile, and the depth at each end of a breach or a culvert, which may fill less land than a tile.
 func (f *Flood) readGauges() (gauges []gauge) {
 	t := &f.river.Terrain
-	width, height := max((t.Columns+gaugedTiles-1)/gaugedTiles, leastTile), max((t.Rows+gaugedTiles-1)/gaugedTiles, leastTile)
+	width, height := t.tileSize()
 	for top := 0; top < t.Rows; top += height {
 		for left := 0; left < t.Columns; left += width {
 			bottom, right, sum := min(top+height, t.Rows), min(left+width, t.Columns), 0.0
@@ -25,21 +40,31 @@ func (f *Flood) readGauges() (gauges []gauge) {
 			gauges = append(gauges, gauge{(top+bottom)/2*t.Columns + (left+right)/2, sum / float64(width*height)})
 		}
 	}
-	atEnds := func(l Link) { gauges = append(gauges, gauge{l.From, f.Depth(l.From)}, gauge{l.To, f.Depth(l.To)}) }
-	for _, breach := range f.river.Breaches {
-		atEnds(breach.Links[0])
-	}
-	for _, culvert := range f.river.Culverts {
-		atEnds(culvert.Link)
+	for _, links := range slices.Concat(f.structures.breaches, f.structures.culverts) {
+		for _, e := range [...]end{links[0].from, links[0].to} {
+			if f.river.Steady {
+				gauges = append(gauges, gauge{e.cell, e.calm})
+			} else {
+				gauges = append(gauges, gauge{e.cell, f.Depth(e.cell)})
+			}
+		}
 	}
 	return gauges
 }
 
+// stillWells follows the depths at a link's ends for a step, as a gauge's stilling well does. A cell that a large flow pours into can flicker.
+func (s *solver) stillWells(l *link) {
+	for _, e := range [...]*end{&l.from, &l.to} {
+		e.calm += float64((float64(positive(s.depth[e.at])) - e.calm) * min(s.dt/calmSeconds, 1))
+	}
+}
+
 // measureRise compares the gauges with their readings of some seconds ago.
 func (f *Flood) measureRise(before []gauge, seconds float64) {
-	f.Rising, f.RisingAt = 0, 0
+	f.Rising, f.RisingAt, f.rises = 0, 0, f.rises[:0]
 	for i, now := range f.readGauges() {
-		if rise := (now.depth - before[i].depth) * 3600 / seconds; rise > f.Rising {
+		rise := (now.depth - before[i].depth) * 3600 / seconds
+		if f.rises = append(f.rises, rise); rise > f.Rising {
 			f.Rising, f.RisingAt = rise, now.cell
 		}
 	}

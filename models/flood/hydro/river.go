@@ -1,5 +1,7 @@
 package hydro
 
+import "slices"
+
 // River is a terrain with its ways in and out: a reach, an estuary or a coast.
 type River struct {
 	Terrain  Terrain
@@ -22,6 +24,18 @@ type River struct {
 type Inflow struct {
 	Cells []int
 	Flow  Series
+}
+
+// ScaleFixedFlows multiplies the inflows that are the same in every flood. It changes no slice that another river shares.
+func (r *River) ScaleFixedFlows(factor float64) {
+	r.Inflows = slices.Clone(r.Inflows)
+	for i := range r.Inflows {
+		flow := slices.Clone(r.Inflows[i].Flow)
+		for at := range flow {
+			flow[at].Base *= factor
+		}
+		r.Inflows[i].Flow = flow
+	}
 }
 
 // Outlet is a cell that drains at normal depth, as if the river ran on down Slope.

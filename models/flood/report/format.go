@@ -43,6 +43,9 @@ func (m Money) Short(amount float64) string {
 
 // Span writes a range. An end that is lost in the other's last digit is zero: $3.98 to $1.47M would read as millions.
 func (m Money) Span(r *flood.Range) string {
+	if r == nil {
+		return "unknown"
+	}
 	end := func(amount, other float64) string {
 		if 1000*math.Abs(amount) < math.Abs(other) {
 			amount = 0

@@ -152,6 +152,9 @@ func (h *Hazard) event(d *draw) Event {
 		Size:      h.peaks.Gauge.Unit * h.fitted.OfScore(d.scores[0]) * value(ofFactor),
 		Roughness: value(ofRoughness), Length: value(ofLength), Shift: value(ofShift), Infiltration: value(ofInfiltration),
 	}
+	if f := h.peaks.Factor; f.Min < f.Max {
+		e.MoreFixed = 3*value(ofFactor)/(f.Min+f.Mode+f.Max) - 1
+	}
 	for i, companion := range h.site.Draws.Companions {
 		e.Companions[i] = companion.peak(d.scores[1+i])
 	}

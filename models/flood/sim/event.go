@@ -13,6 +13,8 @@ type Event struct {
 	Size                                   float64
 	Companions                             [MostPeaks - 1]float64 // their peaks
 	Roughness, Length, Shift, Infiltration float64
+	// MoreFixed is the share that a year's flow factor adds to the site's fixed inflows, which have the mean factor.
+	MoreFixed float64
 	// Strengths is the level at which a reach fails, or hydro.Wall. Without any, all hold.
 	Strengths []float64
 }
@@ -40,7 +42,8 @@ func wetWithoutRain(river hydro.River, size float64) []bool {
 // river returns the site's river in an event. Only its inflows still follow the flood's size.
 func (s *Site) river(e Event) hydro.River {
 	r := s.River
-	r.Inflows, r.Breaches = slices.Clone(r.Inflows), slices.Clone(r.Breaches)
+	r.Breaches = slices.Clone(r.Breaches)
+	r.ScaleFixedFlows(1 + e.MoreFixed)
 	for i, strength := range e.Strengths {
 		r.Breaches[i].Strength = strength
 	}

@@ -15,6 +15,7 @@ type outcome struct {
 	size     float64
 	breaches []hydro.Failure
 	depths   []float64 // at the buildings
+	later    []float64 // the same, if they went on rising for risingHours
 	codes    []Code    // of the cells
 }
 
@@ -23,7 +24,14 @@ func outcomeOf(f Flood) outcome {
 	for cell := range codes {
 		codes[cell] = f.code(cell)
 	}
-	return outcome{f.Balance, f.Size, f.Breaches, f.Depths()[1:], codes}
+	depths := f.Depths()[1:]
+	later := slices.Clone(depths)
+	for i, depth := range depths {
+		if depth > 0 {
+			later[i] += risingHours * f.RisingNear(f.site.Plots[i].Cell)
+		}
+	}
+	return outcome{f.Balance, f.Size, f.Breaches, depths, later, codes}
 }
 
 // A failure is a year's flood in which some reach gives way, and the chance that it stands for.

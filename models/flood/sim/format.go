@@ -229,7 +229,7 @@ func (c *codec) structures(r *hydro.River) {
 		c.floats(&b.Width, &b.Crest, &b.Bottom, &b.Seconds, &b.Strength)
 	})
 	list(c, &r.Culverts, func(v *hydro.Culvert) {
-		link(&v.Link)
+		list(c, &v.Links, link)
 		c.floats(&v.FromInvert, &v.ToInvert, &v.Width, &v.Height, &v.Barrels, &v.Length, &v.Manning)
 		c.bool(&v.Flap)
 	})

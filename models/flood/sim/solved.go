@@ -51,13 +51,13 @@ func (s *Solved) Simulate(first, count uint64) {
 		d := s.hazard.draw(s.source, year, chance.Normal(peaks.Chance(year)))
 		held, failures := s.hazard.solveYear(s.source, year, &d)
 		s.pricer.SetYears([]uint64{year})
-		ifHeld := s.price(held)
+		ifHeld := s.price(held.depths)
 		own, losses, expected := held, ifHeld, slices.Clone(ifHeld)
 		s.Floods++
-		s.Unrest.addHeld(&d, held, total(ifHeld))
+		s.Unrest.addHeld(&d, held, total(s.price(held.later)))
 		for failed := range failures {
 			s.Floods++
-			ifFailed := s.price(failed.outcome)
+			ifFailed := s.price(failed.depths)
 			s.blame(held, failed.outcome, addFailure(expected, ifHeld, ifFailed, failed.chance))
 			s.Unrest.addFailure(failed)
 			if failed.own {
@@ -102,9 +102,9 @@ func total(cents []int64) (sum int64) {
 }
 
 // price returns each building's cents in a flood of the pricer's year.
-func (s *Solved) price(flood outcome) []int64 {
+func (s *Solved) price(depths []float64) []int64 {
 	water, cents := make([]float32, 1, vec.Lanes), make([]int64, len(s.BuildingLoss))
-	for building, depth := range flood.depths {
+	for building, depth := range depths {
 		if depth > 0 {
 			water[0] = float32(depth)
 			s.pricer.Price(building, water)

@@ -16,6 +16,8 @@ const (
 	// The floods of those years may on average be filling by mostFilling, and rising somewhere by mostRising, in metres
 	// an hour. At Muncie a filling of 0.6% leaves the loss 2% low, and one of 3.5% leaves it 14% low.
 	mostFilling, mostRising = 0.02, 0.05
+	// A flood that was cut short may not have reached the floors. So it counts by the damage of so many more hours of its rise.
+	risingHours = 12
 )
 
 // Excess returns how fast a flood was still changing, in times what a study's may on average.
@@ -26,7 +28,7 @@ func Excess(b hydro.Balance) float64 {
 // Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled.
 // The floods that do the damage, and those through each breach, are judged apart, since they may be few.
 type Unrest struct {
-	// Wettest is of the years in which any peak is among the WettestYears, and Costly of all by their loss, both with their levees holding.
+	// Wettest is of the years in which any peak is among the WettestYears, and Costly of all by their later loss, both with their levees holding.
 	Wettest, Costly WeightedSum
 	// Breached is, for each reach, of the floods in which it fails.
 	Breached []WeightedSum

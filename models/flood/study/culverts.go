@@ -57,7 +57,8 @@ func (l *loader) layCulverts(site *sim.Site, files []culvertFile) error {
 }
 
 func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert, err error) {
-	if c.Link, err = l.link(f.Ends, terrain.Bed); err != nil {
+	middle, err := l.link(f.Ends, terrain.Bed)
+	if err != nil {
 		return c, err
 	}
 	size := func(key string, value float64) bound {
@@ -73,23 +74,29 @@ func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert
 	}
 	c.Width, c.Height = l.Length.toSI(f.Width), l.Length.toSI(cmp.Or(f.Diameter, f.Height))
 	c.Barrels, c.Manning, c.Flap = float64(*cmp.Or(f.Barrels, new(1))), *cmp.Or(f.ManningN, new(concrete)), f.Flap
-	if c.Length = float64(l.apart(c.From, c.To) * terrain.CellSize); f.Length != nil {
+	if c.Length = float64(l.apart(middle.From, middle.To) * terrain.CellSize); f.Length != nil {
 		c.Length = l.Length.toSI(*f.Length)
 	}
-	from, to := terrain.Bed[c.From], terrain.Bed[c.To]
+	from, to := terrain.Bed[middle.From], terrain.Bed[middle.To]
 	switch c.FromInvert, c.ToInvert = from, to; {
 	case len(f.Inverts) == 2:
 		c.FromInvert, c.ToInvert = l.elevation.toSI(f.Inverts[0]), l.elevation.toSI(f.Inverts[1])
 	case f.Inverts != nil:
 		return c, errors.New("inverts must be two levels, one for each end")
 	}
-	return c, cmp.Or(err, checkBounds(
+	if err = cmp.Or(err, checkBounds(
 		bound{"barrels", c.Barrels, 1, maxBarrels},
 		bound{"manning_n", c.Manning, smoothest, 0.1},
 		bound{"length, in metres,", c.Length, 1, longestLink + float64(3*terrain.CellSize)},
 		bound{"the first invert's height above the ground, in metres,", c.FromInvert - from, -offGround, offGround},
 		bound{"the second invert's height above the ground, in metres,", c.ToInvert - to, -offGround, offGround},
-	))
+	)); err != nil {
+		return c, err
+	}
+	floor := max(from, to)
+	top := min(l.crestAlong(middle, terrain.Bed), floor+float64(2*c.Height))
+	c.Links = l.linksOf(opening{middle, f.Ends, c.Barrels * cmp.Or(c.Width, c.Height), floor, top}, terrain.Bed)
+	return c, nil
 }
 
 // withCulvertsOpen returns a river with a trench in place of each culvert, to see where its water can go.
@@ -99,7 +106,7 @@ func (l *loader) withCulvertsOpen(river hydro.River) *hydro.River {
 	}
 	bed, columns := river.Terrain.Bed, l.Frame.Columns
 	for _, c := range river.Culverts {
-		cells := l.cellsBetween(c.Link)
+		cells := l.cellsBetween(c.Links[0])
 		for i, cell := range cells[1:] {
 			for _, dug := range []int{cell, cells[i]/columns*columns + cell%columns} { // and one beside it, at a corner
 				bed[dug] = min(bed[dug], max(c.FromInvert, c.ToInvert))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -16,8 +15,6 @@ const (
 	maxReaches = 64
 	// In metres: the lowest bank that is a levee, the widest breach, and the furthest above its crest that a levee may start to fail.
 	lowestLevee, widestBreach, aboveCrest = 0.2, 5000, 3
-	// longestLink, in metres, is longer than any culvert, or than any levee is wide.
-	longestLink = 1000
 )
 
 type reachFile struct {
@@ -133,7 +130,7 @@ func (l *loader) breach(f reachFile, bed []float64) (hydro.Breach, error) {
 	}
 	toe, hours := max(bed[middle.From], bed[middle.To]), *cmp.Or(f.BreachHours, new(1.0))
 	b := hydro.Breach{
-		Links: []hydro.Link{middle}, Width: l.Length.toSI(f.BreachWidth), Crest: l.crestAlong(middle, bed), Bottom: toe,
+		Width: l.Length.toSI(f.BreachWidth), Crest: l.crestAlong(middle, bed), Bottom: toe,
 		Seconds: float64(hours * hour), Strength: hydro.Wall,
 	}
 	if b.Crest < toe+lowestLevee || b.Crest >= hydro.Wall {
@@ -150,64 +147,6 @@ func (l *loader) breach(f reachFile, bed []float64) (hydro.Breach, error) {
 	if err := checkBounds(bound{"breach_width", f.BreachWidth, 1, l.Length.about(widestBreach)}, bound{"breach_hours", hours, 0.01, maxHours}); err != nil {
 		return b, err
 	}
-	l.widen(&b, f.Ends, bed)
+	b.Links = l.linksOf(opening{middle, f.Ends, b.Width, b.Bottom, b.Crest}, bed)
 	return b, nil
-}
-
-// widen adds a link for each further cell of a breach's width, side by side, as far as the levee runs between their ends.
-func (l *loader) widen(b *hydro.Breach, ends [][]float64, bed []float64) {
-	across, along := ends[1][0]-ends[0][0], ends[1][1]-ends[0][1]
-	step := l.Frame.CellSize / math.Sqrt(float64(across*across)+float64(along*along))
-	halfway := (b.Bottom + b.Crest) / 2
-	for strip := 1; float64(strip) < b.Width/l.baseline.Site.River.Terrain.CellSize; strip++ {
-		aside := float64(step * float64((strip+1)/2*(strip%2*2-1)))
-		x, y := float64(-along*aside), float64(across*aside)
-		link, err := l.link([][]float64{{ends[0][0] + x, ends[0][1] + y}, {ends[1][0] + x, ends[1][1] + y}}, bed)
-		if err == nil && max(bed[link.From], bed[link.To]) < halfway && l.crestAlong(link, bed) > halfway && !slices.Contains(b.Links, link) {
-			b.Links = append(b.Links, link)
-		}
-	}
-}
-
-// link returns the cells under two points.
-func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
-	if len(ends) != 2 || len(ends[0]) != 2 || len(ends[1]) != 2 {
-		return hydro.Link{}, errors.New("give its ends, as [[x, y], [x, y]]")
-	}
-	var cells [2]int
-	for i, end := range ends {
-		column, row, inside := l.Frame.Locate(end[0], end[1])
-		if cells[i] = row*l.Frame.Columns + column; !inside || bed[cells[i]] >= hydro.Wall {
-			return hydro.Link{}, fmt.Errorf("end %d has no terrain under it; the terrain covers %s", i+1, l.Frame.Extent())
-		}
-	}
-	cellSize := l.baseline.Site.River.Terrain.CellSize
-	switch apart := float64(l.apart(cells[0], cells[1]) * cellSize); {
-	case apart == 0:
-		return hydro.Link{}, errors.New("its ends lie in one cell; put one on each side of the bank")
-	case apart > longestLink+float64(3*cellSize):
-		return hydro.Link{}, fmt.Errorf("its ends are %.0f m apart, and the limit is %d", apart, longestLink)
-	}
-	return hydro.Link{From: cells[0], To: cells[1]}, nil
-}
-
-// cellsBetween returns the straight way from one of a link's cells to the other.
-func (l *loader) cellsBetween(link hydro.Link) []int {
-	centre := func(cell int) []float64 {
-		x, y := l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
-		return []float64{x, y}
-	}
-	cells, _ := l.cellsAlong([][]float64{centre(link.From), centre(link.To)}) // both are on the terrain
-	return cells
-}
-
-// crestAlong returns the highest ground that water would cross on that way.
-func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
-	cells, crest, columns := l.cellsBetween(link), math.Inf(-1), l.Frame.Columns
-	for i, cell := range cells[1:] {
-		// Water passes a corner through the lower of the two cells beside it.
-		last := cells[i]
-		crest = max(crest, bed[cell], min(bed[last/columns*columns+cell%columns], bed[cell/columns*columns+last%columns]))
-	}
-	return crest
 }

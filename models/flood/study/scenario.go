@@ -156,21 +156,16 @@ func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 	}
 	s.Changes = append(s.Changes, change)
 	mean := sum(factors) / 3
-	scaleFixedFlows(&s.Site.River, mean)
+	if l.Mode == sim.Fast && factors[0] < factors[2] && slices.ContainsFunc(s.Site.River.Inflows, hasFixedFlow) {
+		return errors.New(`fast mode cannot draw a flow_factor for an inflow that has a flow of its own; set mode = "full", or give one number`)
+	}
+	s.Site.River.ScaleFixedFlows(mean)
 	if l.Mode == sim.Fast && l.Ladder.Highest != 0 { // or else the scenario gets higher floods of its own
 		return l.checkLadderReaches("flows", mean)
 	}
 	return nil
 }
 
-// scaleFixedFlows multiplies the flows that are the same in every flood.
-func scaleFixedFlows(river *hydro.River, factor float64) {
-	river.Inflows = slices.Clone(river.Inflows)
-	for i := range river.Inflows {
-		flow := slices.Clone(river.Inflows[i].Flow)
-		for at := range flow {
-			flow[at].Base *= factor
-		}
-		river.Inflows[i].Flow = flow
-	}
+func hasFixedFlow(inflow hydro.Inflow) bool {
+	return slices.ContainsFunc(inflow.Flow, func(p hydro.Point) bool { return p.Base != 0 })
 }

@@ -22,7 +22,7 @@ func (l *Layout) Site(site sim.Site) sim.Site {
 	r.Sea.Pools = slices.DeleteFunc(slices.Clone(r.Sea.Pools), func(at int) bool { return l.fine.Bed[at] > l.Coarse.Bed[l.Owner(at)] })
 	r.Sea.Pools = mapped(r.Sea.Pools, l.Owner)
 	r.Breaches = mapped(r.Breaches, func(b hydro.Breach) hydro.Breach { b.Links = mapped(b.Links, l.link); return b })
-	r.Culverts = mapped(r.Culverts, func(c hydro.Culvert) hydro.Culvert { c.Link = l.link(c.Link); return c })
+	r.Culverts = mapped(r.Culverts, func(c hydro.Culvert) hydro.Culvert { c.Links = mapped(c.Links, l.link); return c })
 	r.Watch.Cells = mapped(r.Watch.Cells, l.Owner)
 	return site
 }
@@ -46,7 +46,7 @@ func (l *Layout) Swallowed(r *hydro.River) (at int, found bool) {
 		links = append(links, breach.Links...)
 	}
 	for _, culvert := range r.Culverts {
-		links = append(links, culvert.Link)
+		links = append(links, culvert.Links...)
 	}
 	for _, link := range links {
 		if l.Size > 1 && l.Owner(link.From) == l.Owner(link.To) {

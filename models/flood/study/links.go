@@ -1,0 +1,98 @@
+package study
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+const (
+	// longestLink, in metres, is longer than any culvert, or than any levee is wide.
+	longestLink = 1000
+	// Ground within one part in unevenFoot of a bank's height is as good a foot as any.
+	unevenFoot = 20
+)
+
+// An opening is a breach or a culvert, in a bank that rises from bottom to top. All is in metres.
+type opening struct {
+	middle             hydro.Link
+	ends               [][]float64 // of the middle, on the map
+	width, bottom, top float64
+}
+
+// linksOf returns a link for each cell of an opening's width, side by side, as far as its bank runs.
+// One cell could neither bring nor take away the flow of them all.
+//
+// The bank may curve, or slant against the line between the ends. So each link slides along that line to where its ends are lowest.
+func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
+	east, north := o.ends[1][0]-o.ends[0][0], o.ends[1][1]-o.ends[0][1]
+	perCell := l.Frame.CellSize / math.Sqrt(float64(east*east)+float64(north*north))
+	east, north = east*perCell, north*perCell
+	links, cells := []hydro.Link{o.middle}, o.width/l.baseline.Site.River.Terrain.CellSize
+	var slid [2]float64 // in cells, on each side
+	for strip := 1; float64(strip) < cells; strip++ {
+		side, aside := strip%2, float64((strip+1)/2*(strip%2*2-1))
+		best, lowest, from := o.middle, (o.bottom+o.top)/2, slid[side]
+		for _, by := range [...]float64{0, 1, -1, 2, -2} {
+			slide := from + by
+			x, y := float64(east*slide)-float64(north*aside), float64(north*slide)+float64(east*aside)
+			link, err := l.link([][]float64{{o.ends[0][0] + x, o.ends[0][1] + y}, {o.ends[1][0] + x, o.ends[1][1] + y}}, bed)
+			if err != nil || l.crestAlong(link, bed) <= (o.bottom+o.top)/2 {
+				continue
+			}
+			if toe := max(bed[link.From], bed[link.To], o.bottom+(o.top-o.bottom)/unevenFoot); toe < lowest {
+				best, lowest, slid[side] = link, toe, slide
+			}
+		}
+		if within := float64(aside*aside)+float64(slid[side]*slid[side]) <= (cells+1)*(cells+1)/4; within && !slices.Contains(links, best) {
+			links = append(links, best)
+		}
+	}
+	return links
+}
+
+// link returns the cells under two points.
+func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
+	if len(ends) != 2 || len(ends[0]) != 2 || len(ends[1]) != 2 {
+		return hydro.Link{}, errors.New("give its ends, as [[x, y], [x, y]]")
+	}
+	var cells [2]int
+	for i, end := range ends {
+		column, row, inside := l.Frame.Locate(end[0], end[1])
+		if cells[i] = row*l.Frame.Columns + column; !inside || bed[cells[i]] >= hydro.Wall {
+			return hydro.Link{}, fmt.Errorf("end %d has no terrain under it; the terrain covers %s", i+1, l.Frame.Extent())
+		}
+	}
+	cellSize := l.baseline.Site.River.Terrain.CellSize
+	switch apart := float64(l.apart(cells[0], cells[1]) * cellSize); {
+	case apart == 0:
+		return hydro.Link{}, errors.New("its ends lie in one cell; put one on each side of the bank")
+	case apart > longestLink+float64(3*cellSize):
+		return hydro.Link{}, fmt.Errorf("its ends are %.0f m apart, and the limit is %d", apart, longestLink)
+	}
+	return hydro.Link{From: cells[0], To: cells[1]}, nil
+}
+
+// cellsBetween returns the straight way from one of a link's cells to the other.
+func (l *loader) cellsBetween(link hydro.Link) []int {
+	centre := func(cell int) []float64 {
+		x, y := l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
+		return []float64{x, y}
+	}
+	cells, _ := l.cellsAlong([][]float64{centre(link.From), centre(link.To)}) // both are on the terrain
+	return cells
+}
+
+// crestAlong returns the highest ground that water would cross on that way.
+func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
+	cells, crest, columns := l.cellsBetween(link), math.Inf(-1), l.Frame.Columns
+	for i, cell := range cells[1:] {
+		// Water passes a corner through the lower of the two cells beside it.
+		last := cells[i]
+		crest = max(crest, bed[cell], min(bed[last/columns*columns+cell%columns], bed[cell/columns*columns+last%columns]))
+	}
+	return crest
+}
