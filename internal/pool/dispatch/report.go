@@ -112,6 +112,8 @@ func (d *Dispatcher) waitsForRecheck(j, source *ledger.Job) string {
 	return why
 }
 
+const mustTryAgain = "a shard crashed or ran out of time on a machine whose owner's vote it needs, so that owner must try it again"
+
 func (d *Dispatcher) findWhyWaiting(w *work) string {
 	j := w.job
 	if why := w.waitsForVoters(); why != "" {
@@ -124,7 +126,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	// With so many owners as are wanted, no block need wait for one who could not finish it.
 	needed, wanted := int(d.runsPerShard(w)), int(d.runsPerShard(w))
 	for _, t := range w.firstWaiting() {
-		if t.place >= 0 {
+		if t.place >= 0 && t.trouble.abstainers() > 0 && t.trouble.retries > 1 && t.OnlyHelpers() != nil {
+			return mustTryAgain
+		} else if t.place >= 0 {
 			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
@@ -147,7 +151,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	if len(owners) >= wanted {
 		return ""
 	} else if len(owners) >= needed {
-		return "a shard crashed or ran out of time on a machine whose owner's vote it needs, so that owner must try it again"
+		return mustTryAgain
 	}
 	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
 	if j.Order().Group != "" {

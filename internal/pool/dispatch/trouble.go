@@ -128,6 +128,9 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 	if len(trouble.abstained) >= giveUpOwners && trouble.fastOne {
 		return true
 	}
+	if helps := t.OnlyHelpers(); helps != nil && trouble.retries >= retriesToFail && d.haveAllFailed(t, helps) {
+		return true
+	}
 	untried := func(a *agent) bool {
 		return a != nil && a.MayVote() && !slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
 	}
@@ -141,6 +144,19 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 		!slices.ContainsFunc(d.agents, func(a *agent) bool {
 			return untried(a) && !d.referee.HasLeft(&a.Machine) && t.work.trust.CouldRun(&a.Machine)
 		})
+}
+
+// haveAllFailed reports whether the only machines that could help a task have abstained, and have no try left.
+func (d *Dispatcher) haveAllFailed(t *task, helps func(*trust.Machine) bool) (all bool) {
+	for _, a := range d.agents {
+		if a == nil || !a.MayVote() || !helps(&a.Machine) || d.referee.HasLeft(&a.Machine) || !t.work.trust.CouldRun(&a.Machine) {
+			continue
+		}
+		if all = slices.Contains(t.trouble.abstained, a.Owner()) && !slices.Contains(t.trouble.excused, a.Owner()); !all {
+			return false
+		}
+	}
+	return all
 }
 
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.

@@ -11,6 +11,9 @@ import (
 // A contested block goes to vouched machines until mostArbiters of them have voted.
 const mostArbiters = 3
 
+// Up to mostWitnesses owners are heard on a contested recheck that only a vouched machine could end.
+const mostWitnesses = 9
+
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
 const fullQuorumChoice = 6
 
@@ -173,8 +176,33 @@ func (b *Block) mayVote(m *Machine) bool { return b.job.Admits(m) && m.MayVote()
 // mayBack reports whether the machine's owner has yet to have its say, and could help by it.
 func (d *Draw) mayBack(m *Machine) bool {
 	b := d.block
-	onlyVouchedHelp := b.missingVouched == b.missing && b.missing > 0 && b.job.job.Order().Vouched
-	return !onlyVouchedHelp && b.mayVote(m) && !b.has(m.owner, quorum.Counted) && !d.expectsOwnerOf(m)
+	return (!b.lacksOnlyVouched() || b.mayBeContradicted()) && b.mayVote(m) && !b.has(m.owner, quorum.Counted) && !d.expectsOwnerOf(m)
+}
+
+func (b *Block) lacksOnlyVouched() bool {
+	return b.missingVouched == b.missing && b.missing > 0 && b.job.job.Order().Vouched
+}
+
+// mayBeContradicted reports whether a sealed block has lost its vouched vote, and can get no other now.
+// Volunteers cannot settle it then, but a few are asked, since they may show that its answer is wrong.
+func (b *Block) mayBeContradicted() bool {
+	j := b.job
+	return j.job.Sealed() && (b.Heard() < quorum.Full || b.contested && b.Heard() < mostWitnesses) &&
+		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) &&
+		!slices.ContainsFunc(j.referee.arbiters, func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) })
+}
+
+// OnlyHelpers returns which machines could give the block what it lacks, if that is only a vouched vote or another class. Otherwise it returns nil.
+func (b *Block) OnlyHelpers() func(*Machine) bool {
+	switch {
+	case b.lacksOnlyVouched():
+		return func(m *Machine) bool { return m.isArbiter && b.awaitsVoteOf(m) }
+	case b.missingOwners == 0 && b.avoidsClass(nil):
+		return func(m *Machine) bool {
+			return m.model.Class != b.firstModel.Class && b.counted().AnswerOf(m.Worker) == nil
+		}
+	}
+	return nil
 }
 
 func (d *Draw) expectsOwnerOf(m *Machine) bool {

@@ -125,7 +125,13 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		v.Maker = m.model.Maker
 	}
 	if job.Runs() == 0 {
-		v.Budget = new(uint32(draw.Budget(job.Unsettled(), r.Roster(job.Order().Group).Size(), c.Slots)))
+		roster := r.Roster(job.Order().Group)
+		if c.Job == nil { // it is paused, and may count on all
+			for _, m := range roster.machines {
+				c.Slots += m.slots
+			}
+		}
+		v.Budget = new(uint32(draw.Budget(job.Unsettled(), roster.Size(), c.Slots)))
 	}
 	if c.Job == nil {
 		v.ArbiterAtHand = len(r.arbiters) > 0

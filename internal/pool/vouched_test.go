@@ -1,0 +1,93 @@
+package pool
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// vouchedPool returns a rig with the vouched machine "ours" and some others, and a job of one shard that asks for its vote.
+func vouchedPool(t *testing.T, others ...string) *rig {
+	r := newRig(t, ledger.DefaultRules())
+	r.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(r.enrol("ours", "", true).ID()), Vouched: true}}})
+	for _, name := range others {
+		r.enrol(name, "", true)
+	}
+	if err := r.submit(1, "vouched"); err != nil {
+		t.Fatal(err)
+	}
+	r.leadWithAll()
+	return r
+}
+
+func TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned(t *testing.T) {
+	for _, banned := range [][]string{{"ours"}, {"ours", "eve"}} {
+		for sealed, disputed := range map[string]bool{"wrong": true, "right": false} {
+			r := vouchedPool(t, "eve")
+			r.answerFor(time.Minute, func(string) string { return sealed })
+			if err := r.finish(); err != nil {
+				t.Fatal(err)
+			}
+			for i := range 20 {
+				r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
+			}
+			for _, name := range banned {
+				r.setBanned(name, true)
+			}
+			for range 40 {
+				r.wait(time.Second)
+				for _, w := range r.ledger.Workers() {
+					for _, lease := range slices.Clone(r.holds[w.ID()]) {
+						r.answer(w.ID(), lease.Span, "right", 1)
+					}
+				}
+			}
+			if j := r.ledger.Job(r.job); (j.Dispute() != nil) != disputed || j.Runs() > 12 {
+				t.Errorf("sealed %s, and %v banned: the dispute is %v after %d runs", sealed, banned, j.Dispute(), j.Runs())
+			}
+		}
+	}
+}
+
+func TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard(t *testing.T) {
+	volunteers := []string{"ann", "bob", "cy", "dee", "eve"}
+	r := vouchedPool(t, volunteers...)
+	r.answerFor(10*time.Minute, crashing(map[string]int{"ours": 3}))
+	r.wantSettled()
+
+	for _, once := range []string{"nobody", "ann"} {
+		r = vouchedPool(t, volunteers...)
+		r.connection("detach", r.ids["ours"])
+		r.answerFor(time.Second, crashing(map[string]int{once: 1}))
+		r.connection("attach", r.ids["ours"])
+		r.answerFor(10*time.Minute, crashing(map[string]int{"ours": math.MaxInt}))
+		if j := r.ledger.Job(r.job); !j.WorkKept() {
+			t.Errorf("the vouched job is %v: %s", j.State(), r.dispatcher.Waiting(r.job))
+		}
+	}
+
+	r = newRig(t, ledger.DefaultRules())
+	for _, name := range volunteers {
+		r.enrol(name, "", true)
+	}
+	r.enrol("mac.arm", "", true)
+	r.enrol("mini.arm", "mac.arm", true)
+	r.leadWithAll()
+	for _, name := range []string{"mac.arm", "mini.arm"} { // so that the others' class may not confirm itself
+		capacity := dispatch.Capacity{Slots: 4, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+		r.dispatcher.SetCapacity(r.now, r.ids[name], capacity)
+	}
+	if err := r.submit(1); err != nil {
+		t.Fatal(err)
+	}
+	r.answerFor(10*time.Minute, crashing(map[string]int{"mac.arm": math.MaxInt, "mini.arm": math.MaxInt}))
+	if j := r.ledger.Job(r.job); !j.WorkKept() {
+		t.Errorf("the job that needs another class is %v: %s", j.State(), r.dispatcher.Waiting(r.job))
+	}
+}
