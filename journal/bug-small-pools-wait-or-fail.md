@@ -4,7 +4,7 @@
 
 **How it showed.** Three noisy machines failed 6 first jobs in 311. One slip stopped a `strict` job of three owners, and so did a catch in any other job. After a ban among three, `check-seal` said for ever to ask again later.
 
-**Cause.** A vote was final, so once all had voted without a winner, only a new owner could help. A probation needed an accepted block, which a `strict` job of three cannot have while one is caught. And no closing could end a recheck.
+**Cause.** A vote was final, so once all had voted without a winner, only a new owner could help. A probation needed an accepted block, which a `strict` job of three cannot have while one is caught. And no closing can end a recheck.
 
 **What failed.** We first had such a block run again with its old votes void (a6b117c). [Three fast liars then sealed their answer against a vouched machine](bug-rerun-erases-vouched-dissent.md), and it was undone.
 
@@ -12,11 +12,12 @@
 
 - A rerun voids nothing. Each voter is drawn once more, and if it then gives another answer, that replaces its own vote. A worker that has served its probation may cast a void vote again. A leader tries three reruns, in pools of up to four owners.
 - In a `strict` job, a probation can be served on a block where two owners agree and nobody dissents.
-- A closing can end a recheck if no other answer was ever given and nobody else in the pool could vote. Its backers may be the banned one's friends, so it lasts only until a new owner joins.
 
 **Cost.** A lasting fault among three costs a `strict` job four times the runs before it waits. A worker that takes a vote back is not caught for it.
 Three machines that are wrong on one run in five now often end a job rightly, so the test that wants a failure has one in two.
 
-**What still waits,** as `status` or `check-seal` says: a `strict` job or its recheck without three owners who agree, and a recheck by two of a block that had a dissent. Each lacks a quorum, and goes on when an owner joins.
+**What stays open** is a recheck after a ban that leaves two owners. We let those two end it, if nobody had ever dissented, and had it begin again when an owner joined (8ca8ac5e).
+`TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt. To wait is the lesser bug, so we undid that.
+`TestKnownBug_small_pools_wait_or_fail` shows it. A `strict` job with a lasting fault among three waits too, as the manual says, since it lacks a quorum.
 
-**Tests.** `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, `recheck-after-dissent.txt`, `TestTheTwoOwnersWhoAreLeftEndARecheck`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.
+**Tests.** `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.

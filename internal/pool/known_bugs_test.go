@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -79,5 +80,21 @@ func TestKnownBug_memory_grows_with_jobs(t *testing.T) {
 	r.onApply = func(command *schema.Command) { command.GetSubmit().Order.Extends = r.job }
 	if bytes := each(50, func() { r.order("ana", 2*shards, contract.PageBytes, 0) }); bytes > 16<<10 {
 		t.Errorf("an extension that waits takes %d bytes", bytes)
+	}
+}
+
+// Two owners may not uphold a sealed answer, since they could be the banned one's friends. So the recheck waits for a third.
+func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
+	r := smallPool(t, true, 8)
+	r.answerFor(time.Minute, rightly)
+	if err := r.finish(); err != nil {
+		t.Fatal(err)
+	}
+	r.setBanned("ann", true)
+	for range 700 {
+		r.answerAll("")
+	}
+	if left := r.ledger.Job(r.job).Unsettled(); left > 0 {
+		t.Errorf("%d shards still wait to be checked again", left)
 	}
 }

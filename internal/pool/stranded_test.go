@@ -212,18 +212,3 @@ func TestTwoOwnersSettleWhatTheThirdKeepsGivingBack(t *testing.T) {
 		})
 	}
 }
-
-func TestTheTwoOwnersWhoAreLeftEndARecheck(t *testing.T) {
-	r := smallPool(t, true, 8)
-	r.answerFor(time.Minute, rightly)
-	if err := r.finish(); err != nil {
-		t.Fatal(err)
-	}
-	r.setBanned("ann", true)
-	for range 700 {
-		r.answerAll("")
-	}
-	if left := r.ledger.Job(r.job).Unsettled(); left > 0 {
-		t.Errorf("%d shards still wait to be checked again", left)
-	}
-}

@@ -111,8 +111,6 @@ type Count struct {
 	OneMaker   bool
 	// Failing says that the leading answer is a failure.
 	Failing bool
-	// Upholds says that a closing would end a recheck that no job waits for.
-	Upholds bool
 	// RerunAt is where the block's last rerun is in the log, or zero.
 	RerunAt uint64
 	// Voters leaves out those who may vote anew, and First is a place among them.
@@ -134,7 +132,7 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
-	c.Upholds, c.RerunAt = counter.upholds(b.job, b.record, c.Tally), b.record.Closing.GetRerunAt()
+	c.RerunAt = b.record.Closing.GetRerunAt()
 	counted := c.Tally
 	for place, v := range b.record.Votes {
 		if counter.lapsed(b.job, b.record, v) {

@@ -23,10 +23,6 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	if !request.Rerun {
 		closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
 	}
-	if book.upholds(j, b, t.Tally) {
-		closing.Owners, j.record.RecheckClosed = uint32(book.Owners()), true
-		book.saveJob(j)
-	}
 	book.thaw(j.pageOf(span.Start))
 	b, _ = j.lookup(span)
 	b.Closing = closing
@@ -36,14 +32,3 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 
 // mayRecast reports whether a vote is from before the block's rerun, and its worker has yet to answer that.
 func mayRecast(b *block, v vote) bool { return max(v.Index, v.Drawn) < b.Closing.GetRerunAt() }
-
-// reopenRechecks is for a new owner. Those who upheld a sealed answer for lack of others may have been wrong together.
-func (book *voteBook) reopenRechecks() {
-	for _, j := range book.remembered {
-		if j.record.RecheckClosed {
-			j.record.RecheckClosed = false
-			book.saveJob(j)
-			book.recountSince(j, 0)
-		}
-	}
-}

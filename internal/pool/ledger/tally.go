@@ -41,25 +41,21 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 	return votes
 }
 
-func (counter *voteCounter) termsOf(j *Job, b *block) quorum.Terms {
+func termsOf(j *Job, b *block) quorum.Terms {
 	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
-	if c := b.Closing; c != nil && (c.Owners == 0 || int(c.Owners) == counter.Owners()) {
+	if c := b.Closing; c != nil {
 		terms.Closing = quorum.Closing{Answer: c.Answer, Backers: int(c.Backers), Index: c.Index}
 	}
 	return terms
 }
 
-// countBlock lets no closing uphold a sealed answer that anyone has spoken against. Its backers may be the friends of a banned liar.
+// countBlock lets no closing uphold a sealed answer. Nobody waits for a recheck, so it can wait
+// for another owner. Or else the friends of a banned liar would confirm their own lie for good.
+// A running job that rests on the block does wait, and takes a closing there as it would on its own blocks.
 func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
-	t := quorum.Count(votes, counter.termsOf(j, b))
-	t.Closable = t.Closable && (!counter.upholds(j, b, t) || len(b.Answers) == 1 && counter.RulesVersion() >= 4)
+	t := quorum.Count(votes, termsOf(j, b))
+	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || counter.Awaited(j))
 	return t
-}
-
-// upholds reports whether the leading answer is the sealed one, in a recheck that no job waits for.
-// A running job that rests on the block takes a closing there as it would on its own blocks.
-func (counter *voteCounter) upholds(j *Job, b *block, t quorum.Tally) bool {
-	return t.Closable && j.Sealed() && b.Votes[t.First].Answer == b.Winner-1 && !counter.Awaited(j)
 }
 
 func (counter *voteCounter) tally(j *Job, b *block) tally {

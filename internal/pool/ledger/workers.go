@@ -98,7 +98,6 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	if invitation.OwnerEach {
 		owner = fmt.Sprintf("%s#%d", owner, cmp.Or(number, uint32(len(l.workers)+1)))
 	}
-	owners := l.Owners()
 	l.indexWorker(&schema.Worker{
 		PublicKey: enrol.PublicKey, Owner: l.ownerID(owner), Name: enrol.Name, Group: invitation.Group, Joined: l.time,
 		Vouched: invitation.Vouched, Number: number, Banned: l.KeyBanned(enrol.PublicKey),
@@ -110,9 +109,6 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 		l.saveOwner(w.Owner())
 	}
 	l.saveWorker(w)
-	if l.Owners() > owners {
-		l.reopenRechecks()
-	}
 	l.outcome.Worker = w.id
 	return nil
 }

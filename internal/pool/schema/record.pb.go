@@ -2155,10 +2155,8 @@ type Job struct {
 	// It was stopped early, and this shorter job has taken over its first blocks.
 	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
-	FirstId     uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
-	// A recheck of it has ended by a closing.
-	RecheckClosed bool `protobuf:"varint,140,opt,name=recheck_closed,json=recheckClosed,proto3" json:"recheck_closed,omitempty"`
+	FirstId       uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	ValueSerial   uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2422,13 +2420,6 @@ func (x *Job) GetValueSerial() uint64 {
 		return x.ValueSerial
 	}
 	return 0
-}
-
-func (x *Job) GetRecheckClosed() bool {
-	if x != nil {
-		return x.RecheckClosed
-	}
-	return false
 }
 
 // The blocks of a job that must be counted again, for one of three reasons.
@@ -2815,9 +2806,7 @@ type Closing struct {
 	Backers uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
 	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Set in their place if no answer could win. Each vote from before this log index may then be cast once more.
-	RerunAt uint64 `protobuf:"varint,4,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
-	// Set if the job was sealed: how many owners the pool had had. The closing ends when there are more.
-	Owners        uint32 `protobuf:"varint,5,opt,name=owners,proto3" json:"owners,omitempty"`
+	RerunAt       uint64 `protobuf:"varint,4,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2876,13 +2865,6 @@ func (x *Closing) GetIndex() uint64 {
 func (x *Closing) GetRerunAt() uint64 {
 	if x != nil {
 		return x.RerunAt
-	}
-	return 0
-}
-
-func (x *Closing) GetOwners() uint32 {
-	if x != nil {
-		return x.Owners
 	}
 	return 0
 }
@@ -3410,7 +3392,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xcb\t\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xa3\t\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3449,8 +3431,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
-	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x12&\n" +
-	"\x0erecheck_closed\x18\x8c\x01 \x01(\bR\rrecheckClosedB\t\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\t\n" +
 	"\a_budget\"c\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
@@ -3480,13 +3461,12 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"l\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
-	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\x12\x16\n" +
-	"\x06owners\x18\x05 \x01(\rR\x06owners\"\x83\x02\n" +
+	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +

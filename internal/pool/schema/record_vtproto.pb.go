@@ -646,7 +646,6 @@ func (m *Job) CloneVT() *Job {
 	r.StoppedAs = m.StoppedAs
 	r.FirstId = m.FirstId
 	r.ValueSerial = m.ValueSerial
-	r.RecheckClosed = m.RecheckClosed
 	if rhs := m.LostGambles; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -832,7 +831,6 @@ func (m *Closing) CloneVT() *Closing {
 	r.Backers = m.Backers
 	r.Index = m.Index
 	r.RerunAt = m.RerunAt
-	r.Owners = m.Owners
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2630,18 +2628,6 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RecheckClosed {
-		i--
-		if m.RecheckClosed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.ValueSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSerial))
 		i--
@@ -3302,11 +3288,6 @@ func (m *Closing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Owners != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Owners))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.RerunAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RerunAt))
@@ -4466,9 +4447,6 @@ func (m *Job) SizeVT() (n int) {
 	if m.ValueSerial != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSerial))
 	}
-	if m.RecheckClosed {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4624,9 +4602,6 @@ func (m *Closing) SizeVT() (n int) {
 	}
 	if m.RerunAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RerunAt))
-	}
-	if m.Owners != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Owners))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9957,26 +9932,6 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecheckClosed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecheckClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10936,25 +10891,6 @@ func (m *Closing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RerunAt |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owners", wireType)
-			}
-			m.Owners = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Owners |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16984,26 +16920,6 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecheckClosed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecheckClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17948,25 +17864,6 @@ func (m *Closing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RerunAt |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owners", wireType)
-			}
-			m.Owners = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Owners |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

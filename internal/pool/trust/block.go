@@ -33,7 +33,6 @@ type Block struct {
 	// closable is the backers that a closing would rest on, or zero if none would help.
 	closable     int
 	closeAgainAt float64
-	upholds      bool
 	// reruns counts those that this leader has seen since it took the job on. The last is at rerunAt in the log.
 	reruns  uint8
 	rerunAt uint64
@@ -67,7 +66,6 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
-	b.upholds = c.Upholds
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
 	}

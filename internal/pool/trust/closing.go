@@ -50,7 +50,7 @@ func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
 	case r.clock() < r.startedAt+presentFor && !b.heardEveryWorker(): // a new leader waits for machines to return
-	case (b.upholds || rerun && j.job.Sealed()) && b.awaitsAnAbsentee():
+	case rerun && j.job.Sealed() && b.awaitsAnAbsentee():
 	case rerun || b.closable >= quorum.Full || b.vouched || b.twoWillDo():
 		b.closeAgainAt = r.clock() + closeRetry
 		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied, Rerun: rerun}
