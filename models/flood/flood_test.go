@@ -200,3 +200,25 @@ func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallRingDikeBesideAWideRiverGetsItsExtraFloods(t *testing.T) {
+	t.Parallel()
+	site := madeUp(16, 16, 50, func(x, y float64) float64 {
+		switch {
+		case y > 150 && y < 250:
+			return 8 - x/2000
+		case max(math.Abs(x-425), math.Abs(y-425)) == 50:
+			return 11.5
+		}
+		return 10 - x/2000 + math.Abs(y-200)/1000
+	}, "house,425,425,RES,0,1000000,0\n", `years = 100_000
+inflow = { edge = "west", from = 150, to = 250 }
+outflow = [{ edge = "east", slope = 0.0005 }]
+flows = { unit = "m3/s", log_mean = 2.5, log_sd = 0.25, log_skew = 0 }
+`)
+	usual := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
+	many := run(t, load(t, site, func(f *study.File) { f.Flows.Sizes = 256 }), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
+	if !(math.Abs(usual/many-1) < 0.03) {
+		t.Errorf("the house loses %v, and %v with eight times the floods", usual, many)
+	}
+}

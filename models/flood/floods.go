@@ -78,12 +78,13 @@ func extraFlows(floods []solved, count int) (flows []float64) {
 	return flows
 }
 
-// bend returns how far the middle flood's water lies from the line between its neighbours', over
-// all tiles. It must not look at the buildings, or one's loss would depend on which others there are.
+// bend returns how far the middle flood's water lies from the line between its neighbours', in the tile where
+// that is furthest. In a sum, a wide river's gentle curve would hide a small polder's jump.
+// It must not look at the buildings, or one's loss would depend on which others there are.
 func bend(low, middle, high solved) (cubicMetres float64) {
 	along := (middle.flow() - low.flow()) / (high.flow() - low.flow())
 	for i, volume := range middle.tiles {
-		cubicMetres += math.Abs(volume - low.tiles[i] - float64(along*(high.tiles[i]-low.tiles[i])))
+		cubicMetres = max(cubicMetres, math.Abs(volume-low.tiles[i]-float64(along*(high.tiles[i]-low.tiles[i]))))
 	}
 	return cubicMetres
 }
