@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""All coordinators run on earlier copies until a receipt halts the pool. Two of the three newer folders are put back, and all are restarted together,
-as docs/storage.md says. The pool should resume with its sealed job. With --control, all three are put back.
+"""All coordinators run on earlier copies until a receipt halts the pool. Two of the three newer folders are put back, and all are restarted together.
+The pool should resume with its sealed job. With --control, all three are put back.
 Usage: most-newer-disks-do-not-resume.py BINARIES_FOLDER [--control]"""
 import atexit, base64, hashlib, http.client, http.server, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, urllib.parse
 from pathlib import Path
@@ -153,8 +153,7 @@ ALL: list[str] = ["c1", "c2", "c3"]
 must("init", POOL, "--coordinator", hosts(*ALL), "--gateway", hosts("g1"))
 start(*ALL, "g1")
 need(all_up(3), "the pool did not start")
-for analyst in ("ann", "bob"):
-    must("account", "add", analyst, "-o", POOL / f"{analyst}.toml")
+must("account", "add", "ann", "-o", POOL / "ann.toml")
 volunteers(3)
 must("submit", job_file("first"), "--wait", who="ann")
 stop(*ALL)
@@ -170,8 +169,6 @@ for name in ALL:
     (WORK / f"{name}.copy").rename(data(name))
 start(*ALL)
 need(all_up(3), "the copies did not resume")
-for seed in range(3, 9):
-    must("submit", job_file("bobs", seed=seed, shards=20), "--wait", who="bob")
 need("halted" in str(call("status", sealed, who="ann").get("error")), "the receipt did not halt the pool")
 for name in ALL:
     stop(name)

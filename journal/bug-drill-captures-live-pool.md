@@ -8,6 +8,6 @@
 
 **Fix.** Such a note's addresses count only if it has the coordinator's own address as `node.toml` does. Its names still count, so no second pool is founded.
 
-**Cost.** A coordinator with both a new address and an empty disk joins by itself only if its `node.toml` lists the leader. Otherwise it needs `pool add-coordinator`.
+**Cost.** A coordinator with both a new address and an empty disk joins by itself only if its `node.toml` lists [one that is running](bug-moved-empty-coordinator-misses-leader.md). Otherwise it needs `pool add-coordinator`.
 
 **Test.** `TestAnEmptyCoordinatorOfADrillTakesNoSeatInTheRealPool`, in `internal/node`.

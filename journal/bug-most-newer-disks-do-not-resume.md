@@ -8,6 +8,8 @@
 
 **Fix.** The behaviour stays, so the tester's script still fails. Two copies and an empty disk look the same as two old copies and the loss of the one disk that was current, and the pool must wait then. The manual now says to restore from a newer folder unless all are at hand, and so does a coordinator that hears all voters and too few sound disks.
 
+Letting an empty disk count as a copy was then tried. The tester's script passed. But two old copies beside the emptied current disk resumed as well, without a confirmed write, so the change was dropped. In both cases the coordinators hold copies that agree, and know of nothing later. Gateways' receipts cannot decide it, since they do not cover votes.
+
 **Cost.** None.
 
-**Test.** `TestOldMajorityWaits`, in `internal/replica`, checks the advice.
+**Test.** `TestOldMajorityWaits`, in `internal/replica`, checks the advice, and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost` fails with the dropped change. `bugs/most-newer-disks-do-not-resume.py` fails on what stays.

@@ -9,6 +9,7 @@ import (
 // A peer is another coordinator, as last heard.
 type peer struct {
 	name, address string
+	hearsay       string // its address in another's roster, for a member that has none
 	group         uint64
 	stamp         Stamp
 	hello         Hello
@@ -142,7 +143,7 @@ func (n *Node) addressesOf(p *peer) []string {
 		return []string{p.address}
 	}
 	var addresses []string
-	said := []string{p.address, n.cfg.Peers[p.name]}
+	said := []string{p.address, n.cfg.Peers[p.name], p.hearsay}
 	if i := n.newest.find(p.name); i >= 0 {
 		said = append(said, n.newest.Seats[i].Address)
 	}
@@ -179,6 +180,8 @@ func (n *Node) stepHello(m Message) {
 		n.learnRoster(m.Hello.Roster)
 		n.fromCopies = n.fromCopies || m.Hello.FromCopies
 		n.noteMark(m.Stamp)
+	} else if n.state.Group == 0 && m.Hello.Standing == Fit {
+		n.seekMembers(m.Hello.Roster)
 	}
 	if news {
 		n.greet(p)
@@ -189,6 +192,15 @@ func (n *Node) stepHello(m Message) {
 	n.compareStates()
 	n.recover()
 	n.govern()
+}
+
+// seekMembers lets an empty member find a leader that has moved or joined since its settings were written.
+func (n *Node) seekMembers(r Roster) {
+	for _, s := range r.Seats {
+		if p := n.meet(s.Name, s.Address); p != nil {
+			p.hearsay = s.Address
+		}
+	}
 }
 
 func (n *Node) markOf(id uint64) *Mark {

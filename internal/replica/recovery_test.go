@@ -77,6 +77,26 @@ func TestOldMajorityWaits(t *testing.T) {
 	g.says(g.members[0], "restore the pool from the newest data folder")
 }
 
+// They cannot tell this from two copies of the newest disks.
+func TestTwoOldCopiesWaitWhenTheThirdDiskIsLost(t *testing.T) {
+	g := startGroup(t, 3)
+	g.stop(g.members...)
+	putBack := []func(){copyOf(t, g.members[0]), copyOf(t, g.members[1])}
+	g.start(g.members...)
+	g.converge()
+	g.stop(g.members...)
+	putBack[0]()
+	putBack[1]()
+	must(t, os.RemoveAll(g.members[2].cfg.Dir))
+	g.start(g.members...)
+	g.eventually("they wait or lead", func() bool {
+		return g.leaderNow() != nil || strings.Contains(g.members[0].host().Status().Why, "restore the pool from the newest data folder")
+	})
+	if time.Sleep(time.Second); g.leaderNow() != nil {
+		t.Error("they go on without a confirmed write")
+	}
+}
+
 // A's and B's disks hold a write. B's goes back in a way that no file shows, and B and C go on without it.
 func TestAWitnessOfLostWritesStaysAndSaysSo(t *testing.T) {
 	t.Parallel()
@@ -330,4 +350,16 @@ func TestAVoterTakesItsNameBackFromALearner(t *testing.T) {
 	g.stop(leader)
 	g.start(voter)
 	g.write(1, 8)
+}
+
+func TestAnEmptyMemberOnANewHostFindsALeaderThatItsSettingsMisplace(t *testing.T) {
+	g := startGroup(t, 3)
+	leader := g.leader()
+	dead, follower := g.others(leader)[0], g.others(leader)[1]
+	g.stop(dead)
+	heir := g.newMember()
+	heir.cfg.Name = dead.cfg.Name
+	heir.cfg.Peers = map[string]string{leader.cfg.Name: "127.0.0.1:1", follower.cfg.Name: follower.cfg.Address}
+	g.start(heir)
+	g.converge()
 }
