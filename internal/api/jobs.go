@@ -47,7 +47,8 @@ type snapshot struct {
 
 // readJob returns a job that the caller may read. Another's job gets the same answer as one that never existed.
 func (s *server) readJob(c *call, name string) (snapshot, error) {
-	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (snapshot, error) {
+	var recalled recollection
+	job, err := readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (snapshot, error) {
 		id, err := ledger.ParseJobName(name)
 		j := l.Job(id)
 		if err != nil || !mayRead(c.account.Name, j) {
@@ -56,8 +57,11 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		if j.Order().Analyst != c.account.Name {
 			c.sharedJob.Store(id)
 		}
-		return snapshot{id, s.viewJob(l, j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
+		view := s.viewJob(l, j, d, c.account.Name)
+		recalled = recall(j, view)
+		return snapshot{id, view, receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})
+	return job, cmp.Or(err, s.checkMemory(recalled))
 }
 
 // namedJob returns the job in the request's path, for reading.
@@ -208,6 +212,7 @@ func (s *server) listJobs(c *call) (any, error) {
 	if err != nil || left == 0 {
 		return list, err
 	}
+	var recalled []recollection
 	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
 		left--
 		switch j := l.Jobs()[left]; {
@@ -218,11 +223,11 @@ func (s *server) listJobs(c *call) (any, error) {
 		default:
 			job := s.viewJob(l, j, d, c.account.Name)
 			job.Log = ""
-			list.Jobs = append(list.Jobs, job)
+			list.Jobs, recalled = append(list.Jobs, job), append(recalled, recall(j, job))
 		}
 		return list.Next == "" && left > 0
 	})
-	return list, err
+	return list, cmp.Or(err, s.checkMemory(recalled...))
 }
 
 // mentions reports whether a job's id, name or labels contain a text in lower case.

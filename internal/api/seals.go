@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
@@ -41,11 +42,16 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		return check, errDoubted
 	}
 	check = client.SealCheck{Job: ledger.JobName(id), ResultHash: hash, State: client.SealUnknown, Nonce: nonce}
+	var recalled recollection
 	err = s.node.Read(r.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		if halted := l.Pool().Halted; halted != "" {
 			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
 		}
-		switch j := l.Job(id); {
+		j := l.Job(id)
+		if j != nil && !j.Deleted() && len(j.Result().GetSeal()) > 0 {
+			recalled = recall(j, client.Job{ContractHash: contract.HashOf(j.Order().Contract), ResultHash: contract.Hash(j.Result().Hash)})
+		}
+		switch {
 		case j == nil || !bytes.Equal(j.Result().GetHash(), hash[:]):
 		case j.Dispute() != nil:
 			check.State, check.Dispute = client.SealDisputed, viewDispute(l, j)
@@ -62,7 +68,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		check.PoolKeys = append(check.PoolKeys, period.Key)
 	}
 	check.Signature = ed25519.Sign(s.SigningKey, check.Statement())
-	return check, err
+	return check, cmp.Or(err, s.checkMemory(recalled))
 }
 
 func viewDispute(l *ledger.Ledger, j *ledger.Job) *client.Dispute {

@@ -11,13 +11,17 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
 
-const addsWrongly, trustsTooSoon = "adds-wrongly", "trusts-too-soon"
+const addsWrongly, trustsTooSoon, misremembers = "adds-wrongly", "trusts-too-soon", "misremembers"
 
 var plantedBugs = mutant.Bugs{
 	// It flips a bit of every value that it adds up, after it has checked the hash.
 	addsWrongly: {{
 		File:  "internal/keeper/keeper.go",
 		Sound: "}\n\t\treturn addWithinLimit(folder, piece, value)", Broken: "}\nreturn addWithinLimit(folder, piece, append([]byte{value[0] ^ 2}, value[1:]...))",
+	}},
+	misremembers: {{
+		File:  "internal/pool/ledger/ending.go",
+		Sound: "j.record.Result = finish.Result.CloneVT()", Broken: "j.record.Result = finish.Result.CloneVT()\nj.record.Result.Hash[0] ^= 1",
 	}},
 	trustsTooSoon: {{
 		File:  "internal/pool/ledger/trust.go",
@@ -41,4 +45,25 @@ func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
 	if found := p.finding("arithmetic").Message; !strings.Contains(found, "c1 was overruled") || strings.Count(found, "overruled") > 1 {
 		t.Errorf("doctor says %q", found)
 	}
+}
+
+func TestALeaderShowsNoResultHashThatItMisremembers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the product with a fault")
+	}
+	t.Parallel()
+	p := startRolling(t, pooltest.Program(t, "tidepool"))
+	p.restart("c1", pooltest.Planted(t, plantedBugs, misremembers))
+	p.awaitCoordinators()
+	p.makeLeader("c1")
+	w := p.submit(kernels.Job{Shards: 4})
+	want := jobOf(t, p.dir, "run", w.file).ResultHash
+	pooltest.Eventually(t, "the job was shown as sealed", func() bool {
+		job, err := p.analyst.Wait(t.Context(), w.id, nil)
+		if err == nil && job.ResultHash != want {
+			t.Fatalf("got %v, want %v", job.ResultHash, want)
+		}
+		return err == nil
+	})
+	p.awaitFinding("state", "the state of c1 differed")
 }
