@@ -103,7 +103,7 @@ var (
 		"restore the pool, or empty that coordinator's data folder while the others run")
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
 		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them. " +
-		"If it was restored last, a host's clock was wrong then or at the restore before, and the same deletion helps")
+		"If it was restored last, its host's clock was behind that of the restore before: set the clock, and restore it again")
 )
 
 // Check says why the leader of such a pool may not be followed, if so.
