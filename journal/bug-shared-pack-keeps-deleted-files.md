@@ -9,6 +9,8 @@
 **Fix** (`ledger/trimming.go`, `files/trim.go`). From version 4 of the rules, a pack that loses a user and is still listed is noted as loose, and so is each pack at the upgrade. The leader reads its users' indexes, stores the chunks that they need as a new pack, and logs a command that moves them to it. The ledger refuses that command if the users have changed meanwhile.
 A download that is under way follows its chunks. A submission that counted on the old pack is checked again.
 
-**Cost.** One log entry for each loose pack, and a copy of those that shrink. Their room comes back about a second after the deletion. That waits while the analyst submits a job, for a minute after an upload has counted on such a pack, and while the disks have no room for the copy.
+**Cost.** One log entry for each loose pack, and a copy of those that shrink. Their room comes back about a second after the deletion. That waits while the analyst submits a job, and while the disks have no room for the copy.
+
+An upload that begins just after a deletion may have to send again what is trimmed meanwhile. The first fix spared an uploader's packs for a minute. A tester, a model, showed that an analyst who kept retrying then never got the room back, so that rule is gone.
 
 **Test.** `TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds`, `TestJobsAreAcceptedWhileTheirPacksAreTrimmed` and `TestATrimMovesAPacksUsersUnlessTheyHaveChanged`.

@@ -30,10 +30,7 @@ func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.
 			return nil, nil, err
 		}
 	}
-	if places, missing, err = s.files.FindChunks(c.account.Name, list.Chunks); err != nil {
-		return nil, nil, err
-	}
-	return places, missing, s.spareFromTrims(c.account.Name, places)
+	return s.files.FindChunks(c.account.Name, list.Chunks)
 }
 
 func (s *server) listMissingChunks(c *call) (any, error) {

@@ -125,6 +125,12 @@ func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
 		t.Errorf("Bob is told: %s", told)
 	}
 	p.analyst.run("job", "share", later.ID, "bob")
+	for _, id := range []string{later.ID, source.ID} {
+		must(p.analyst.AttachReport(t.Context(), id, []byte("<p>Sealed")))
+		if told := bob.send(http.MethodGet, "/jobs/"+later.ID+"/report", "").body; strings.Contains(told, source.ID) || !strings.Contains(told, "another answer") {
+			t.Errorf("in place of the report, Bob is told: %s", told)
+		}
+	}
 	if told := bob.send(http.MethodGet, "/jobs/"+later.ID, "").body + bob.send(http.MethodGet, "/jobs", "").body; strings.Contains(told, source.ID) || !strings.Contains(told, "rests on job") {
 		t.Errorf("of a job that is shared with him, Bob is told: %s", told)
 	}

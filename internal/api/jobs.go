@@ -132,12 +132,9 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	if j.StoppedFrom() != 0 {
 		job.StoppedFrom = ledger.JobName(j.StoppedFrom())
 	}
-	job.Dispute = viewDispute(l, j)
+	job.Dispute = viewDispute(l, j, reader)
 	if reader != job.Analyst {
 		job.Waiting, job.Failure = hideSource(l, reader, job.Waiting), hideSource(l, reader, job.Failure)
-		if job.Dispute != nil && job.Dispute.Source != "" {
-			job.Dispute.Source = l.SourceName(reader, j.Dispute().Job)
-		}
 	}
 	return job
 }

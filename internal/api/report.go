@@ -118,13 +118,16 @@ func (w attributeWriter) Write(text []byte) (int, error) {
 // has the same report, or that the report names, as a study's names all its jobs.
 func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (string, error) {
 	type suspect struct {
-		name, notice string
-		sameReport   bool
+		name, shownName string
+		dispute         *client.Dispute
+		sameReport      bool
 	}
 	suspects, err := read(s, func(l *ledger.Ledger) (suspects []suspect, _ error) {
 		for _, j := range l.DisputedJobs() {
 			if name := ledger.JobName(j.ID()); j.Order().Analyst == job.view.Analyst {
-				suspects = append(suspects, suspect{name, fmt.Sprintf(disputedPage, name, viewDispute(l, j)), bytes.Equal(j.Report(), job.record.Settings.Report)})
+				suspects = append(suspects, suspect{
+					name, l.SourceName(c.account.Name, j.ID()), viewDispute(l, j, c.account.Name), bytes.Equal(j.Report(), job.record.Settings.Report),
+				})
 			}
 		}
 		return suspects, nil
@@ -138,8 +141,10 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 	}
 	text, err := io.ReadAll(report)
 	for _, suspect := range suspects {
-		if suspect.sameReport || bytes.Contains(text, []byte(suspect.name)) {
-			return suspect.notice, err
+		if bytes.Contains(text, []byte(suspect.name)) {
+			return fmt.Sprintf(disputedPage, suspect.name, suspect.dispute), err
+		} else if suspect.sameReport {
+			return fmt.Sprintf(disputedPage, suspect.shownName, suspect.dispute), err
 		}
 	}
 	return "", err

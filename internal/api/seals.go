@@ -54,7 +54,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		switch {
 		case j == nil || !bytes.Equal(j.Result().GetHash(), hash[:]):
 		case j.Dispute() != nil:
-			check.State, check.Dispute = client.SealDisputed, viewDispute(l, j)
+			check.State, check.Dispute = client.SealDisputed, viewDispute(l, j, j.Order().Analyst)
 		case j.Deleted():
 			check.State = client.SealDeleted
 		default:
@@ -71,14 +71,14 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	return check, cmp.Or(err, s.checkMemory(recalled))
 }
 
-func viewDispute(l *ledger.Ledger, j *ledger.Job) *client.Dispute {
+func viewDispute(l *ledger.Ledger, j *ledger.Job, reader string) *client.Dispute {
 	verdict := j.Dispute()
 	if verdict == nil {
 		return nil
 	}
 	dispute := &client.Dispute{FirstShard: verdict.Start, Shards: 1 << verdict.Level, Found: timeOf(verdict.Time)}
 	if verdict.Job != j.ID() {
-		dispute.Source = l.SourceName(j.Order().Analyst, verdict.Job)
+		dispute.Source = l.SourceName(reader, verdict.Job)
 	}
 	return dispute
 }

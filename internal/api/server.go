@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -46,7 +45,7 @@ type server struct {
 	samples     samples
 	reading     *readingRoom
 	arrivals    arrivals
-	packUsers   packUsers
+	submitters  submitters
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 	// calls has each *call that is under way as a key.
@@ -62,7 +61,7 @@ type server struct {
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
 	s.arrivals.bytes = map[string]uint64{}
-	s.packUsers.submitting, s.packUsers.uploading = map[string]int{}, map[string]time.Time{}
+	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
 	s.reading = newReadingRoom()
 	go s.keepSampling(ctx)

@@ -2,14 +2,17 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -70,9 +73,13 @@ func TestJobsAreAcceptedWhileTheirPacksAreTrimmed(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	first, half := p.analyst.job("submit", writeTiles(t, tiles, size, 1)), must(jobfile.Load(writeTiles(t, tiles, size, 2)))
 	must(p.analyst.Submit(t.Context(), half, client.SubmitOptions{}))
+	question := must(json.Marshal(client.ChunkList{Chunks: inputs.HashesOf(half.Local.Indexes[0].Chunks)}))
 	_, err := p.analyst.Cancel(t.Context(), first.ID)
 	must(0, errors.Join(err, p.analyst.Delete(t.Context(), first.ID)))
 	pooltest.Eventually(t, "the other half has gone", func() bool {
+		if answer := p.analyst.send(http.MethodPost, "/blobs/missing", string(question)); len(decode[client.ChunkList](t, answer.body).Chunks) > 0 {
+			t.Fatalf("an upload is told %s", answer.body)
+		}
 		job := must(p.analyst.Submit(t.Context(), half, client.SubmitOptions{OnUpload: func(uint64, uint64) { t.Error("a file was sent again") }}))
 		must(p.analyst.Cancel(t.Context(), job.ID))
 		return p.storedBytes() < (tiles/2+1)*size

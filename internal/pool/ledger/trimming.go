@@ -42,15 +42,9 @@ func (u PackUse) Digest() []byte {
 	return hasher.Sum(nil)
 }
 
-// IsLoose reports whether a pack may soon lose some of its chunks.
-func (book *fileBook) IsLoose(id uint64) bool {
-	_, loose := slices.BinarySearch(book.pool.LoosePacks, id)
-	return loose
-}
-
 // UseOf returns false unless the pack is loose.
 func (book *fileBook) UseOf(id uint64) (use PackUse, loose bool) {
-	if !book.IsLoose(id) {
+	if _, loose = slices.BinarySearch(book.pool.LoosePacks, id); !loose {
 		return use, false
 	}
 	pack := book.pack(id)
