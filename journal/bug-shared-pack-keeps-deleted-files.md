@@ -14,3 +14,7 @@ A download that is under way follows its chunks. A submission that counted on th
 An upload that begins just after a deletion may have to send again what is trimmed meanwhile. The first fix spared an uploader's packs for a minute. A tester, a model, showed that an analyst who kept retrying then never got the room back, so that rule is gone.
 
 **Test.** `TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds`, `TestJobsAreAcceptedWhileTheirPacksAreTrimmed` and `TestATrimMovesAPacksUsersUnlessTheyHaveChanged`.
+
+**Still open in a bucket.** The same tester showed that the fix lost data there (trim-strands-restored-folder). A pool that was restored from a data folder older than the deletion looked for the old pack, which had left the bucket, and so lost the inputs of a job that nobody had deleted.
+To wait until every coordinator has the new pack would not cover earlier copies of the disks. So the fix is undone for buckets: `TestABucketKeepsEachPackThatAJobHasNeeded` checks that, and `TestKnownBug_shared_pack_keeps_deleted_files` shows what stays.
+A cure needs a restored pool to find chunks in packs that its ledger never knew. Without a bucket, an older folder has its own copy of the old pack.

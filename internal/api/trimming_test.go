@@ -9,12 +9,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -84,4 +88,45 @@ func TestJobsAreAcceptedWhileTheirPacksAreTrimmed(t *testing.T) {
 		must(p.analyst.Cancel(t.Context(), job.ID))
 		return p.storedBytes() < (tiles/2+1)*size
 	})
+}
+
+// deleteInABucket deletes a job whose pack another needs. It returns the bucket's files before, and some rounds of upkeep later.
+func deleteInABucket(t *testing.T, tileBytes int) (before, after map[string]string) {
+	bucket, p := mockbucket.Start(t), startPool(t, smallPool(0))
+	p.Stop()
+	path := filepath.Join(p.Dir, launch.ConfigDir, "c1", node.ConfigFile)
+	must(0, os.WriteFile(path, fmt.Appendf(must(os.ReadFile(path)), "\n[coordinator.bucket]\nurl = %q\naccess_key = 'a'\nsecret_key = 's'\n", bucket.URL), 0o600))
+	p = resumePool(t, launch.Options{Dir: p.Dir})
+	remove := func(job client.Job) {
+		must(p.analyst.Cancel(t.Context(), job.ID))
+		must(0, p.analyst.Delete(t.Context(), job.ID))
+	}
+	first := p.analyst.job("submit", writeTiles(t, 4, tileBytes, 1))
+	p.analyst.job("submit", writeTiles(t, 4, tileBytes, 3))
+	before = bucket.Files()
+	remove(first)
+	for round := range byte(4) {
+		input := noise(1000, 100+round)
+		remove(p.analyst.submit(kernels.Job{Shards: 1, Input: input}))
+		pooltest.Eventually(t, "a later job's input has gone", func() bool { return keyOf(input, bucket.Files()) == "" })
+	}
+	return before, bucket.Files()
+}
+
+func keyOf(data []byte, files map[string]string) string {
+	for key, file := range files {
+		if strings.Contains(file, string(data[:64])) {
+			return key
+		}
+	}
+	return ""
+}
+
+// A restore from a data folder that is older than the deletion needs it.
+func TestABucketKeepsEachPackThatAJobHasNeeded(t *testing.T) {
+	const size = 1 << 20
+	before, after := deleteInABucket(t, size)
+	if pack := keyOf(noise(size, 0), before); after[pack] == "" {
+		t.Errorf("the pack %q has gone", pack)
+	}
 }

@@ -3,101 +3,39 @@ package objects
 import (
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
-	"net/http/httptest"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
 )
 
-// A mockBucket is just enough of S3 for whole objects. fault may answer a request in its place.
-type mockBucket struct {
-	url   string
-	mu    sync.Mutex
-	files map[string]string
-	fault func(http.ResponseWriter, *http.Request) (answered bool)
-}
+type mockBucket struct{ *mockbucket.Bucket }
 
-func startMockBucket(t *testing.T) *mockBucket {
-	b := &mockBucket{files: map[string]string{}}
-	server := httptest.NewServer(b)
-	t.Cleanup(server.Close)
-	b.url = server.URL
-	return b
-}
+func startMockBucket(t *testing.T) mockBucket { return mockBucket{mockbucket.Start(t)} }
 
-func (b *mockBucket) config(prefix string) *BucketConfig {
-	return &BucketConfig{URL: b.url + "/floods/" + prefix, AccessKey: "a", SecretKey: "s"}
-}
-
-func (b *mockBucket) setFault(fault func(http.ResponseWriter, *http.Request) bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.fault = fault
-}
-
-func (b *mockBucket) has(key string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	_, found := b.files[key]
-	return found
-}
-
-func (b *mockBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	b.mu.Lock()
-	fault := b.fault
-	b.mu.Unlock()
-	if fault != nil && fault(w, r) {
-		return
-	}
-	body, _ := io.ReadAll(r.Body)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	key := strings.TrimPrefix(r.URL.Path, "/floods/")
-	switch data, found := b.files[key]; {
-	case r.Method == http.MethodPut:
-		b.files[key] = string(body)
-	case r.Method == http.MethodDelete:
-		delete(b.files, key)
-		w.WriteHeader(http.StatusNoContent)
-	case r.URL.Query().Has("list-type"):
-		fmt.Fprint(w, "<ListBucketResult>")
-		for _, key := range slices.Sorted(maps.Keys(b.files)) {
-			rest, below := strings.CutPrefix(key, r.URL.Query().Get("prefix"))
-			if _, file, deeper := strings.Cut(rest, "/"); below && deeper {
-				fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", strings.TrimSuffix(key, file))
-			} else if below {
-				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
-			}
-		}
-		fmt.Fprint(w, "</ListBucketResult>")
-	case found:
-		http.ServeContent(w, r, "", time.Now(), strings.NewReader(data))
-	default:
-		http.NotFound(w, r)
-	}
+func (b mockBucket) config(prefix string) *BucketConfig {
+	return &BucketConfig{URL: b.URL + prefix, AccessKey: "a", SecretKey: "s"}
 }
 
 func TestAnEarlierStateDeletesNothingFromTheBucket(t *testing.T) {
 	for _, floor := range []uint64{1, 2} {
 		bucket, rolledBack := startMockBucket(t), floor == 1
 		name := NameOf(1, []byte("depths"))
-		bucket.files["pool/0/"+name.String()], bucket.files["pool/0/floor-2"] = "depths", ""
-		bucket.setFault(func(w http.ResponseWriter, _ *http.Request) bool { w.WriteHeader(http.StatusForbidden); return true })
+		bucket.Put("pool/0/"+name.String(), "depths")
+		bucket.Put("pool/0/floor-2", "")
+		bucket.SetFault(func(w http.ResponseWriter, _ *http.Request) bool { w.WriteHeader(http.StatusForbidden); return true })
 		h := startHolders(t, 1, bucket.config("pool"))[0]
 		h.Inventory.Replace(Change{Floor: floor})
 		if h.Inventory.Claimed() {
 			t.Fatal("the floor may rise before the folder has been seen")
 		}
-		bucket.setFault(nil)
+		bucket.SetFault(nil)
 		eventually(t, "the folder was claimed", h.Inventory.Claimed)
 		h.Inventory.Follow(Change{Floor: 3})
-		eventually(t, "the floor was marked", func() bool { return bucket.has("pool/0/floor-3") && !bucket.has("pool/0/floor-2") })
+		eventually(t, "the floor was marked", func() bool { return bucket.Has("pool/0/floor-3") && !bucket.Has("pool/0/floor-2") })
 		if h.deleteDead(t.Context()); h.has(name) != rolledBack || h.Report().Forked != rolledBack {
 			t.Fatalf("from floor %d: the object is kept: %v; %+v", floor, h.has(name), h.Report())
 		}
@@ -137,9 +75,7 @@ func TestAnInspectionListsTheBucketAfresh(t *testing.T) {
 	holders := startHolders(t, 1, bucket.config("pool"))
 	eventually(t, "the folder was claimed", holders[0].Inventory.Claimed)
 	keepEverywhere(t, holders, []byte("depths"))
-	bucket.mu.Lock()
-	clear(bucket.files)
-	bucket.mu.Unlock()
+	bucket.Clear()
 	if reports, _ := holders[0].Inspect(t.Context()); reports[0].Missing+reports[0].Lost != 1 || reports[0].BucketFolder != "pool/0/" {
 		t.Errorf("the bucket is empty, and the report is %+v", reports[0])
 	}
@@ -150,7 +86,7 @@ func TestAnObjectThatABucketDeniedForAWhileIsFoundAgain(t *testing.T) {
 	holders := startHolders(t, 1, bucket.config("pool"))
 	h, name := holders[0], keepEverywhere(t, holders, []byte("depths"))
 	eventually(t, "the folder was claimed", h.Inventory.Claimed)
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		if !r.URL.Query().Has("list-type") {
 			http.NotFound(w, r)
 		}
@@ -160,7 +96,7 @@ func TestAnObjectThatABucketDeniedForAWhileIsFoundAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	eventually(t, "it counted as lost", func() bool { return h.Inventory.IsLost(name) })
-	bucket.setFault(nil)
+	bucket.SetFault(nil)
 	if h.fetch(t.Context(), name); h.Inventory.IsLost(name) {
 		t.Error("it still counts as lost")
 	}
@@ -170,7 +106,7 @@ func TestABucketThatRefusesReadsIsReported(t *testing.T) {
 	bucket := startMockBucket(t)
 	holders := startHolders(t, 1, bucket.config("pool"))
 	h, name := holders[0], keepEverywhere(t, holders, []byte("depths"))
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		refused := strings.HasSuffix(r.URL.Path, name.String())
 		if refused {
 			w.WriteHeader(http.StatusForbidden)
@@ -180,7 +116,7 @@ func TestABucketThatRefusesReadsIsReported(t *testing.T) {
 	if _, err := h.Get(t.Context(), name); err == nil || !strings.Contains(h.Report().Trouble, "bucket") {
 		t.Errorf("get: %v; report: %+v", err, h.Report())
 	}
-	bucket.setFault(nil)
+	bucket.SetFault(nil)
 	if _, err := h.Get(t.Context(), name); err != nil || h.Report().Trouble != "" {
 		t.Errorf("get: %v; report: %+v", err, h.Report())
 	}
@@ -188,7 +124,7 @@ func TestABucketThatRefusesReadsIsReported(t *testing.T) {
 
 func TestAListingThatStandsStillIsGivenUp(t *testing.T) {
 	bucket := startMockBucket(t)
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		fmt.Fprint(w, "<ListBucketResult>")
 		w.(http.Flusher).Flush()
 		<-r.Context().Done()
@@ -205,7 +141,7 @@ func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
 	bucket := startMockBucket(t)
 	wrong := bucket.config("pool")
 	wrong.AccessKey = "mistyped"
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		refused := strings.Contains(r.Header.Get("Authorization"), wrong.AccessKey)
 		if refused {
 			w.WriteHeader(http.StatusForbidden)
@@ -220,7 +156,7 @@ func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
 			t.Errorf("%+v", report)
 		}
 	}
-	bucket.setFault(nil)
+	bucket.SetFault(nil)
 	eventually(t, "it is back", func() bool { return !holders[2].CutOff() && holders[2].Report().Trouble == "" })
 }
 
@@ -228,7 +164,7 @@ func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {
 	bucket := startMockBucket(t)
 	leader := startHoldersOf(t, bucket.config("pool"))[0]
 	eventually(t, "the bucket was listed", leader.Inventory.Claimed)
-	bucket.setFault(func(_ http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(_ http.ResponseWriter, r *http.Request) bool {
 		<-r.Context().Done()
 		return true
 	})
@@ -250,7 +186,7 @@ func TestAnAddedKeeperReadsWhatIsOnlyInAnEarlierEpochsFolder(t *testing.T) {
 	h, name := startHoldersOf(t, bucket.config("pool"))[0], NameOf(1, data)
 	h.Inventory.Follow(Change{Added: []Name{name}, Epoch: 1})
 	must(0, h.Put(t.Context(), name, data))
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool { // so that it is not copied
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool { // so that it is not copied
 		refused := r.Method == http.MethodPut
 		if refused {
 			w.WriteHeader(http.StatusForbidden)

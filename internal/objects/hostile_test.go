@@ -14,7 +14,7 @@ func TestABucketCanNeitherChangeAnObjectUnnoticedNorLearnItsKey(t *testing.T) {
 	config.SecretKey = "only the pool knows this"
 	holders := startHolders(t, 1, config)
 	name := keepEverywhere(t, holders, []byte("depths"))
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		if seen, _ := httputil.DumpRequest(r, true); strings.Contains(string(seen), config.SecretKey) {
 			t.Errorf("the bucket was sent %s", seen)
 		}

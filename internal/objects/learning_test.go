@@ -14,10 +14,8 @@ func TestALearnerFillsTheBucketBeforeItVotes(t *testing.T) {
 	if err := leader.keep(t.Context(), onDisk, data); err != nil {
 		t.Fatal(err)
 	}
-	bucket.mu.Lock()
-	bucket.files["pool/7/"+restored.String()] = string(data)
-	bucket.mu.Unlock()
-	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+	bucket.Put("pool/7/"+restored.String(), string(data))
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodPut {
 			w.WriteHeader(http.StatusForbidden)
 		}
@@ -29,9 +27,9 @@ func TestALearnerFillsTheBucketBeforeItVotes(t *testing.T) {
 	if time.Sleep(2 * roundPause); learner.Inventory.BucketFilled() {
 		t.Fatal("it would vote while one disk has the only copy")
 	}
-	bucket.setFault(nil)
+	bucket.SetFault(nil)
 	eventually(t, "it was done", learner.Inventory.BucketFilled)
-	if !bucket.has("pool/0/"+onDisk.String()) || bucket.has("pool/0/"+restored.String()) {
+	if !bucket.Has("pool/0/"+onDisk.String()) || bucket.Has("pool/0/"+restored.String()) {
 		t.Error("it must copy what only a disk has, and no more")
 	}
 	learner.learning.Store(false)

@@ -41,7 +41,7 @@ func TestAMoveToABucketEndsThoughEachCopyTakesLongerThanAPutMay(t *testing.T) {
 	t.Parallel()
 	bucket, data := startMockBucket(t), []byte("depths")
 	name := NameOf(1, data)
-	bucket.setFault(func(_ http.ResponseWriter, r *http.Request) (gaveUp bool) {
+	bucket.SetFault(func(_ http.ResponseWriter, r *http.Request) (gaveUp bool) {
 		slow := r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, name.String())
 		if slow {
 			body, _ := io.ReadAll(r.Body) // only then does the server notice a client that has gone

@@ -2538,7 +2538,7 @@ type Trim struct {
 	Pack  uint64                 `protobuf:"varint,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	// The digest of what listed the pack when the leader looked.
 	Use []byte `protobuf:"bytes,2,opt,name=use,proto3" json:"use,omitempty"`
-	// Takes the pack's place, with only the chunks that are needed. It is absent if all are.
+	// Takes the pack's place, with only the chunks that are needed. Without it the pack stays whole.
 	Kept          *Pack `protobuf:"bytes,3,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
