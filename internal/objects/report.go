@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -40,7 +41,7 @@ func (s *Store) Report() Report {
 // Inspect is for the leader. It lists the bucket, if there is one, and asks every coordinator afresh. It also names those that do not answer.
 func (s *Store) Inspect(ctx context.Context) (reports []Report, silent []string) {
 	var folder string
-	if s.Bucket != nil && s.reach(ctx) == nil { // or a listing would hang, behind the one that hangs already
+	if s.Bucket != nil && !errors.Is(s.reach(ctx), context.DeadlineExceeded) { // or a listing would hang, behind the one that hangs already
 		before, err := s.Bucket.folder(), s.survey(ctx)
 		if s.noteTrouble(listing, err); err == nil {
 			folder = before
