@@ -9,6 +9,7 @@ package flood
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -236,6 +237,10 @@ func (p planner) runYears(ctx context.Context, scenario *study.Scenario, job *Jo
 func (p planner) run(ctx context.Context, job *Job) error {
 	if err := p.runner.Run(ctx, job); err != nil {
 		return fmt.Errorf("%s: %w", job.Label, err)
+	}
+	if err := job.CheckRows(); err != nil {
+		wrong := fmt.Errorf("%s: its result is wrong, since %w; run the study again to compute it afresh, and tell the operator of any pool that sealed it", job.Label, err)
+		return errors.Join(wrong, forget(job.note(poolNote)), forget(job.note(localNote)))
 	}
 	return nil
 }

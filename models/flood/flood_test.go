@@ -1,18 +1,22 @@
 package flood
 
 import (
+	"context"
 	"math"
 	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -220,5 +224,29 @@ flows = { unit = "m3/s", log_mean = 2.5, log_sd = 0.25, log_skew = 0 }
 	many := run(t, load(t, site, func(f *study.File) { f.Flows.Sizes = 256 }), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
 	if !(math.Abs(usual/many-1) < 0.03) {
 		t.Errorf("the house loses %v, and %v with eight times the floods", usual, many)
+	}
+}
+
+// wrongRows computes each job, and then empties an output of one.
+type wrongRows struct{}
+
+func (wrongRows) Run(ctx context.Context, job *Job) error {
+	err := Local{}.Run(ctx, job)
+	if err == nil && job.Label == "baseline-flows" {
+		job.Result.Outputs[sim.DepthsOutput] = job.Result.Outputs[sim.ReachedOutput]
+	}
+	return err
+}
+
+func TestAResultWithOtherRowsThanItsKernelWritesStopsTheStudy(t *testing.T) {
+	t.Parallel()
+	s, dir := load(t, brook.New(), nil), t.TempDir()
+	if _, err := Run(t.Context(), s, dir, wrongRows{}); err == nil || !strings.Contains(err.Error(), "baseline-flows: its result is wrong") {
+		t.Fatalf("got %v", err)
+	}
+	var again atomic.Bool
+	run(t, s, dir, func(job *Job, _ uint64, _ string) { again.CompareAndSwap(false, job.Label == "baseline-flows") })
+	if !again.Load() {
+		t.Error("the next run kept that result")
 	}
 }

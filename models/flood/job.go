@@ -194,3 +194,21 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }
+
+// CheckRows refuses a result with other numbers of rows than its kernel writes, which the study could not go on from.
+func (j *Job) CheckRows() error {
+	c := j.File.Contract
+	for _, output := range c.Outputs {
+		want := c.Shards
+		if output.Name == sim.YearLossOutput {
+			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
+			want = min(c.Shards*yearsPerShard, sim.TabledYears)
+		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
+			continue
+		}
+		if rows := j.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
+			return fmt.Errorf("%s has %d rows, not %d", output.Name, rows, want)
+		}
+	}
+	return nil
+}

@@ -18,7 +18,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -26,7 +25,6 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -148,23 +146,8 @@ func (s *sealedJobs) find(job *flood.Job) error {
 	job.File.Contract = export.Contract // which differs at most in its kernel
 	job.Result = client.Computed(export.Seal.Name, export.Contract, export.Root)
 	job.Result.ID = export.Seal.Job
-	return checkRows(job)
-}
-
-// checkRows refuses outputs that are too short for the study to go on from.
-func checkRows(job *flood.Job) error {
-	c := job.File.Contract
-	for _, output := range c.Outputs {
-		want := c.Shards
-		if output.Name == sim.YearLossOutput {
-			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
-			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
-			continue
-		}
-		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
-			return broken("outputs of job "+job.Label, "%s has %d rows, not %d", output.Name, rows, want)
-		}
+	if err := job.CheckRows(); err != nil {
+		return broken("outputs of job "+job.Label, "%v", err)
 	}
 	return nil
 }
