@@ -9,7 +9,7 @@ We added no name for the old rule: it would be a new option, whose only use is t
 
 **The odds.** With a share f of faulty machines and k bad blocks, a quorum of q wins with k f^q exp(−qkf). The worst k gives f/2e = 3.7e-4 for pairs, and f²/3e = 4.9e-7 for three.
 A search that misses one time in seven divides that by 0.86. A dominant class just over half has only about 2.3 votes a block to be caught on, which gives 7.5e-7.
-At f = 0.1 and k = 5.1 the formula expects 18.4 wrong jobs in 1,000 under the old rule, and 6.3 in 5,747 under the new. We counted 17 and 6.
+At f = 0.1 and k = 5.1 the formula expects 18.4 wrong jobs in 1,000 under the old rule, and 6.3 in 5,747 under the new. We counted 17 and 6. On the final rules, where it expects 16.5 in 15,000, we counted 12 in the first 5,000 and 10 in the rest.
 
 The formula takes draws to be even, and the search to have its funds. It does not hold on a noisy fleet, where a lone wrong answer is a slip and starts no search.
 
