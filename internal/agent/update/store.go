@@ -193,8 +193,13 @@ func (s Store) Fetch(ctx context.Context, client *http.Client, machine []byte, t
 	return version, nil
 }
 
+// confirmPatience is short, since the agent starts no work meanwhile, and the release's file is small.
+const confirmPatience = 20 * time.Second
+
 // Confirm makes a fetched version the one to run, if the server still offers it. So a halted release starts nowhere anew.
 func (s Store) Confirm(ctx context.Context, client *http.Client, machine []byte, version string) error {
+	ctx, stop := context.WithTimeout(ctx, confirmPatience)
+	defer stop()
 	release, signed, err := s.offer(ctx, client, machine)
 	if err != nil {
 		return err

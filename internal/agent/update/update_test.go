@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
@@ -193,6 +194,24 @@ func TestAHaltedReleaseDoesNotStartWhereItWasFetched(t *testing.T) {
 	_, err = r.fetch()
 	r.check(err)
 	r.wantNewest("v1.1.0")
+}
+
+type hungServer struct{}
+
+func (hungServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAServerThatHangsKeepsADrainedAgentWaitingOnlyBriefly(t *testing.T) {
+	store := newRig(t).Store
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := store.Confirm(t.Context(), &http.Client{Transport: hungServer{}, Timeout: time.Hour}, nil, "v1.1.0")
+		if err == nil || time.Since(began) > time.Minute {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
 }
 
 func TestADamagedCopyIsSetAsideButABrokenDownloadIsNot(t *testing.T) {
