@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,9 @@ import (
 // If lost objects were left out, a note follows, which readers skip. It has no newline at
 // its end, so no archive without it ends the same way.
 const lostNote = "lacks %d lost objects."
+
+// interimLine comes before the objects that a restored pool can make again. They are the last.
+const interimLine = "interim\n"
 
 // errOvertaken is for an object that the pool has rightly deleted, since whoever held it forgot its pin.
 var errOvertaken = errors.New("a coordinator was restarted or lost the lead during the backup, and has deleted what that needs: take it again")
@@ -28,7 +32,11 @@ func heading(name Name) string {
 // count, since a restored pool makes them again, as this one does. pinned says whether all pins have held so far.
 func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []Name, pinned func() bool) error {
 	lost, remade := 0, setOf(interim)
-	for _, name := range names {
+	marked := false
+	for _, name := range slices.Concat(
+		slices.DeleteFunc(slices.Clone(names), remade.has),
+		slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !remade.has(name) }),
+	) {
 		data, err := s.Get(ctx, name)
 		switch {
 		case !errors.Is(err, ErrNotFound):
@@ -40,6 +48,10 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 			s.Logger.Error("a backup lacks an object that is lost", "object", name)
 			lost++
 			continue
+		}
+		if err == nil && remade.has(name) && !marked {
+			_, err = io.WriteString(w, interimLine)
+			marked = true
 		}
 		if err == nil {
 			_, err = io.WriteString(w, heading(name))
@@ -58,32 +70,39 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 	return err
 }
 
-// ReadArchive checks each of an archive's objects, and passes it on.
-func ReadArchive(r *bufio.Reader, take func(Name, []byte) error) error {
-	for {
+// ReadArchive checks each of an archive's objects, and passes it on. It counts the interim ones that take has no
+// room for, and goes on: each is on only some of a pool's disks, so all of them may not fit one.
+func ReadArchive(r *bufio.Reader, take func(Name, []byte) error) (leftOut int, err error) {
+	for interim := false; ; {
 		line, err := r.ReadSlice('\n')
-		if err != nil {
-			return fmt.Errorf("it is cut short: %w", err)
-		} else if len(line) == 1 {
-			return nil
+		switch {
+		case err != nil:
+			return 0, fmt.Errorf("it is cut short: %w", err)
+		case len(line) == 1:
+			return leftOut, nil
+		case string(line) == interimLine:
+			interim = true
+			continue
 		}
 		text, _, _ := strings.Cut(string(line), " ")
 		name, err := ParseName(text)
 		if err != nil || heading(name) != string(line) {
-			return fmt.Errorf("%.120q is not the heading of an object", line)
+			return 0, fmt.Errorf("%.120q is not the heading of an object", line)
 		}
 		// Memory grows with what arrives, not with what the name claims.
 		data, err := io.ReadAll(io.LimitReader(r, int64(name.Size)))
 		if err != nil {
-			return err
+			return 0, err
 		} else if uint64(len(data)) < name.Size {
-			return errors.New("it is cut short")
+			return 0, errors.New("it is cut short")
 		}
 		if err := name.Check(data); err != nil {
-			return err
+			return 0, err
 		}
-		if err := take(name, data); err != nil {
-			return err
+		if err := take(name, data); interim && errors.Is(err, ErrFull) {
+			leftOut++
+		} else if err != nil {
+			return 0, err
 		}
 	}
 }

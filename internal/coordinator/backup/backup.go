@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,6 +48,9 @@ func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
+	if interim, err = stillInterim(c, interim); err != nil {
+		return err
+	}
 	// A later leader deletes from a bucket, and knows of no pin.
 	pinned := func() bool { return pinnedOnOthers() && c.Replica().Status().Term == term }
 	return c.Objects().WriteArchive(ctx, w, names, interim, pinned)
@@ -59,6 +64,21 @@ func interimObjects(c *coordinator.Coordinator) (interim []objects.Name, err err
 		return nil
 	})
 	return interim, err
+}
+
+// stillInterim leaves out the objects of jobs that have been sealed since, perhaps before the snapshot.
+func stillInterim(c *coordinator.Coordinator, interim []objects.Name) ([]objects.Name, error) {
+	lasting := map[objects.Name]bool{}
+	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		for name := range l.Objects() {
+			lasting[objects.Name(name)] = true
+		}
+		for _, name := range l.InterimObjects() {
+			delete(lasting, objects.Name(name))
+		}
+		return nil
+	})
+	return slices.DeleteFunc(interim, func(name objects.Name) bool { return lasting[name] }), err
 }
 
 type prefacedWriter struct {
@@ -89,7 +109,13 @@ func Restore(ctx context.Context, config coordinator.Config, from string) error 
 	if line, _ := backup.Peek(len(backupLine)); string(line) == backupLine {
 		_, _ = backup.Discard(len(line)) // they are buffered
 		member.RestoreRest = func() error {
-			return restoreObjects(ctx, config, func(take takeObject) error { return objects.ReadArchive(backup, take) })
+			return restoreObjects(ctx, config, func(take takeObject) error {
+				leftOut, err := objects.ReadArchive(backup, take)
+				if leftOut > 0 {
+					slog.Warn("the disk has no room for some values of unfinished jobs, whose shards will run again", "objects", leftOut)
+				}
+				return err
+			})
 		}
 	}
 	return replica.Restore(member, backup, coordinator.RestoreEntry())
