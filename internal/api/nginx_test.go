@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -72,6 +73,15 @@ func startOfficeCache(t *testing.T, gateway string) (url, folder string, stop fu
 	return "http://" + address, folder, runNginx(t, lines, address)
 }
 
+func awaitStopped(t *testing.T, pid int) {
+	pooltest.Eventually(t, "every thread had stopped", func() bool {
+		return !slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))), func(thread string) bool {
+			stat, _ := os.ReadFile(thread)
+			return !bytes.Contains(stat, []byte(") T "))
+		})
+	})
+}
+
 func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
 	p, address := startPool(t, launch.Options{Coordinators: 1, Gateways: 2}), must(loopback.FreeAddress())
 	lines := strings.Replace(nginxLines("operating.md", p.Analyst.Gateways...), "443 ssl", address, 1)
@@ -88,6 +98,7 @@ func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
 		}
 		must(0, syscall.Kill(node.PID, syscall.SIGSTOP))
 		t.Cleanup(func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) })
+		awaitStopped(t, node.PID) // or it may shake hands first, and nginx then waits for its answer
 		served := 0
 		pooltest.Eventually(t, "the other gateway served", func() bool {
 			response, err := front.Get("http://" + address + wire.ReadyPath)
