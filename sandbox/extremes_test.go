@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -32,6 +33,43 @@ func TestBitsOfExtremeFunctions(t *testing.T) {
 			t.Run(name+"/"+string(e), func(t *testing.T) {
 				if got := answer(t, job{module: module}.load(t, e)); got != c.want {
 					t.Errorf("got %d, want %d", got, c.want)
+				}
+			})
+		}
+	}
+}
+
+// Go's linker makes a segment of each row of a sparse table.
+func TestVeryManyDataSegmentsArePlaced(t *testing.T) {
+	const count, first, stride = 40_000, 1024, 300
+	var segments strings.Builder
+	want := make([]byte, count*stride)
+	for i := range count {
+		row := []byte{byte(i), byte(i >> 8), 1}
+		fmt.Fprintf(&segments, "(data (i32.const %d) %s)", first+i*stride, escaped(row))
+		copy(want[i*stride:], row)
+	}
+	copy(want[1:], "later")
+	for name, c := range map[string]struct{ fields, code string }{
+		"overlapping": {fields: `(data (i32.const 1025) "later")`},
+		// Shards 1 and 2 read an active segment, which is empty by then.
+		"named": {`(data $late "later")`, `(memory.init $late (i32.const 1025) (i32.const 0) (i32.const 5))
+			(memory.init 0 (i32.const 0) (i32.const 0) (i32.eq (local.get 0) (i32.const 1)))
+			(memory.init 7 (i32.const 0) (i32.const 0) (i32.eq (local.get 0) (i32.const 2)))`},
+	} {
+		module := wat(t, command(fmt.Sprintf(`(memory 200) %s %s (func $main (param i32) %s (call $output (i32.const %d) (i32.const %d)))`,
+			&segments, c.fields, c.code, first, len(want))))
+		for _, e := range Engines() {
+			t.Run(name+"/"+string(e), func(t *testing.T) {
+				p := job{module: module}.load(t, e)
+				for _, shard := range []uint64{0, 3} {
+					if !bytes.Equal(output(t, p, shard), want) {
+						t.Errorf("shard %d starts with another memory", shard)
+					}
+				}
+				if c.code != "" {
+					_ = failure(t, p, 1)
+					_ = failure(t, p, 2)
 				}
 			})
 		}

@@ -15,7 +15,7 @@ var atomicLoadFromSecondMemory = []byte{0xfe, 0x10, 0x40 | 2, 1, 0}
 
 // ForWasmtime lets the host stop an admitted module, by setting a word in a
 // second memory that the kernel's own code cannot name. On amd64 it also takes the
-// shortcuts of cranelift.go.
+// shortcuts of cranelift.go. Very many data segments are placed by [placeDataByCode].
 //
 // wasmtime's epochs do the same, but by a call that may return. The compiler then
 // keeps a loop's floats on the stack, which cost a Go solver a third of its speed.
@@ -33,6 +33,7 @@ func ForWasmtime(m *wasm.Module, goarch string) error {
 		}
 		m.Functions[i] = f
 	}
+	placeDataByCode(m)
 	return nil
 }
 
