@@ -21,11 +21,11 @@ const FLOATS = [F32, F64, F32X4, F64X2];
 /**
  * Gives the submitted kernel the meaning that admission promises, in the plainest way: a check for NaN after every
  * arithmetic instruction, and a maximum on the memory and the tables. A start function becomes the export `start`.
+ * Admission must have accepted the kernel, so a failure to compile it is a limit of Node's, and no verdict.
  * @param {Buffer} submitted @param {number} memoryBytes @returns {WebAssembly.Module}
  */
 export function compileSubmitted(submitted, memoryBytes) {
   return checking(SUBMITTED, () => {
-    demand(WebAssembly.validate(new Uint8Array(submitted)), "it is no valid module");
     const sections = readSections(submitted);
     const section = (/** @type {number} */ id) => new Reader(sections.get(id) ?? Buffer.of(0));
 
@@ -41,8 +41,11 @@ export function compileSubmitted(submitted, memoryBytes) {
 
     const body = SECTION_ORDER.filter((id) => sections.has(id)).map((id) => join([id], sized(section(id).bytes)));
     const bytes = new Uint8Array(join(submitted.subarray(0, 8), ...body));
-    demand(WebAssembly.validate(bytes), "it is no kernel that can be admitted");
-    return new WebAssembly.Module(bytes);
+    try {
+      return new WebAssembly.Module(bytes);
+    } catch (error) {
+      throw new Error(`Node cannot compile ${SUBMITTED} with its checks for NaN: ${/** @type {Error} */ (error).message}`);
+    }
   });
 }
 

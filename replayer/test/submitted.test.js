@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import test from "node:test";
+import { Refusal } from "../bytes.js";
 import { openExport } from "../export.js";
 import { compileSubmitted } from "../submitted.js";
 import { lacking, repository, run, scratch } from "./product.js";
@@ -13,6 +14,14 @@ test("an export may be what declares a function for ref.func", { skip: await lac
   await run("wat2wasm", ["k.wat", "--no-check"], { cwd });
   const names = WebAssembly.Module.exports(compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536)).map((e) => e.name);
   assert.ok(names.includes("_start") && !names.includes("start"));
+});
+
+test("a kernel past a limit of Node's is not refused", { skip: await lacking("wat2wasm") }, async (t) => {
+  const text = `(module (memory 1) (func (export "_start") v128.const i64x2 0 0 ${"f64x2.sqrt ".repeat(260_000)} drop))`;
+  const cwd = scratch(t, { "k.wat": text });
+  await run("wat2wasm", ["k.wat"], { cwd });
+  const compile = () => compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536);
+  assert.throws(compile, (error) => !(error instanceof Refusal) && /Node cannot compile.*size/.test(String(error)));
 });
 
 test("an entry with a second name is refused", (t) => {
