@@ -35,7 +35,7 @@ func (p Part) Of(subtrees []bundle.Subtree) (share []bundle.Subtree) {
 func Merge(export *bundle.Export, paths []string) error {
 	var records []computed
 	for _, path := range paths {
-		record, err := readRecord(path, export.Seal.Contract)
+		record, err := readRecord(path, export.Seal.Contract, anyEngine)
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func Merge(export *bundle.Export, paths []string) error {
 		}
 	}
 	if len(missing) > 0 {
-		return fmt.Errorf("the records lack %d of %d subtrees, starting with %v: a part is missing or unfinished",
+		return fmt.Errorf("the records lack %d of %d subtrees, starting with %v: a part is missing or unfinished, or a release before 0.5.0 wrote it",
 			len(missing), len(export.Subtrees), missing[0].Block)
 	}
 	return nil

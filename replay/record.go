@@ -19,20 +19,23 @@ import (
 // A record is a text file that only grows:
 //
 //	tidepool/1/replay CONTRACT-HASH
-//	FIRST-SHARD LEVEL HASH-OF-THE-COMPUTED-VALUE
+//	ENGINE-RELEASE FIRST-SHARD LEVEL HASH-OF-THE-COMPUTED-VALUE
 //	…
 //
-// A line that a crash tore is skipped, and its subtree runs again.
+// A line that a crash tore is skipped, and its subtree runs again. So is one that
+// names no engine: releases before 0.5.0 wrote those, and their wazero could compute wrong bits.
 const (
 	recordMagic = "tidepool/1/replay "
 	// maxRecordBytes holds every subtree's line many times over.
 	maxRecordBytes = 16 << 20
+	anyEngine      = ""
 )
 
 // Record is a replayer's own note of the subtrees that it has recomputed.
 // Anyone could write one from the export, so it proves nothing to others.
 type Record struct {
 	file   *os.File
+	engine string
 	before computed
 }
 
@@ -49,13 +52,13 @@ func DefaultRecordPath(contractHash contract.Hash, engine sandbox.Engine) (strin
 	return filepath.Join(dir, fmt.Sprintf("%v-%s-%s.txt", contractHash, engine, runtime.GOARCH)), os.MkdirAll(dir, 0o700)
 }
 
-// OpenRecord opens or starts the record of a contract's replay.
-func OpenRecord(path string, contractHash contract.Hash) (*Record, error) {
+// OpenRecord opens or starts the record of a contract's replay. It resumes only what this release of the engine computed.
+func OpenRecord(path string, contractHash contract.Hash, engine sandbox.Engine) (*Record, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return nil, err
 	}
-	r := &Record{file: file}
+	r := &Record{file: file, engine: engine.Version()}
 	if err := r.resume(contractHash); err != nil {
 		file.Close()
 		return nil, err
@@ -74,7 +77,7 @@ func (r *Record) resume(contractHash contract.Hash) error {
 		}
 		return r.file.Sync() // a torn header would make the file nobody's
 	}
-	if r.before, err = readRecord(r.file.Name(), contractHash); err != nil {
+	if r.before, err = readRecord(r.file.Name(), contractHash, r.engine); err != nil {
 		return err
 	}
 	_, err = r.file.WriteString("\n") // ends a torn line
@@ -89,14 +92,15 @@ func (r *Record) Left(subtrees []bundle.Subtree) []bundle.Subtree {
 }
 
 func (r *Record) add(block reduce.Block, hash contract.Hash) error {
-	_, err := fmt.Fprintf(r.file, "%d %d %v\n", block.Start, block.Level, hash)
+	_, err := fmt.Fprintf(r.file, "%s %d %d %v\n", r.engine, block.Start, block.Level, hash)
 	return err
 }
 
 // Close makes the record durable and closes it.
 func (r *Record) Close() error { return errors.Join(r.file.Sync(), r.file.Close()) }
 
-func readRecord(path string, contractHash contract.Hash) (computed, error) {
+// readRecord returns what the engine computed, or any if that is [anyEngine].
+func readRecord(path string, contractHash contract.Hash, engine string) (computed, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -106,14 +110,14 @@ func readRecord(path string, contractHash contract.Hash) (computed, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := parseRecord(text, contractHash)
+	record, err := parseRecord(text, contractHash, engine)
 	if err != nil {
 		return nil, fmt.Errorf("%s %w", path, err)
 	}
 	return record, nil
 }
 
-func parseRecord(text []byte, contractHash contract.Hash) (computed, error) {
+func parseRecord(text []byte, contractHash contract.Hash, engine string) (computed, error) {
 	rest, ok := bytes.CutPrefix(text, []byte(recordMagic))
 	if !ok {
 		return nil, errors.New("is not the record of a replay")
@@ -124,11 +128,11 @@ func parseRecord(text []byte, contractHash contract.Hash) (computed, error) {
 	record := computed{}
 	for line := range bytes.Lines(rest) {
 		var block reduce.Block
-		var digits string
-		if _, err := fmt.Sscanf(string(line), "%d %d %s", &block.Start, &block.Level, &digits); err != nil {
+		var by, digits string
+		if _, err := fmt.Sscanf(string(line), "%s %d %d %s", &by, &block.Start, &block.Level, &digits); err != nil {
 			continue
 		}
-		if hash, err := contract.ParseHash(digits); err == nil {
+		if hash, err := contract.ParseHash(digits); err == nil && (engine == anyEngine || by == engine) {
 			record[block] = hash
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // trueSums stands in for a block's shards: two normal sums, and one that is nearly always zero.
@@ -83,7 +84,7 @@ func wantError(t *testing.T, err error, want string) {
 // resume replays what the record lacks of a share, and returns how many subtrees that was.
 func resume(t *testing.T, runner fakeRunner, share []bundle.Subtree, path string) (int, error) {
 	t.Helper()
-	record, err := replay.OpenRecord(path, runner.export.Seal.Contract)
+	record, err := replay.OpenRecord(path, runner.export.Seal.Contract, sandbox.Wazero)
 	if err != nil {
 		return 0, err
 	}
@@ -131,14 +132,32 @@ func TestARecordCannotVouchForAnotherExport(t *testing.T) {
 		_, err := resume(t, fakeRunner{export: forged}, forged.Subtrees, path)
 		wantError(t, err, "differs is shard 4")
 	}
-	_, err := replay.OpenRecord(path, contract.Hash{})
+	_, err := replay.OpenRecord(path, contract.Hash{}, sandbox.Wazero)
 	wantError(t, err, "another contract")
 
 	_ = os.WriteFile(path, []byte("my thesis"), 0o600)
-	_, err = replay.OpenRecord(path, honest.Seal.Contract)
+	_, err = replay.OpenRecord(path, honest.Seal.Contract, sandbox.Wazero)
 	wantError(t, err, "not the record")
 	if text, _ := os.ReadFile(path); string(text) != "my thesis" {
 		t.Errorf("another file became %q", text)
+	}
+}
+
+func TestWhatAnotherEngineRecordedIsRunAgain(t *testing.T) {
+	forged, path := newJob(6, nudge, 4).Open(t), filepath.Join(t.TempDir(), "record")
+	for _, by := range []string{"", "wazero-1.12a ", "wasmtime-48 "} {
+		text := fmt.Appendf(nil, "tidepool/1/replay %v\n", forged.Seal.Contract)
+		for _, s := range forged.Subtrees {
+			text = fmt.Appendf(text, "%s%d %d %v\n", by, s.Start, s.Level, s.Hash)
+		}
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if by == "" {
+			wantError(t, replay.Merge(forged, []string{path}), "before 0.5.0")
+		}
+		_, err := resume(t, fakeRunner{export: forged}, forged.Subtrees, path)
+		wantError(t, err, "differs is shard 4")
 	}
 }
 
@@ -169,7 +188,7 @@ func TestPartsMerge(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	export := newJob(2, nil).Open(f)
-	f.Add(fmt.Sprintf("0 0 %v\n1 0 %v\n", export.Subtrees[0].Hash, export.Subtrees[1].Hash))
+	f.Add(fmt.Sprintf("wasmtime-48 0 0 %v\nwasmtime-48 1 0 %v\n", export.Subtrees[0].Hash, export.Subtrees[1].Hash))
 	f.Fuzz(func(t *testing.T, lines string) {
 		path := filepath.Join(t.TempDir(), "record")
 		_ = os.WriteFile(path, fmt.Appendf(nil, "tidepool/1/replay %v\n%s", export.Seal.Contract, lines), 0o600)

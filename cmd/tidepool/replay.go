@@ -158,6 +158,6 @@ func (r *replayCommand) openRecord(contractHash contract.Hash) (path string, rec
 			return "", nil, err
 		}
 	}
-	record, err = replay.OpenRecord(path, contractHash)
+	record, err = replay.OpenRecord(path, contractHash, sandbox.Engine(r.local.engine))
 	return path, record, err
 }
