@@ -87,3 +87,23 @@ culvert = [{ ends = [[29, 17], [35, 17]], width = 10, height = 2 }]
 		t.Errorf("%+v", flood.Balance)
 	}
 }
+
+func TestAWideCulvertPoursNothingBehindAFloodwall(t *testing.T) {
+	t.Parallel()
+	site := madeUp(60, 24, 1, func(x, y float64) float64 {
+		switch off := math.Abs(y - 12.5); {
+		case x > 20 && x < 28 || x > 28 && off > 2.5 && off < 3.5:
+			return 4.5
+		case x > 28 && off > 3.5:
+			return 1
+		}
+		return 0.5 - 0.003*x
+	}, "behind,40,20,RES,0,1,0\n", anyRiver+`hydraulics = { duration_hours = 0.2, ramp_hours = 0.05 }
+inflow = { edge = "west", from = 10, to = 15 }
+outflow = [{ edge = "east", from = 10, to = 15, slope = 0.003 }]
+culvert = [{ ends = [[19.5, 12.5], [28.5, 12.5]], width = 3, height = 2, barrels = 3 }]
+`)
+	if depth := load(t, site, nil).Scenarios[0].Site.Solve(15).Depths()[1]; depth > 0 {
+		t.Errorf("the land behind the wall has %.2f m of water", depth)
+	}
+}

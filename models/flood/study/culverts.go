@@ -95,7 +95,14 @@ func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert
 	}
 	floor := max(from, to)
 	top := min(l.crestAlong(middle, terrain.Bed), floor+float64(2*c.Height))
-	c.Links = l.linksOf(opening{middle, f.Ends, c.Barrels * cmp.Or(c.Width, c.Height), floor, top}, terrain.Bed)
+	// A culvert may be wider than its channel, and must not open behind that channel's wall.
+	walledOff := func(mouth, end int) bool {
+		bed := terrain.Bed
+		return mouth != end && l.crestAlong(hydro.Link{From: mouth, To: end}, bed) > max(bed[mouth], bed[end])+(top-floor)/unevenFoot
+	}
+	c.Links = slices.DeleteFunc(l.linksOf(opening{middle, f.Ends, c.Barrels * cmp.Or(c.Width, c.Height), floor, top}, terrain.Bed), func(link hydro.Link) bool {
+		return walledOff(middle.From, link.From) || walledOff(middle.To, link.To)
+	})
 	return c, nil
 }
 
