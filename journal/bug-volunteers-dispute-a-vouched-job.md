@@ -6,7 +6,7 @@
 
 **Cause.** The count for a dispute left out all votes for the sealed answer, the vouched ones too.
 
-**Fix.** If the sealed answer has more standing vouched votes than the other, volunteers cannot dispute a vouched job, and need 32 owners in any other, as before sealing.
+**Fix.** If the sealed answer has more standing vouched votes than the other, volunteers cannot dispute a vouched job. Asking for 32 owners in any other job [hid a wrong seal](bug-unvouched-machine-blocks-a-dispute.md), and was undone.
 If a vouched job's vouched vote is void, a dispute needs another while a vouched machine is at hand.
 
 **Cost.** A faulty vouched machine's seal is disputed only by another vouched machine, or once it is banned or caught.

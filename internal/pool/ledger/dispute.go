@@ -34,7 +34,7 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 		for _, v := range votes {
 			owners[v.Owner] = true
 		}
-		if book.RulesVersion() >= 4 && len(owners) > 0 && isOverruled(j, standing, answer, b.Winner-1, len(owners)) {
+		if book.RulesVersion() >= 4 && len(owners) > 0 && j.record.Order.Vouched && isOverruled(standing, answer, b.Winner-1) {
 			continue
 		}
 		if len(owners) >= quorum.Full || quorum.Count(votes, quorum.Terms{Strict: j.Strict()}).Reached() {
@@ -43,19 +43,16 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 	}
 }
 
-// isOverruled reports whether the vouched machines keep an answer of so many owners from disputing the sealed one.
-// If a vouched job's own such votes are void, it waits for another, unless no vouched machine is there to give it.
-func isOverruled(j *Job, standing []quorum.Vote, answer, sealed uint32, owners int) bool {
+// isOverruled reports whether the vouched machines keep an answer from disputing the seal of a job that asked for their votes.
+// If its own such votes are void, it waits for another, unless no vouched machine is there to give it.
+func isOverruled(standing []quorum.Vote, answer, sealed uint32) bool {
 	vouched := map[uint32]int{}
 	for _, v := range standing {
 		if v.Vouched {
 			vouched[v.Answer]++
 		}
 	}
-	if vouched[sealed] > vouched[answer] {
-		return j.record.Order.Vouched || owners < quorum.Overrule
-	}
-	return j.record.Order.Vouched && vouched[answer] == 0 && standing[len(standing)-1].ArbiterAtHand
+	return vouched[sealed] > vouched[answer] || vouched[answer] == 0 && standing[len(standing)-1].ArbiterAtHand
 }
 
 // disputeBlock marks a sealed job, and those built on it. Their results stay as they were.
