@@ -61,6 +61,7 @@ func TestAnAddressPassesOnlyFromACoordinatorThatIsDown(t *testing.T) {
 	}
 
 	p.stop("c3")
+	p.eventually("the leader has missed it", func() bool { c := p.coordinator("c3"); return c.Name == "c3" && !c.Reachable })
 	hosts := must(launch.LoopbackHosts(heir.Name))
 	hosts[0].Address = heir.Address
 	p.check(p.Add(hosts, nil))
