@@ -18,3 +18,5 @@
 This shows nothing of cells over 50 m, which keep more friction at a step on purpose, to agree with SFINCS. The study's estimate includes that.
 
 **Test.** `TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives`. It replaces a test that asked for under 2% between 80 and 40 ft, which Muncie still misses.
+
+**Open again.** The tester of that change judged its test weaker than the one that it replaced, and found a case against it (`cell-size-error-is-no-bound`). On a winding river two or three cells wide, the study states an error of 3.3%, and the loss falls 29% on cells a third of the size. By reading, the estimate hardly sees what a channel's corners cost. A pilot on really split cells has not been tried. `bugs/loss-moves-with-the-cells.py` is expected to fail.

@@ -1,0 +1,226 @@
+#!/usr/bin/env python3
+"""Spare gateways are stopped while c3 is replaced by c4. A restore drill then runs at the retired host's address, which
+docs/storage.md#founding allows for. The spares are started again, with unchanged settings, and should come back to the live pool.
+With --control they are stopped only after c3 was replaced.
+Usage: stopped-gateway-follows-drill.py BINARIES [--control]"""
+import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+TIDEPOOL = str(Path(sys.argv[1]).resolve() / "tidepool")
+CONTROL = "--control" in sys.argv
+WORK = Path(tempfile.mkdtemp(prefix="case-"))
+POOL = WORK / "pool"
+os.environ["XDG_CACHE_HOME"] = str(WORK / "cache")
+RUNNING: dict[str, subprocess.Popen[bytes]] = {}
+PORTS: dict[str, int] = {}
+# Its arguments: values in /out/v, how many of them are random, rows in /out/c, turns of a busy loop, 0, and 1 to read /in/data.
+KERNEL = base64.b64decode("AGFzbQEAAAABPwlgAn9/AX9gCX9/f39/fn5/fwF/YAR/f39/AX9gBX9/f35/AX9gBH9+f38Bf2ABfwF+YAABfmADf39/AGAAAALPAQYWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQpyYW5kb21fZ2V0AAAWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQlwYXRoX29wZW4AARZ3YXNpX3NuYXBzaG90X3ByZXZpZXcxCGZkX3dyaXRlAAIWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQhhcmdzX2dldAAAFndhc2lfc25hcHNob3RfcHJldmlldzEIZmRfcHJlYWQAAxZ3YXNpX3NuYXBzaG90X3ByZXZpZXcxB2ZkX3NlZWsABAMFBAUGBwgFAwEAAQYGAX4BQgALBxMCBm1lbW9yeQIABl9zdGFydAAJCpYEBDoCAX8BfiAAQQJ0KAKAASEBAkADQCABLQAARQ0BIAJCCn4gATEAAEIwfXwhAiABQQFqIQEMAAsLIAILSgEBfiMAQpX4qfqXt96bnn98IgAkACAAIABCHoiFQrnLk+fR7ZGsv39+IQAgACAAQhuIhULro8SZsbeS6JR/fiEAIAAgAEIfiIULgAEBAX8gAUENdkEBakAAGgJAA0AgAyACTw0BIANBA3QQB0L//////////4B/g0KAgICAgICAgMAAhDcDgIAEIANBAWohAwwACwtBBEEAIABBAUEJQsAAQgBBAEEgEAEaQRBBgIAENgIAQRQgAUEDdDYCAEEgKAIAQRBBAUEkEAIaC4sCAgJ+AX9BgAFBgAIQAxpBKEEIEAAaQSgpAwAkAEEFEAZCAFIEQBAHQQUQBoJQBEAACwtBBBAGIQACQANAIABQDQEgAUKt/tXk1IX9qNgAfiAAfCEBIABCAX0hAAwACwtBMCABNwMAQQYQBkIBg0IAUgRAQQNBAEECQQRBAEIGQgBBAEEgEAEEQAALQSAoAgBCAEECQTgQBRpBEEHAADYCAEEUQQg2AgBBICgCAEEQQQEQB0E4KQMAQgh9gkEkEAQEQAALIwBBwAApAwCFJAALQQBBARAGp0ECEAanEAhBAxAGpyECQQYQBkICg1AEQBAHQQMQBkIBfIKnIQILQQEgAkEBdCACQQF0EAgLCwwBAEEACwZ2Y2RhdGE=")
+
+
+@atexit.register
+def clean_up() -> None:
+    for name in list(RUNNING):
+        stop(name, signal.SIGKILL)
+    if not os.environ.get("KEEP"):
+        shutil.rmtree(WORK, ignore_errors=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def verdict(ok: object, text: str) -> None:
+    print(("PASS: " if ok else "FAIL: ") + text, flush=True)
+    sys.exit(0 if ok else 1)
+
+
+def need(ok: object, what: str) -> None:
+    if not ok:
+        print("SETUP: " + what, flush=True)
+        sys.exit(2)
+
+
+def until(seconds: float, probe: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + seconds
+    while not (found := probe()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return found
+
+
+def address(name: str) -> str:
+    """A loopback address whose port is free, and whose monitor's port is too."""
+    while name not in PORTS:
+        port = random.randrange(18000, 19000)
+        try:
+            with socket.socket() as a, socket.socket() as b:
+                a.bind(("127.0.0.1", port))
+                b.bind(("127.0.0.1", port + 10000))
+            if port not in PORTS.values():
+                PORTS[name] = port
+        except OSError:
+            pass
+    return f"127.0.0.1:{PORTS[name]}"
+
+
+def hosts(*names: str) -> str:
+    return ",".join(f"{name}={address(name)}" for name in names)
+
+
+def spawn(name: str, *argv: object) -> None:
+    with open(WORK / f"{name}.log", "a") as log:
+        RUNNING[name] = subprocess.Popen([str(a) for a in argv], stdout=log, stderr=log, start_new_session=True)
+
+
+def etc(name: str) -> Path:
+    """A host's settings, which start as a copy of its folder in the operator's `pool`."""
+    folder = WORK / f"{name}.etc"
+    if not folder.exists():
+        shutil.copytree(POOL / name.partition("-")[0], folder)
+    return folder
+
+
+def data(name: str) -> Path:
+    return WORK / f"{name}.data"
+
+
+def start(*names: str) -> None:
+    for name in names:
+        spawn(name, TIDEPOOL, {"c": "coordinator", "g": "gateway", "k": "keeper"}[name[0]], "--config", etc(name), "--data", data(name))
+
+
+def stop(name: str, how: int = signal.SIGTERM) -> None:
+    child = RUNNING.pop(name)
+    if child.poll() is None:
+        os.killpg(child.pid, how)
+    child.wait()
+
+
+def call(*args: object, who: str = "operator", timeout: float = 100) -> Json:
+    """Runs a command, and returns its JSON, with its exit code as "exit"."""
+    env = os.environ | {"TIDEPOOL_CONFIG": str(POOL / f"{who}.toml")}
+    try:
+        done = subprocess.run([TIDEPOOL, *map(str, args), "--json"], env=env, cwd=WORK, capture_output=True, text=True, timeout=timeout)
+    except subprocess.TimeoutExpired:
+        return {"error": f"no answer in {timeout} s", "exit": -1}
+    return dict(json.loads(done.stdout or "{}"), exit=done.returncode)
+
+
+def must(*args: object, who: str = "operator") -> Json:
+    answer = call(*args, who=who)
+    need(answer["exit"] == 0, f"{args}: {answer}")
+    return answer
+
+
+def doctor() -> Json:
+    return {f["subject"]: f for f in call("doctor").get("findings", [])}
+
+
+def members() -> list[Json]:
+    return list(call("pool", "status").get("coordinators", []))
+
+
+def all_up(count: int, seconds: float = 60) -> bool:
+    def probe() -> bool:
+        found = members()
+        return len(found) == count and all(m["reachable"] and m["role"] != "learner" and not m.get("behind") for m in found)
+    return bool(until(seconds, probe))
+
+
+def leader() -> str:
+    return str(until(30, lambda: next((m["name"] for m in members() if m["role"] == "leader"), "")))
+
+
+def readyz(name: str) -> tuple[int, str]:
+    try:
+        link = http.client.HTTPConnection("127.0.0.1", PORTS[name] + 10000, timeout=5)
+        link.request("GET", "/readyz")
+        answer = link.getresponse()
+        return answer.status, answer.read().decode().strip()
+    except OSError as error:
+        return 0, str(error)
+
+
+def volunteers(count: int) -> None:
+    for i in range(count):
+        word = must("invite", "create", f"owner{i}")["invitation"]
+        spawn(f"a{i}", TIDEPOOL, "agent", "--dir", WORK / f"a{i}", "--invitation", word, "--slots", 1)
+
+
+def job_file(name: str, shards: int = 4, values: int = 4, input_bytes: int = 0, seed: int = 1) -> Path:
+    (WORK / "k.wasm").write_bytes(KERNEL)
+    text = f'kernel = "k.wasm"\nseed = {seed}\nshards = {shards}\nargs = ["{values}", "{values}", "0", "0", "0", "{int(input_bytes > 0)}"]\n'
+    if input_bytes:
+        (WORK / f"{name}.bin").write_bytes(os.urandom(input_bytes))
+        text += f'[inputs]\ndata = "{name}.bin"\n'
+    (WORK / f"{name}.toml").write_text(text + f'[outputs.v]\ntype = "i64"\nlength = {values}\nreduce = "sum"\n')
+    return WORK / f"{name}.toml"
+
+
+def list_coordinators(host: str, addresses: dict[str, str]) -> None:
+    """Replaces [coordinators] in a host's node.toml."""
+    path, rows = etc(host) / "node.toml", "".join(f"{name} = '{at}'\n" for name, at in addresses.items())
+    path.write_text(re.sub(r"\[coordinators\]\n.*?\n\n", f"[coordinators]\n{rows}\n", path.read_text(), flags=re.S))
+
+
+FIRST, SPARES = ["c1", "c2", "c3"], [f"g{i}" for i in range(2, 10)]  # which leader each hears first is a race
+must("init", POOL, "--coordinator", hosts(*FIRST), "--gateway", hosts("g1", *SPARES))
+start(*FIRST, "g1", *SPARES)
+need(all_up(3) and until(30, lambda: all(readyz(g)[0] == 200 for g in SPARES)), "the pool did not start")
+must("account", "add", "analyst", "-o", POOL / "analyst.toml")
+for spare in [] if CONTROL else SPARES:
+    stop(spare)
+must("add-host", POOL, "--coordinator", hosts("c4"))
+start("c4")
+must("pool", "replace-coordinator", "c3", "c4", address("c4"))
+stop("c3")
+need(all_up(3), "c3 was not replaced")
+time.sleep(3)
+for spare in SPARES if CONTROL else []:
+    stop(spare)
+
+
+def through(gateway: str, who: str) -> None:
+    """Leaves one gateway in a config, as a DNS name or a balancer would choose."""
+    path = POOL / f"{who}.toml"
+    path.write_text(re.sub(r"(?m)^(gateways?) = \[.*?\]", rf"\1 = ['{address(gateway)}']", path.read_text()))
+    need(address(gateway) in path.read_text(), "the config has no list of gateways")
+
+
+through("g1", "operator")
+through("g1", "analyst")
+shutil.copy(POOL / "operator.toml", POOL / "probe.toml")
+volunteers(3)
+must("backup", "pool.backup")
+job = must("submit", job_file("after-backup"), "--wait", who="analyst")["job"]
+epoch = must("pool", "status")["epoch"]
+
+list_coordinators("c3-drill", {"c3": address("c3")})
+(etc("c3-drill") / "added.toml").unlink()
+must("restore", "pool.backup", "--config", etc("c3-drill"), "--data", data("c3-drill"))
+start("c3-drill")
+need(until(20, lambda: readyz("c3")[0] == 200), "the drill did not start")
+time.sleep(3)
+need(must("pool", "status")["epoch"] == epoch, "the running gateway took the drill")
+
+misled = []
+for spare in SPARES:
+    start(spare)
+    need(until(20, lambda: readyz(spare)[0] == 200), f"{spare} did not start")
+    time.sleep(1)
+    through(spare, "probe")
+    if must("pool", "status", who="probe")["epoch"] != epoch:
+        misled.append(spare)
+if not misled:
+    verdict(must("status", job, who="analyst")["state"] == "sealed", "every gateway came back to the live pool")
+print(f"{misled} of {len(SPARES)} serve the drill")
+through(misled[0], "analyst")
+print("the live pool's sealed job:", call("status", job, who="analyst").get("error"))
+print("a new job is confirmed by the drill:", call("submit", job_file("next", seed=2), who="analyst").get("job"))
+stop("c3-drill")
+time.sleep(8)
+print(f"with the drill stopped, {misled[0]} says:", readyz(misled[0]))
+through("g1", "analyst")
+print("the analyst, through g1:", call("status", job, who="analyst").get("error"))
+verdict(False, f"a gateway left the live pool for a drill. The live pool's halt: {call('pool', 'status').get('halted')!r}")
