@@ -19,3 +19,5 @@ Tests that had moved to eight classes, when one class came to need three votes, 
 
 We read the change that made three tests of `models/flood` serial (daa3a65). It removes only `t.Parallel`, and they assert what they did. 929f4d0, 1a8bb4c and c78b36a change inputs, or skip under the race detector, and drop no assertion.
 We did not check the tests that 2f805f0 removed with their code.
+
+**Still open.** A tester who wrote none of this judged the first two replacements looser than the tests of 0.4.0, and so too the noisy fleet's row, whose noise rose from 0.2 to 0.5, and `three-owners.txt`, which now detaches its caught machine. The old case of upsets gives 3.3 to 3.7 against 2.6, and 3.0 on eight classes. `TestKnownBug_tests_pass_by_their_seeds` holds the limit on rising costs for each seed.
