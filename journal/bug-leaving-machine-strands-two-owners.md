@@ -1,11 +1,16 @@
-# `leave` on one machine strands a job of two owners
+# `leave` on one machine stranded a job of two owners
 
 **Found by** the tester of the fixes to small pools and vouched votes. [Telling the pool](bug-owners-who-left-count-for-ever.md) caused it.
 
-**How it showed.** In a pool that had shrunk to two trusted owners, one ran `leave` on one of its two machines. The job stood at about half, and said that it needs three owners. Adding a machine to such a pool does the same, in 0.4.0 too.
+**How it showed.** In a pool that had shrunk to two trusted owners, one ran `leave` on one of its two machines. The job stood at about half, and said that it needs three owners. Adding a machine to such a pool did the same, in 0.4.0 too.
 
-**Cause.** Two votes close a block only if both voters are trusted now. Leaving ends a worker's streak, and its owner's other machine is not asked.
+**Cause.** Two votes closed a block only if all machines that had voted on it were trusted now. Leaving ends a worker's streak, and a new machine has none.
 
-**Open.** Ending the streak only when the machine comes back made `owners-leave.txt` fail, and was dropped unexamined. A trusted machine of the same owner should be able to answer in a novice's place. The fix that caused it stays, since without it every such pool waits three days.
+**Fix.** That rule keeps two strangers from starting a pool, so it now asks about the two owners. One has earned trust if any of its workers is trusted, or was when it left. A catch that it cannot pay ends that. A third owner's vote that confirms nothing no longer matters.
+A leaver's own streak still ends, so it makes no ordinary quorum of two when it comes back.
 
-**Test.** `bugs/leaving-machine-strands-two-owners.py`, which is expected to fail.
+We had first ended the streak only when the machine comes back. That helps no new machine.
+
+**Cost.** One more field in an owner's record. An owner whose only trusted machine is banned needs a third owner to earn trust again.
+
+**Tests.** `two-owners-change-machines.txt`, `FuzzSmallPools`, which passed 20,000 seeds, and `bugs/fixed/leaving-machine-strands-two-owners.py` on real processes.

@@ -16,6 +16,12 @@
 **Cost.** A lasting fault among three costs a `strict` job four times the runs before it waits. A worker that takes a vote back is not caught for it.
 Three machines that are wrong on one run in five now often end a job rightly, so the test that wants a failure has one in two.
 
+**Later leads** came from the tester of these fixes.
+
+- A worker that was wrong again on probation rested for 600 s, even if a `strict` job of three waited for it. While a `strict` or vouched job waits for it, those rests now grow from 1 s, and `status` counts the agents on probation (`relapse-in-strict-job.txt`).
+- A ban that was lifted under the rules of 0.4.0 left its blocks waiting after the rules had risen, until another leader came. They are now counted again (`unban-before-upgrade.txt`).
+- Owners whose machines are too small for a job still count as its pool. We kept that, since two large liars would otherwise win among any number of small owners.
+
 **What stays open** is a recheck after a ban that leaves two owners. We let those two end it, if nobody had ever dissented, and had it begin again when an owner joined (8ca8ac5e).
 `TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt. To wait is the lesser bug, so we undid that.
 `TestKnownBug_small_pools_wait_or_fail` shows it. A `strict` job with a lasting fault among three waits too, as the manual says, since it lacks a quorum.

@@ -32,7 +32,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|rests-on|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value] [arbiter-at-hand]
-//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, leave WORKER…, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
+//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -139,6 +139,8 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: resume}}).Err)
 	case "ban":
 		s.apply(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(s.ids[args[0]]), Banned: true}}})
+	case "unban":
+		s.setBanned(args[0], false)
 	case "leave":
 		for _, name := range args {
 			s.apply(&schema.Command{Op: &schema.Command_Leave{Leave: &schema.Leave{Worker: uint32(s.ids[name]), UnixNanos: 1}}})

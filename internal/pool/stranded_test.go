@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -210,5 +211,33 @@ func TestTwoOwnersSettleWhatTheThirdKeepsGivingBack(t *testing.T) {
 			}
 			r.wantSettled()
 		})
+	}
+}
+
+func TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce(t *testing.T) {
+	const shards = 2500
+	r := newRig(t, ledger.DefaultRules())
+	if err := r.submit(shards); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"ann", "bob", "cy"} {
+		w := r.enrol(name, "", false)
+		for shard := range uint64(shards) {
+			r.count(&schema.Vote{Worker: uint32(w.ID()), Job: r.job, Start: shard, Hash: testKernel[:], Value: &schema.Tail{}, Drawn: r.ledger.Pool().Applied, Budget: new(uint32)})
+		}
+	}
+	source := r.ledger.Job(r.job)
+	if err := errors.Join(r.finish(), r.submit(1, "rests-on")); err != nil {
+		t.Fatal(err)
+	}
+	r.setBanned("cy", true)
+	for r.ledger.Recounting() {
+		r.must(&schema.Command{Op: &schema.Command_Recount{Recount: true}})
+	}
+	r.leadWithAll()
+	r.answerFor(time.Minute, rightly)
+	r.wait(2 * time.Second)
+	if err := r.finish(); err != nil || source.Unsettled() != shards {
+		t.Errorf("%d shards of the source are in doubt, and the reader: %v", source.Unsettled(), err)
 	}
 }

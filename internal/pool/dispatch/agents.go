@@ -38,6 +38,7 @@ type agent struct {
 	visitedAt         float64
 	lastProbation     ledger.BlockRef
 	restUntil         float64
+	relapses          int // on probation
 	isHungry          bool
 	// exposed is set once a fault search has shown it to repeat another's lie, which needs no second search.
 	exposed bool

@@ -100,11 +100,25 @@ func (d *Dispatcher) admitBacklog(w *work, most int) {
 		span := heap.Pop(&q.spans).(reduce.Block)
 		q.shards -= span.Size()
 		t := d.reopen(w, span)
-		if t != nil {
+		if t == nil {
+			continue
+		}
+		if !t.Waived() {
 			t.fromBacklog = true
 			q.open++
-			d.supply(t)
 		}
+		if w.job.Sealed() {
+			d.closeIfAllHeard(t) // or it would queue behind all that have a waiver
+		}
+		d.supply(t)
+	}
+}
+
+// leaveBacklog lets another block of the backlog have a task.
+func (t *task) leaveBacklog() {
+	if t.fromBacklog {
+		t.fromBacklog = false
+		t.work.backlog.open--
 	}
 }
 

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// A worker that is wrong again on probation rests for probationRest seconds.
+	// A worker that is wrong again on probation rests for probationRest seconds. If the job cannot do without it, its first rests are shorter.
 	probationRest = 600
 	// A job that cannot go on without its caught workers fails once they have been wrong mostRelapses times.
 	// A machine that is wrong on one run in 500 needs so many tries at its probation once in 10,000 times.
@@ -49,7 +50,11 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
 	w := l.task.work
 	if b := w.job.Block(l.span); !d.ledger.Leads(b, v) && (b.Winner() == nil || !b.WonBy(v)) {
-		l.agent.restUntil = d.now + probationRest
+		a, rest := l.agent, float64(probationRest)
+		if len(w.waiting) > 0 && (w.job.Strict() || w.job.Order().Vouched && a.Vouched()) {
+			rest = min(rest, math.Exp2(float64(a.relapses)))
+		}
+		a.restUntil, a.relapses = d.now+rest, a.relapses+1
 		w.relapses++
 	}
 }

@@ -132,12 +132,14 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
-	owners, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0
+	owners, caught, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0, 0
 	for _, m := range d.referee.Connected(j.Order().Group) {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
 			return ""
-		case !a.MayVote() || a.Capacity.Slots == 0:
+		case a.Banned() || a.Capacity.Slots == 0:
+		case !a.MayVote():
+			caught++
 		case w.rests[a.ID()].releases >= unableAfter && a.Capacity.MemoryBytes < compileBytes:
 			cramped++
 		case w.rests[a.ID()].releases >= unableAfter:
@@ -159,6 +161,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	}
 	if len(owners) >= quorum.Trusted {
 		why += w.trust.Absentees()
+	}
+	if caught > 0 {
+		why += fmt.Sprintf("; %d more agents gave wrong answers, and are on probation", caught)
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)

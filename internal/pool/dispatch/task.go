@@ -102,9 +102,7 @@ func (w *work) removeTask(t *task) {
 	default:
 		delete(w.sideSpans, t.span)
 	}
-	if t.fromBacklog {
-		w.backlog.open--
-	}
+	t.leaveBacklog()
 	if w.hopeless == t {
 		w.hopeless = nil
 	}
@@ -181,6 +179,9 @@ func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	t.book(-1)
 	defer t.book(+1)
 	t.firstIndex, t.missing = count.FirstIndex, count.Missing
+	if t.Waived() {
+		t.leaveBacklog() // it may wait for days
+	}
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
 	t.pressing = count.Contested() || count.Failing
 	for _, v := range count.Voters {

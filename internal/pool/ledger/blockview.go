@@ -113,6 +113,10 @@ type Count struct {
 	Failing bool
 	// RerunAt is where the block's last rerun is in the log, or zero.
 	RerunAt uint64
+	// Waived says that its recheck holds up no other job.
+	Waived bool
+	// Witnesses counts the standing votes that were cast since it last lost a vouched one.
+	Witnesses int
 	// Voters leaves out those who may vote anew, and First is a place among them.
 	Voters []Voter
 }
@@ -132,7 +136,10 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
-	c.RerunAt = b.record.Closing.GetRerunAt()
+	c.RerunAt, c.Waived = b.record.Closing.GetRerunAt(), b.record.Closing.GetWaiver()
+	if b.job.record.Order.Vouched {
+		c.Witnesses = counter.witnesses(b.record)
+	}
 	counted := c.Tally
 	for place, v := range b.record.Votes {
 		if counter.lapsed(b.job, b.record, v) {

@@ -39,7 +39,7 @@ func (l *Ledger) checkJob(j *Job) error {
 	if j.readBack != nil {
 		return nil
 	}
-	var settled, accepted uint64
+	var settled, accepted, waived uint64
 	for _, p := range j.pages {
 		if j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {
 			return fmt.Errorf("page %d is marked foldable=%v, against its blocks", p.number, j.foldable[p.number])
@@ -51,10 +51,16 @@ func (l *Ledger) checkJob(j *Job) error {
 			if b.Settled {
 				settled += spanOf(b).Size()
 			}
+			if b.Closing.GetWaiver() {
+				waived += spanOf(b).Size()
+			}
 			if b.Accepted {
 				accepted += spanOf(b).Size()
 			}
 		}
+	}
+	if waived != j.waived || waived > j.Unsettled() {
+		return fmt.Errorf("job %d counts %d waived of %d unsettled, but has %d", j.ID(), j.waived, j.Unsettled(), waived)
 	}
 	if settled != j.settled || accepted != j.Accepted() {
 		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.Accepted(), settled, accepted)

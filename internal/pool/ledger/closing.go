@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -8,6 +9,10 @@ import (
 // Once a small pool has nobody left to ask about a block, the leader closes its vote. If no answer could win by that, it
 // has the block rerun: each voter may then take back its own vote. Until it does, that vote counts as before, so a rerun
 // mends a passing fault, and rids a liar of nobody's dissent.
+//
+// No closing upholds a sealed answer, or else the friends of a banned liar would confirm their own lie for good. The recheck
+// waits for another owner. A running job that rests on the block need not, since its own blocks are closed by the same
+// owners. So there a closing is only a waiver: that job goes on, and shares any dispute that the recheck ends in.
 
 func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
@@ -22,12 +27,34 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	closing := &schema.Closing{RerunAt: book.index}
 	if !request.Rerun {
 		closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
+		closing.Waiver = upholdsSeal(j, b, closing.Answer) && book.RulesVersion() >= 4
 	}
-	book.thaw(j.pageOf(span.Start))
+	p := j.pageOf(span.Start)
+	book.thaw(p)
 	b, _ = j.lookup(span)
+	p.count(b, -1)
 	b.Closing = closing
+	p.count(b, +1)
 	book.toReview = append(book.toReview, BlockRef{j, span})
 	return nil
+}
+
+func upholdsSeal(j *Job, b *block, answer uint32) bool { return j.Sealed() && answer == b.Winner-1 }
+
+func closingOf(b *block) quorum.Closing {
+	return quorum.Closing{Answer: b.Closing.GetAnswer(), Backers: int(b.Closing.GetBackers()), Index: b.Closing.GetIndex()}
+}
+
+// dropStaleWaiver ends a waiver once its block is settled, has a new dissent or has lost a backer.
+func (counter *voteCounter) dropStaleWaiver(j *Job, b *block) {
+	if !b.Closing.GetWaiver() {
+		return
+	}
+	terms := termsOf(j, b)
+	terms.Closing = closingOf(b)
+	if b.Settled || !quorum.Count(counter.appendVotes(nil, j, b), terms).Reached() {
+		b.Closing = nil
+	}
 }
 
 // mayRecast reports whether a vote is from before the block's rerun, and its worker has yet to answer that.

@@ -34,7 +34,7 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 		for _, v := range votes {
 			owners[v.Owner] = true
 		}
-		if book.RulesVersion() >= 4 && len(owners) > 0 && j.record.Order.Vouched && isOverruled(standing, answer, b.Winner-1) {
+		if book.RulesVersion() >= 4 && len(owners) > 0 && j.record.Order.Vouched && book.isOverruled(j, b, standing, answer) {
 			continue
 		}
 		if len(owners) >= quorum.Full || quorum.Count(votes, quorum.Terms{Strict: j.Strict()}).Reached() {
@@ -45,14 +45,48 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 
 // isOverruled reports whether the vouched machines keep an answer from disputing the seal of a job that asked for their votes.
 // If its own such votes are void, it waits for another, unless no vouched machine is there to give it.
-func isOverruled(standing []quorum.Vote, answer, sealed uint32) bool {
+// Only the leader knows whether one has been seen lately. It says so in each vote, but one from before the loss is out of date.
+func (counter *voteCounter) isOverruled(j *Job, b *block, standing []quorum.Vote, answer uint32) bool {
 	vouched := map[uint32]int{}
 	for _, v := range standing {
 		if v.Vouched {
 			vouched[v.Answer]++
 		}
 	}
-	return vouched[sealed] > vouched[answer] || vouched[answer] == 0 && standing[len(standing)-1].ArbiterAtHand
+	couldVote := func(w *Worker) bool {
+		v, group := voteBy(b, w), j.record.Order.Group
+		return w.MayVote() && !w.Left() && (group == "" || group == w.Group()) && (v == nil || counter.lapsed(j, b, *v))
+	}
+	awaitsArbiter := (standing[len(standing)-1].ArbiterAtHand || counter.witnesses(b) == 0) && slices.ContainsFunc(counter.vouched, couldVote)
+	return vouched[b.Winner-1] > vouched[answer] || vouched[answer] == 0 && awaitsArbiter
+}
+
+// stopAwaiting is for a worker that loses its vote or its vouching by this command. Disputes may have waited for it.
+func (book *voteBook) stopAwaiting(w *Worker) {
+	if !w.Vouched() || book.RulesVersion() < 4 {
+		return
+	}
+	for _, j := range book.remembered {
+		if j.record.Order.Vouched && j.inDoubt() {
+			book.recountSince(j, 0)
+		}
+	}
+}
+
+// witnesses counts the standing votes that were cast since the block last lost a vouched one.
+func (book *workerBook) witnesses(b *block) (count int) {
+	var lostAt uint64
+	for _, v := range b.Votes {
+		if w := book.voter(v); (v.Vouched || w.Vouched()) && !book.stands(v) {
+			lostAt = max(lostAt, w.voidThrough())
+		}
+	}
+	for _, v := range b.Votes {
+		if v.Index > lostAt && book.stands(v) {
+			count++
+		}
+	}
+	return count
 }
 
 // disputeBlock marks a sealed job, and those built on it. Their results stay as they were.

@@ -31,6 +31,7 @@ type Job struct {
 	pages   []*page
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
+	waived  uint64 // shards in blocks whose recheck no other job waits for
 	folded  int    // pages
 	// recheckBlocks is what a sealed job takes of [Rules.RecheckBlocks].
 	recheckBlocks int

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -72,6 +73,20 @@ func (book *workerBook) addDebt(w *Worker, amount int64) {
 	mostCredit := creditPerWorker * (int64(w.owner.Workers) - 1)
 	if debt := max(-mostCredit, min(w.owner.Debt+amount, maxOwnerPenalty*catchDebt)); debt != w.owner.Debt {
 		w.owner.Debt = debt
+		book.saveOwner(w.Owner())
+	}
+}
+
+// OwnerIsTrusted reports whether the worker's owner has a trusted worker, or had one that left since its last unpaid catch.
+func (book *workerBook) OwnerIsTrusted(w *Worker) bool {
+	return book.Standing(w) == Trusted || w.owner.LeftTrustedAt > w.owner.LastCatch ||
+		slices.ContainsFunc(book.workers, func(other *Worker) bool { return other.owner == w.owner && book.Standing(other) == Trusted })
+}
+
+// keepOwnersTrust is for a worker that is about to leave.
+func (book *workerBook) keepOwnersTrust(w *Worker) {
+	if book.Standing(w) == Trusted {
+		w.owner.LeftTrustedAt = book.index
 		book.saveOwner(w.Owner())
 	}
 }

@@ -112,6 +112,9 @@ func (p *page) count(b *block, sign int64) {
 		p.settled += shards
 		p.job.settled += shards
 	}
+	if b.Closing.GetWaiver() {
+		p.job.waived += shards
+	}
 	if hasValue(b) {
 		p.valued += shards
 		p.markFoldable()

@@ -67,10 +67,13 @@ func (book *jobBook) checkSources(order *schema.Order) error {
 // inDoubt reports whether a sealed job has blocks to recheck, or may have once its recounts are done.
 func (j *Job) inDoubt() bool { return j.Sealed() && (j.Unsettled() > 0 || j.recounting()) }
 
+// holdsUpOthers is like inDoubt, but leaves out the blocks that have a waiver.
+func (j *Job) holdsUpOthers() bool { return j.Sealed() && (j.Unsettled() > j.waived || j.recounting()) }
+
 // SourceInDoubt returns a source whose recheck the job must wait for, or nil.
 func (j *Job) SourceInDoubt() *Job {
 	for _, source := range j.restsOn {
-		if source.inDoubt() && (!j.takesAnyTwin || !slices.ContainsFunc(j.restsOn, source.isUpheldBy)) {
+		if source.holdsUpOthers() && (!j.takesAnyTwin || !slices.ContainsFunc(j.restsOn, source.isUpheldBy)) {
 			return source
 		}
 	}

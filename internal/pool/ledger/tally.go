@@ -43,18 +43,16 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 
 func termsOf(j *Job, b *block) quorum.Terms {
 	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
-	if c := b.Closing; c != nil {
-		terms.Closing = quorum.Closing{Answer: c.Answer, Backers: int(c.Backers), Index: c.Index}
+	if b.Closing != nil && !b.Closing.Waiver {
+		terms.Closing = closingOf(b)
 	}
 	return terms
 }
 
-// countBlock lets no closing uphold a sealed answer. Nobody waits for a recheck, so it can wait
-// for another owner. Or else the friends of a banned liar would confirm their own lie for good.
-// A running job that rests on the block does wait, and takes a closing there as it would on its own blocks.
+// countBlock offers a waiver only while a job waits for it.
 func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
 	t := quorum.Count(votes, termsOf(j, b))
-	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || counter.Awaited(j))
+	t.Closable = t.Closable && (!upholdsSeal(j, b, votes[t.First].Answer) || counter.Awaited(j))
 	return t
 }
 

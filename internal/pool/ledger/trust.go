@@ -98,6 +98,7 @@ func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block) {
 	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time}
 	w.record.Verdicts = append(w.record.Verdicts, verdict)
 	book.listConvict(w)
+	book.stopAwaiting(w)
 	w.record.Streak, w.record.Probation = 0, book.fullProbation(w)
 	book.chargeOwner(w)
 	book.saveWorker(w)

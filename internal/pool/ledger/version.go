@@ -25,5 +25,6 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateTwins()
 		l.migrateDeletions()
 		l.migrateNumbers()
+		l.migratePardons()
 	}
 }

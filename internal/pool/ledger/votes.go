@@ -193,6 +193,7 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 	t := book.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled
+	book.dropStaleWaiver(j, b)
 	if t.decided && b.Winner != b.Votes[t.First].Answer+1 {
 		book.changeWinner(p, b, b.Votes[t.First].Answer)
 	}

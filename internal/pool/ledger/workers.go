@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -16,6 +17,7 @@ type workerBook struct {
 	workers   []*Worker
 	workerIDs map[string]WorkerID // by public key
 	convicts  []*Worker           // those that have had a verdict, by id
+	vouched   []*Worker           // in no order
 	// keyedNumbers has the workers whose numbers are not their ids.
 	keyedNumbers map[uint32]WorkerID
 }
@@ -57,6 +59,9 @@ func (book *workerBook) WorkerByKey(key []byte) *Worker {
 
 // Workers returns all workers, by id.
 func (book *workerBook) Workers() []*Worker { return book.workers }
+
+// VouchedWorkers returns those that the operator vouches for, in no order.
+func (book *workerBook) VouchedWorkers() []*Worker { return book.vouched }
 
 // Owners returns how many owners have ever had a worker.
 func (book *workerBook) Owners() int { return len(book.owners) }
@@ -150,6 +155,9 @@ func (book *workerBook) indexWorker(r *schema.Worker) {
 	if len(r.Verdicts) > 0 {
 		book.listConvict(w)
 	}
+	if r.Vouched {
+		book.vouched = append(book.vouched, w)
+	}
 }
 
 // ban also voids the worker's votes, for good: an operator bans whom they do not believe. Once the ban is lifted, it may cast them anew.
@@ -159,6 +167,7 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 		return refuse("there is no worker %d", ban.Worker)
 	}
 	lifted := w.record.Banned && !ban.Banned && l.RulesVersion() >= 4
+	l.stopAwaiting(w)
 	w.record.Banned = ban.Banned
 	l.saveWorker(w)
 	if ban.Banned {
@@ -171,6 +180,15 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	return nil
 }
 
+// migratePardons has the void votes counted again that version 4 lets their workers cast anew.
+func (l *Ledger) migratePardons() {
+	for _, w := range l.workers {
+		if w.MayVote() && (w.record.BannedAt > 0 || w.Vouched() && len(w.record.Verdicts) > 0) {
+			l.reviewVotesOf(w)
+		}
+	}
+}
+
 // leave keeps the worker's votes. It ends its streak, or a liar could leave to make the pool seem small, and come back trusted.
 func (l *Ledger) leave(leave *schema.Leave) error {
 	w := l.Worker(WorkerID(leave.Worker))
@@ -178,6 +196,8 @@ func (l *Ledger) leave(leave *schema.Leave) error {
 	case w == nil:
 		return refuse("there is no worker %d", leave.Worker)
 	case leave.UnixNanos > w.record.FarewellNanos:
+		l.stopAwaiting(w)
+		l.keepOwnersTrust(w)
 		w.record.Left, w.record.FarewellNanos, w.record.Streak = true, leave.UnixNanos, 0
 		l.saveWorker(w)
 	case !w.record.Left:
@@ -206,7 +226,12 @@ func (l *Ledger) vouch(vouch *schema.Vouch) error {
 		return refuse("there is no worker %d", vouch.Worker)
 	}
 	if w.record.Vouched != vouch.Vouched {
+		l.stopAwaiting(w)
 		w.record.Vouched = vouch.Vouched
+		l.vouched = slices.DeleteFunc(l.vouched, func(other *Worker) bool { return other == w })
+		if vouch.Vouched {
+			l.vouched = append(l.vouched, w)
+		}
 		l.saveWorker(w)
 		l.reviewVotesOf(w)
 	}

@@ -843,8 +843,10 @@ type Owner struct {
 	Catches   uint32 `protobuf:"varint,2,opt,name=catches,proto3" json:"catches,omitempty"`
 	LastCatch uint64 `protobuf:"varint,3,opt,name=last_catch,json=lastCatch,proto3" json:"last_catch,omitempty"`
 	// What its catches have cost, less what its confirmed blocks have paid.
-	Debt          int64  `protobuf:"zigzag64,25,opt,name=debt,proto3" json:"debt,omitempty"`
-	Workers       uint32 `protobuf:"varint,26,opt,name=workers,proto3" json:"workers,omitempty"`
+	Debt    int64  `protobuf:"zigzag64,25,opt,name=debt,proto3" json:"debt,omitempty"`
+	Workers uint32 `protobuf:"varint,26,opt,name=workers,proto3" json:"workers,omitempty"`
+	// The log index at which a trusted worker of its last left.
+	LeftTrustedAt uint64 `protobuf:"varint,27,opt,name=left_trusted_at,json=leftTrustedAt,proto3" json:"left_trusted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,13 @@ func (x *Owner) GetDebt() int64 {
 func (x *Owner) GetWorkers() uint32 {
 	if x != nil {
 		return x.Workers
+	}
+	return 0
+}
+
+func (x *Owner) GetLeftTrustedAt() uint64 {
+	if x != nil {
+		return x.LeftTrustedAt
 	}
 	return 0
 }
@@ -2806,7 +2815,9 @@ type Closing struct {
 	Backers uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
 	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Set in their place if no answer could win. Each vote from before this log index may then be cast once more.
-	RerunAt       uint64 `protobuf:"varint,4,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
+	RerunAt uint64 `protobuf:"varint,4,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
+	// It upholds a sealed answer. That settles nothing, and only spares the jobs that rest on it their wait.
+	Waiver        bool `protobuf:"varint,5,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2867,6 +2878,13 @@ func (x *Closing) GetRerunAt() uint64 {
 		return x.RerunAt
 	}
 	return 0
+}
+
+func (x *Closing) GetWaiver() bool {
+	if x != nil {
+		return x.Waiver
+	}
+	return false
 }
 
 type PageAnswer struct {
@@ -3278,14 +3296,15 @@ const file_record_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
 	"\acreated\x18\t \x01(\x03R\acreated\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\"\x82\x01\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"\xaa\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acatches\x18\x02 \x01(\rR\acatches\x12\x1d\n" +
 	"\n" +
 	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
 	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
-	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xca\x05\n" +
+	"\aworkers\x18\x1a \x01(\rR\aworkers\x12&\n" +
+	"\x0fleft_trusted_at\x18\x1b \x01(\x04R\rleftTrustedAt\"\xca\x05\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -3461,12 +3480,13 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"l\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
-	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\"\x83\x02\n" +
+	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\x12\x16\n" +
+	"\x06waiver\x18\x05 \x01(\bR\x06waiver\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +

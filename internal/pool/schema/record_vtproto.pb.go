@@ -221,6 +221,7 @@ func (m *Owner) CloneVT() *Owner {
 	r.LastCatch = m.LastCatch
 	r.Debt = m.Debt
 	r.Workers = m.Workers
+	r.LeftTrustedAt = m.LeftTrustedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -831,6 +832,7 @@ func (m *Closing) CloneVT() *Closing {
 	r.Backers = m.Backers
 	r.Index = m.Index
 	r.RerunAt = m.RerunAt
+	r.Waiver = m.Waiver
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1521,6 +1523,13 @@ func (m *Owner) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeftTrustedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftTrustedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Workers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Workers))
@@ -3289,6 +3298,16 @@ func (m *Closing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Waiver {
+		i--
+		if m.Waiver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RerunAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RerunAt))
 		i--
@@ -3890,6 +3909,9 @@ func (m *Owner) SizeVT() (n int) {
 	}
 	if m.Workers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Workers))
+	}
+	if m.LeftTrustedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftTrustedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4602,6 +4624,9 @@ func (m *Closing) SizeVT() (n int) {
 	}
 	if m.RerunAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RerunAt))
+	}
+	if m.Waiver {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6394,6 +6419,25 @@ func (m *Owner) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Workers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTrustedAt", wireType)
+			}
+			m.LeftTrustedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftTrustedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10895,6 +10939,26 @@ func (m *Closing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waiver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13356,6 +13420,25 @@ func (m *Owner) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Workers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTrustedAt", wireType)
+			}
+			m.LeftTrustedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftTrustedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17868,6 +17951,26 @@ func (m *Closing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waiver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

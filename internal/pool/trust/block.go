@@ -33,6 +33,8 @@ type Block struct {
 	// closable is the backers that a closing would rest on, or zero if none would help.
 	closable     int
 	closeAgainAt float64
+	waived       bool
+	witnesses    int
 	// reruns counts those that this leader has seen since it took the job on. The last is at rerunAt in the log.
 	reruns  uint8
 	rerunAt uint64
@@ -66,6 +68,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
+	b.waived, b.witnesses = c.Waived, c.Witnesses
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
 	}
@@ -98,6 +101,9 @@ func (b *Block) SeeksPair() bool { return b.budget > 0 }
 
 // Contested reports whether its votes disagree.
 func (b *Block) Contested() bool { return b.contested }
+
+// Waived reports whether it is sealed, and waits for a recheck that holds up no other job.
+func (b *Block) Waived() bool { return b.waived }
 
 // Heard returns how many owners have had their say on it.
 func (b *Block) Heard() (owners int) {
@@ -136,8 +142,8 @@ func (b *Block) arbitrations() (votes int) {
 }
 
 // awaitsVoteOf reports whether a vouched machine has yet to vote. It does not ask about owners, since all such machines may have one.
-func (b *Block) awaitsVoteOf(arbiter *Machine) bool {
-	return !slices.ContainsFunc(b.voters, func(v voter) bool { return v.id == arbiter.id && v.role != quorum.Uncounted })
+func (b *Block) awaitsVoteOf(arbiter ledger.WorkerID) bool {
+	return !slices.ContainsFunc(b.voters, func(v voter) bool { return v.id == arbiter && v.role != quorum.Uncounted })
 }
 
 func (b *Block) counted() ledger.Block { return b.job.job.Block(b.span) }

@@ -11,8 +11,8 @@ import (
 // A contested block goes to vouched machines until mostArbiters of them have voted.
 const mostArbiters = 3
 
-// Up to mostWitnesses owners are heard on a contested recheck that only a vouched machine could end.
-const mostWitnesses = 9
+// A recheck that only a vouched machine could end gets leastWitnesses new votes, and up to mostWitnesses if it is contested.
+const leastWitnesses, mostWitnesses = 2, 9
 
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
 const fullQuorumChoice = 6
@@ -183,20 +183,19 @@ func (b *Block) lacksOnlyVouched() bool {
 	return b.missingVouched == b.missing && b.missing > 0 && b.job.job.Order().Vouched
 }
 
-// mayBeContradicted reports whether a sealed block has lost its vouched vote, and can get no other now.
+// mayBeContradicted reports whether a sealed block has lost its vouched vote, and can get no other.
 // Volunteers cannot settle it then, but a few are asked, since they may show that its answer is wrong.
 func (b *Block) mayBeContradicted() bool {
 	j := b.job
-	return j.job.Sealed() && (b.Heard() < quorum.Full || b.contested && b.Heard() < mostWitnesses) &&
-		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) &&
-		!slices.ContainsFunc(j.referee.arbiters, func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) })
+	return j.job.Sealed() && (b.Heard() < quorum.Full || b.witnesses < leastWitnesses || b.contested && b.witnesses < mostWitnesses) &&
+		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) && !j.expectsArbiter(b)
 }
 
 // OnlyHelpers returns which machines could give the block what it lacks, if that is only a vouched vote or another class. Otherwise it returns nil.
 func (b *Block) OnlyHelpers() func(*Machine) bool {
 	switch {
 	case b.lacksOnlyVouched():
-		return func(m *Machine) bool { return m.isArbiter && b.awaitsVoteOf(m) }
+		return func(m *Machine) bool { return m.isArbiter && b.awaitsVoteOf(m.id) }
 	case b.missingOwners == 0 && b.avoidsClass(nil):
 		return func(m *Machine) bool {
 			return m.model.Class != b.firstModel.Class && b.counted().AnswerOf(m.Worker) == nil
@@ -210,7 +209,7 @@ func (d *Draw) expectsOwnerOf(m *Machine) bool {
 }
 
 func (d *Draw) mayArbitrate(m *Machine) bool {
-	return d.block.mayVote(m) && d.block.awaitsVoteOf(m) && !slices.Contains(d.Expected, m)
+	return d.block.mayVote(m) && d.block.awaitsVoteOf(m.id) && !slices.Contains(d.Expected, m)
 }
 
 // wantsArbiter reports whether the next voter should be a vouched machine, and one can be had.

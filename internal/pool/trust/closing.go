@@ -42,10 +42,10 @@ func (j *Job) CouldRun(m *Machine) bool { return j.Suits(m) || !m.open && j.show
 func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	j, r := b.job, b.job.referee
 	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) && !unable(m) }
-	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) && !gaveUp(m) }
+	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m.id) && !gaveUp(m) }
 	rerun := b.needsRerun()
 	switch {
-	case b.closable == 0 && !rerun || r.clock() < b.closeAgainAt:
+	case (b.closable == 0 || b.waived) && !rerun || r.clock() < b.closeAgainAt:
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
@@ -67,13 +67,22 @@ func (b *Block) needsRerun() bool {
 		(b.contested || slices.ContainsFunc(b.voters, hasServed)) && b.job.isSmall(func(*ledger.Worker) bool { return false }, b.voters)
 }
 
+// expectsArbiter reports whether a vouched machine may yet vote on the block, which may be nil. One that is paused or away may.
+func (j *Job) expectsArbiter(b *Block) bool {
+	return slices.ContainsFunc(j.referee.ledger.VouchedWorkers(), func(w *ledger.Worker) bool {
+		return w.MayVote() && j.mayReturn(w) && (b == nil || b.awaitsVoteOf(w.ID()))
+	})
+}
+
+// mayReturn reports whether the worker is one of the job's pool, has been seen lately, and is not known to be too small for it.
+func (j *Job) mayReturn(w *ledger.Worker) bool {
+	m := j.referee.machine(w.ID())
+	return j.counts(w) && j.referee.remembers(w) && (m == nil || j.CouldRun(m))
+}
+
 // awaitsAnAbsentee reports whether a worker who is away or on probation may yet vote on the block. A recheck has time for that.
 func (b *Block) awaitsAnAbsentee() bool {
-	j, r := b.job, b.job.referee
-	return slices.ContainsFunc(r.ledger.Workers(), func(w *ledger.Worker) bool {
-		m := r.machine(w.ID())
-		return j.counts(w) && !b.hasHeardWorker(w) && r.remembers(w) && (m == nil || j.CouldRun(m))
-	})
+	return slices.ContainsFunc(b.job.referee.ledger.Workers(), func(w *ledger.Worker) bool { return !b.hasHeardWorker(w) && b.job.mayReturn(w) })
 }
 
 // otherClassesAreOutvoted reports whether every machine of another class has voted on the block, and they
@@ -111,16 +120,15 @@ func (b *Block) IsDeadlocked() bool {
 //
 // A small pool withstands one who is wrong, so two who agree are right. But two strangers alone are no
 // pool: either a third owner has been found wrong, or the two have earned trust beside one.
+// It is the owners who have, so they may add and retire machines.
 func (b *Block) twoWillDo() bool {
 	r := b.job.referee
 	wasOutvoted := func(w *ledger.Worker) bool { return len(w.Verdicts()) > 0 && !w.MayVote() || b.hasVoided(w.ID()) }
 	isThird := func(w *ledger.Worker) bool {
 		return b.job.shows(w) && wasOutvoted(w) && !b.has(w.Owner(), quorum.Counted)
 	}
-	isNovice := func(v voter) bool {
-		return v.role != quorum.Voided && r.ledger.Standing(r.ledger.Worker(v.id)) != ledger.Trusted
-	}
-	return b.job.isSmall(wasOutvoted, b.voters) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isNovice))
+	isStranger := func(v voter) bool { return v.hasSpoken() && !r.ledger.OwnerIsTrusted(r.ledger.Worker(v.id)) }
+	return b.job.isSmall(wasOutvoted, b.voters) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isStranger))
 }
 
 // isSmall reports whether the job's pool has at most [draw.FewOwners], but for the workers that are left out.

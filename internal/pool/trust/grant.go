@@ -133,14 +133,15 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		}
 		v.Budget = new(uint32(draw.Budget(job.Unsettled(), roster.Size(), c.Slots)))
 	}
+	guardsSeal := job.Sealed() && job.Order().Vouched
 	if c.Job == nil {
-		v.ArbiterAtHand = len(r.arbiters) > 0
+		v.ArbiterAtHand = len(r.arbiters) > 0 || guardsSeal && len(r.ledger.VouchedWorkers()) > 0
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
 	v.SmallPool = c.Job.small && r.ledger.RulesVersion() >= 4
-	v.ArbiterAtHand = slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
-		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other) && !c.GaveUp(other))
+	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
+		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other.id) && !c.GaveUp(other))
 	})
 }
 
