@@ -8,9 +8,8 @@
 
 **A fix that failed.** A later epoch whose coordinators shared no address with the pool's counted only once the pool had had no leader for 15 s. Another tester of the operator's tools broke that twice. The time was that of the gateway, so one that was frozen for 20 s followed the drill. And a new gateway, whose settings list every host that was ever planned, followed whichever leader it heard first. A sealed job was then gone, with no halt.
 
-**Fix.** No clock counts now. A gateway or keeper notes which addresses its settings had when it last followed a leader, and refuses such a stranger until the operator has changed them. A real restore on new hosts needs that change anyway. After a change, or with no note, it first tries every address in its settings, and refuses if any answers for another pool.
-Dropping retired addresses was weighed, but an address in the settings may be another name for a member.
+**A second fix that failed.** A gateway or keeper refused such a stranger until the operator had changed its list of coordinators, and no other pool answered there. A tester broke that with [an emptied coordinator](bug-emptied-coordinator-joins-drill.md) and [a stopped gateway](bug-stopped-gateway-follows-drill.md), and it [refused a real restore](bug-restore-in-the-guides-order-is-refused.md).
 
-**Cost.** A real restore on retired hosts alone needs the gateways' settings changed. A new gateway of a pool that was once restored, or founded by 0.4.0, may wait 5 s for a silent retired host, and waits for as long as one answers for another pool. Each refusal says what to do. A new gateway that reaches a drill, and none of the pool's coordinators, still follows it: nothing tells that from a real restore.
+**Fix.** [The operator says whether a restore is a drill](bug-emptied-coordinator-joins-drill.md).
 
-**Test.** `TestARestoredCopyOnOtherHostsCountsOnlyOnceTheSettingsHaveChanged` and `TestANewNodeFollowsARestoredPoolOnlyIfNoOtherAnswers` in `internal/peer`, and `TestNoGatewayOrKeeperFollowsADrillOnARetiredHostUntilItsSettingsSaySo` in `internal/node`.
+**Test.** `TestNoGatewayOrKeeperOfThePoolFollowsADrill`, in `internal/node`.

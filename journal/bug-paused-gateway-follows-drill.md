@@ -6,8 +6,6 @@
 
 **Cause.** A gateway followed such a pool once it had heard no leader for 15 s, which timed its own silence and not the pool's.
 
-**Fix.** The clock is gone. A restored pool on wholly other hosts counts only once the gateway's list of coordinators has changed, and no other pool answers there. A new gateway that can reach only the drill still follows it.
-
-**Cost.** A real restore onto other hosts needs that edit.
+**Fix.** The clock is gone. A rule on addresses took its place, and failed too. Now [the operator says whether a restore is a drill](bug-emptied-coordinator-joins-drill.md).
 
 **Test.** See [drill-on-retired-host-locks-pool-out](bug-drill-on-retired-host-locks-pool-out.md).

@@ -1,11 +1,11 @@
-# A gateway that was off during a replacement follows a drill
+# A gateway that was off during a replacement followed a drill
 
-**Found by** the tester of [the rule that keeps drills apart](bug-paused-gateway-follows-drill.md).
+**Found by** the tester of [the rule that kept drills apart](bug-paused-gateway-follows-drill.md).
 
 **How it showed.** A spare gateway was stopped, a coordinator was replaced, and a drill ran at the old one's address. In 11 of 16 starts the spare served the drill. An analyst's receipt from there then halted the real pool.
 
-**Cause.** Its noted roster still has the retired address, so the drill is no stranger to it. Nothing asks whether the roster's other addresses answer for another pool.
+**Cause.** Its noted roster still had the retired address, so the drill was no stranger to it. A new gateway that reached only the drill followed it too.
 
-**Open.** No fix has been tried. Rules about addresses have now failed three times. A restore could instead need a word that the operator gives each gateway.
+**Fix.** [A drill now has certificates that the pool's nodes refuse](bug-emptied-coordinator-joins-drill.md), and gives no receipts. That entry has the cost.
 
-**Test.** `bugs/stopped-gateway-follows-drill.py`, which is expected to fail.
+**Test.** `TestNoGatewayOrKeeperOfThePoolFollowsADrill`, in `internal/node`. The tester's script is in `bugs/fixed/`, and now does what the restore's refusal says.

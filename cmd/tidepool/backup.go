@@ -55,14 +55,20 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Long = "Rebuild a lost pool from a backup, or from the newest surviving data folder.\n" +
 		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
 		"Whatever the backup or folder lacks is lost.\n" +
-		"A pool that still has a majority of its disks needs no restore: it mends itself."
+		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
+		"To try a backup beside a running pool, first set `drill = true` in the copies' node.toml."
+	replaces := cmd.Flags().Bool("replace-pool", false, "take the pool's place, though node.toml leaves out coordinators that it had")
 	loadConfig := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		if err := node.Restore(config, args[0]); err != nil {
+		restore := node.Restore
+		if *replaces {
+			restore = node.ReplacePool
+		}
+		if err := restore(config, args[0]); err != nil {
 			return err
 		}
 		members := slices.Sorted(maps.Keys(config.Coordinators))

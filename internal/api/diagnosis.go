@@ -37,7 +37,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			checkHalt(l), checkCoordinators(coordinators, status.Lost), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
+			s.checkHalt(l), checkCoordinators(coordinators, status.Lost), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})
@@ -47,9 +47,12 @@ func finding(severity client.Severity, subject, format string, args ...any) clie
 	return client.Finding{Severity: severity, Subject: subject, Message: fmt.Sprintf(format, args...)}
 }
 
-func checkHalt(l *ledger.Ledger) client.Finding {
+func (s *server) checkHalt(l *ledger.Ledger) client.Finding {
 	if halted := l.Pool().Halted; halted != "" {
 		return finding(client.Problem, "ledger", "the pool has halted: %s", halted)
+	}
+	if s.Drill {
+		return finding(client.Warning, "ledger", "this is a drill, and not the pool: what is done here stays here")
 	}
 	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
 }

@@ -78,7 +78,7 @@ func (s *server) ownJob(c *call) (snapshot, error) {
 
 // withReceipt returns the job as an answer. Signing happens here, outside the ledger's lock.
 func (s *server) withReceipt(job snapshot) client.Job {
-	job.view.Receipt = job.receipt.sign(s.SigningKey)
+	job.view.Receipt = s.sign(job.receipt)
 	return job.view
 }
 

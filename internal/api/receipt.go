@@ -57,7 +57,13 @@ func receiptFor(l *ledger.Ledger, j *ledger.Job) receipt {
 	return receipt{l.Pool().Epoch, j.ID(), j.Accepted(), j.Screened(), j.State() == schema.State_STATE_SEALED}
 }
 
-func (r receipt) sign(key ed25519.PrivateKey) string { return signPromise(key, r) }
+// sign returns "" in a drill.
+func (o Options) sign(p promise) string {
+	if o.Drill {
+		return ""
+	}
+	return signPromise(o.SigningKey, p)
+}
 
 func signPromise(key ed25519.PrivateKey, p promise) string {
 	message, _ := binary.Append([]byte(p.context()), binary.BigEndian, p) // it fails only for a type without a fixed size
@@ -106,8 +112,11 @@ func promisesIn(values []string, keys pki.History) (shown []shownPromise) {
 	return shown
 }
 
-// signingKeys are all that have signed for the pool, oldest first.
+// signingKeys are all that have signed the pool's receipts, oldest first.
 func (o Options) signingKeys() pki.History {
+	if o.Drill {
+		return nil
+	}
 	current := pki.Period{Key: hex.EncodeToString(o.SigningKey.Public().(ed25519.PublicKey))}
 	return append(slices.DeleteFunc(slices.Clone(o.Keys), func(p pki.Period) bool { return p.Key == current.Key }), current)
 }
@@ -158,7 +167,7 @@ func (s *server) giveChangeReceipt(c *call) {
 		return changeReceipt{l.Pool().Epoch, l.LastAudit()}, nil
 	})
 	if err == nil && r.Index != 0 {
-		c.response.Header().Set(client.ReceiptHeader, signPromise(s.SigningKey, r))
+		c.response.Header().Set(client.ReceiptHeader, s.sign(r))
 	}
 }
 

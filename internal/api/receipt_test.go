@@ -95,7 +95,7 @@ func TestAPoolThatIsFoundedAgainAnswersForEarlierReceipts(t *testing.T) {
 
 func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	want := receipt{Epoch: 1, Job: 2, Accepted: 3, Screened: 4, Sealed: true}
-	text := want.sign(testKey)
+	text := signPromise(testKey, want)
 	if got, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); !ok || got != want {
 		t.Fatalf("got %+v", got)
 	}
@@ -116,7 +116,7 @@ func TestARetiredKeysReceiptsCountOnlyForEpochsBeforeItsEnd(t *testing.T) {
 	_, newKey, _ := ed25519.GenerateKey(nil)
 	keys := Options{SigningKey: newKey, Keys: pki.History{{Key: fmt.Sprintf("%x", testKey.Public()), Until: time.Unix(2000, 0)}}}.signingKeys()
 	old, forged, change := receipt{Epoch: 1000}, receipt{Epoch: 2001}, changeReceipt{Epoch: 3000}
-	got := promisesIn([]string{old.sign(testKey) + ", " + forged.sign(testKey), signPromise(newKey, change), "junk"}, keys)
+	got := promisesIn([]string{signPromise(testKey, old) + ", " + signPromise(testKey, forged), signPromise(newKey, change), "junk"}, keys)
 	if !slices.Equal(got, []shownPromise{{old, true}, {change, false}}) {
 		t.Errorf("got %+v", got)
 	}
@@ -130,7 +130,7 @@ func accepts(key ed25519.PrivateKey, text string) bool {
 func FuzzCredentials(f *testing.F) {
 	l, issued := ledgerWithJob(f), receipt{Epoch: 1, Job: 2}
 	cookie := session(l, l.Account("operator"), 2000)
-	f.Add(issued.sign(testKey))
+	f.Add(signPromise(testKey, issued))
 	f.Add(cookie)
 	f.Fuzz(func(t *testing.T, text string) {
 		if got, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); ok && got != issued {
@@ -163,10 +163,10 @@ func TestAFloodOfWrongTokensIsRefusedWithoutLockingOutAGoodOne(t *testing.T) {
 
 func BenchmarkReceipt(b *testing.B) {
 	l := ledgerWithJob(b)
-	text := receiptFor(l, l.Job(7)).sign(testKey)
+	text := signPromise(testKey, receiptFor(l, l.Job(7)))
 	b.Run("sign", func(b *testing.B) {
 		for b.Loop() {
-			receiptFor(l, l.Job(7)).sign(testKey)
+			signPromise(testKey, receiptFor(l, l.Job(7)))
 		}
 	})
 	b.Run("check", func(b *testing.B) {

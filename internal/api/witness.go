@@ -85,5 +85,5 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 	case err != nil || own.Index == 0:
 		return "", err
 	}
-	return signPromise(s.SigningKey, own), nil
+	return s.sign(own), nil
 }

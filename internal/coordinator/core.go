@@ -85,6 +85,7 @@ type Core struct {
 	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
+	presumed bool   // as in [replica.Roster]
 	why      string // it waits, as gateways were last told
 	ticks    int
 
@@ -235,7 +236,7 @@ func (c *Core) beginReign() {
 	}
 	c.reign = newReign(c)
 	c.lastTerm = c.reign.term
-	c.members = memberAddresses(c.log.Status())
+	c.members, c.presumed = memberAddresses(c.log.Status()), c.log.Status().Presumed
 	// Before any machine joins, since a later state may have given out the next ids.
 	if c.log.Status().FromCopies && c.ledger.RulesVersion() >= 4 && !c.ledger.Pool().ForgotWorkers {
 		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
@@ -249,7 +250,7 @@ func (c *Core) Tick() {
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
 		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
-			c.members, c.why = members, status.Why
+			c.members, c.presumed, c.why = members, status.Presumed, status.Why
 			for _, l := range c.links {
 				l.frame().Leadership = c.leadership()
 			}

@@ -78,13 +78,16 @@ func (c *Core) leadership() *wire.Leadership {
 	if c.reign == nil {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
-	origin := originOf(c.ledger)
-	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true, Founded: origin.Founded, Epoch: origin.Epoch}
+	origin := originOf(c.ledger, c.presumed)
+	return &wire.Leadership{
+		Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true,
+		Founded: origin.Founded, Epoch: origin.Epoch, Presumed: origin.Presumed,
+	}
 }
 
-func originOf(l *ledger.Ledger) peer.Origin {
+func originOf(l *ledger.Ledger, presumed bool) peer.Origin {
 	pool := l.Pool()
-	return peer.Origin{Founded: pool.FirstEpoch, Epoch: pool.Epoch}
+	return peer.Origin{Founded: pool.FirstEpoch, Epoch: pool.Epoch, Presumed: presumed}
 }
 
 func (c *Core) announceLeadership() {

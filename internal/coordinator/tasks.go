@@ -48,10 +48,11 @@ func (c *Coordinator) Dock() http.Handler { return &c.dock }
 // Greet answers the added keeper with a name.
 func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster {
 	c.core.HearKeeper(name, greeting, time.Now())
-	roster := c.roster()
+	roster, status := c.roster(), c.host.Status()
+	roster.Addresses = memberAddresses(status)
 	// Until it serves, a leader may not know which pool it leads.
 	notServing := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		roster.Origin = originOf(l)
+		roster.Origin = originOf(l, status.Presumed)
 		return nil
 	})
 	roster.Group.Leading = notServing == nil

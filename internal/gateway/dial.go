@@ -95,11 +95,6 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	defer l.close(nil)
 	dialCtx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 	defer cancel()
-	defer func() {
-		if l.conn == nil {
-			g.pool.HearAt(address, nil)
-		}
-	}()
 
 	socket, err := new(net.Dialer).DialContext(dialCtx, "tcp", address)
 	if err != nil {

@@ -111,7 +111,7 @@ func New(config Config) (*Gateway, error) {
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
-	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
+	g.pool = peer.OpenDirectory(config.Identity.PoolName(), config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
 	if err != nil {

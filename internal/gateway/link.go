@@ -114,11 +114,10 @@ func (g *Gateway) readLink(l *link) error {
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
-	origin := peer.Origin{Founded: news.Founded, Epoch: news.Epoch}
+	origin := peer.Origin{Founded: news.Founded, Epoch: news.Epoch, Presumed: news.Presumed}
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
-	g.pool.HearAt(l.address, news.Coordinators)
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
 	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(origin, news.Term) {
 		g.pool.HearFollower(news.Coordinators)
@@ -151,7 +150,7 @@ func (g *Gateway) confirmLeader() {
 func (g *Gateway) followsLaterTerm(origin peer.Origin, term uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.leader != nil && g.leader.term > term && g.leader.link.origin == origin
+	return g.leader != nil && g.leader.term > term && g.leader.link.origin.Epoch == origin.Epoch && g.leader.link.origin.Founded == origin.Founded
 }
 
 // hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.

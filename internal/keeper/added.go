@@ -44,6 +44,8 @@ type Roster struct {
 	Disks []uint64
 	// Origin is set by a leader.
 	Origin peer.Origin
+	// Addresses has those of seats without a disk too, unless it is from an earlier release.
+	Addresses []string
 }
 
 // Check refuses a task that would have a keeper count its majority among other disks than the leader does.
@@ -113,15 +115,14 @@ func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
 	var roster Roster
-	err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster)
-	var addresses []string
+	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster); err != nil {
+		return err
+	}
+	addresses := roster.Addresses
 	for _, member := range roster.Group.Members {
 		addresses = append(addresses, member.Address)
 	}
-	a.pool.HearAt(address, addresses)
-	if err != nil {
-		return err
-	} else if !roster.Group.Leading {
+	if !roster.Group.Leading {
 		a.pool.HearFollower(addresses)
 		return nil
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	Name    string `toml:"name"`
 	Data    string `toml:"data" comment:"The data folder. A relative path starts from this file."`
 	Monitor string `toml:"monitor" comment:"Serves /metrics, /healthz and /readyz in plain HTTP, to anyone. Empty turns it off."`
+	// Drill sets the node apart from the pool whose keys it has. See [pki.Identity.JoinDrill].
+	Drill bool `toml:"drill,omitempty"`
 
 	Coordinators map[string]string  `toml:"coordinators" comment:"Where to look for the pool. It tells of later changes by itself."`
 	Coordinator  *CoordinatorConfig `toml:"coordinator,omitempty"`

@@ -7,12 +7,10 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
@@ -28,9 +26,8 @@ func (s *server) startCoordinator() error {
 	if err != nil {
 		return err
 	}
-	// A coordinator holds the authority's key, so it needs no certificate on disk.
-	identity, err := authority.NewIdentity(pki.Coordinator, s.config.Name)
-	if err != nil {
+	identity, err := s.config.coordinatorIdentity(authority)
+	if err = cmp.Or(err, s.config.markDrill()); err != nil {
 		return err
 	}
 	member := s.config.replica(s.log)
@@ -38,7 +35,7 @@ func (s *server) startCoordinator() error {
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
 		member.Sizes = replica.SizesKeeping(mib << 20)
 	}
-	s.config.remember(&member, authority.FirstPin(), s.log)
+	s.config.remember(&member, identity.PoolName(), s.log)
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
@@ -62,7 +59,9 @@ func (s *server) startCoordinator() error {
 	})
 
 	callers := newCallers(s.config.Name, authority)
-	public, witnesses := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, NodeKeys: callers.list, Logger: s.log})
+	public, witnesses := api.New(s.ctx, c, api.Options{
+		SigningKey: authority.SigningKey, Keys: authority.History, Drill: s.config.Drill, NodeKeys: callers.list, Logger: s.log,
+	})
 	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
 	s.parts.Go(func() error { defer closeTally(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
@@ -110,29 +109,6 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 			nodes.ServeHTTP(w, r)
 		}
 	})
-}
-
-// Restore fills a stopped coordinator's empty data folder from a backup file,
-// or from a surviving data folder. The pool's other coordinators, as its
-// settings list them, must start empty.
-func Restore(config *Config, from string) error {
-	if config.Coordinator == nil {
-		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
-	}
-	member := config.replica(nil)
-	if err := replica.BeginRestore(member); err != nil {
-		return err
-	}
-	authority, err := pki.LoadAuthority(config.dir)
-	if err != nil {
-		return err
-	}
-	if err := backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from); err != nil {
-		return err
-	}
-	// Otherwise it could wait for former members. If this fails, it says which files to delete then.
-	_ = writeMembers(filepath.Join(config.dir, membersFile), authority.FirstPin(), config.Coordinators)
-	return nil
 }
 
 // withTunnels lets clients reach the API either as a gateway's requests, or through a tunnel that it cannot read.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
-	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
@@ -21,7 +20,7 @@ const (
 )
 
 func (s *server) startGateway() error {
-	identity, err := pki.LoadIdentity(s.config.dir)
+	identity, err := s.config.loadIdentity()
 	if err != nil {
 		return err
 	}

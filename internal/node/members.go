@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
@@ -25,21 +24,22 @@ const (
 )
 
 type memberList struct {
-	Pool         pki.Pin           `toml:"pool" comment:"A pool with other keys ignores this file."`
+	Pool         string            `toml:"pool" comment:"A pool with other keys ignores this file."`
+	RestoredAt   int64             `toml:"restored_at,omitempty" comment:"It joins no pool from before this restore."`
 	Coordinators map[string]string `toml:"coordinators" comment:"Written by tidepool. It keeps an emptied coordinator from founding a second pool."`
 }
 
-func (c *Config) readMembers(file string, pool pki.Pin) (map[string]string, error) {
+func (c *Config) readMembers(file, pool string) (replica.Note, error) {
 	var list memberList
 	err := tomltext.ReadFile(filepath.Join(c.dir, file), &list)
 	if err == nil && list.Pool != "" && list.Pool != pool {
-		return nil, os.ErrNotExist
+		return replica.Note{}, os.ErrNotExist
 	}
-	return list.Coordinators, err
+	return replica.Note{Members: list.Coordinators, RestoredAt: list.RestoredAt}, err
 }
 
-func writeMembers(path string, pool pki.Pin, members map[string]string) error {
-	return tomltext.WriteFile(path, memberList{pool, members}, 0o644)
+func writeMembers(path, pool string, note replica.Note) error {
+	return tomltext.WriteFile(path, memberList{pool, note.RestoredAt, note.Members}, 0o644)
 }
 
 // addresses returns where a gateway or a keeper first looks for the pool. Only node.toml counts, so that editing it sets a copy apart.
@@ -47,12 +47,12 @@ func (c *Config) addresses() []string { return slices.Collect(maps.Values(c.Coor
 
 // remember tells a member what is known of its pool outside its data folder, and has it keep that up to date.
 // A note that cannot be read still shows that there is a pool.
-func (c *Config) remember(member *replica.Config, pool pki.Pin, logger *slog.Logger) {
+func (c *Config) remember(member *replica.Config, pool string, logger *slog.Logger) {
 	member.Others = map[string]string{}
 	added, _ := c.readMembers(addedFile, pool)
 	noted, err := c.readMembers(membersFile, pool)
-	for _, note := range []map[string]string{added, noted} {
-		// With another address of its own, this may be a copy of the folder for a drill. It must not take a seat in the real pool.
+	for _, note := range []map[string]string{added.Members, noted.Members} {
+		// With another address of its own, this may be a copy of the folder on another host. It must not take a seat in the real pool.
 		ours := note[c.Name] == c.Coordinators[c.Name]
 		for name, address := range note {
 			if ours {
@@ -62,20 +62,20 @@ func (c *Config) remember(member *replica.Config, pool pki.Pin, logger *slog.Log
 			}
 		}
 	}
-	member.Members = slices.Sorted(maps.Keys(noted))
+	member.Noted = noted
 	path := filepath.Join(c.dir, membersFile)
 	if !errors.Is(err, os.ErrNotExist) {
 		member.Founded = fmt.Sprintf("%s shows that there is one", path)
 	}
-	member.OnMembers = func(members map[string]string) {
-		if maps.Equal(members, noted) {
+	member.OnNote = func(note replica.Note) {
+		if maps.Equal(note.Members, noted.Members) && note.RestoredAt == noted.RestoredAt {
 			return
 		}
-		if err := writeMembers(path, pool, members); err != nil {
+		if err := writeMembers(path, pool, note); err != nil {
 			logger.Warn("cannot note the pool's members: let the coordinator write to its settings' folder", "error", err)
 			return
 		}
-		noted = members
+		noted = note
 	}
 }
 
@@ -95,8 +95,9 @@ func (c *Config) openTally(member *replica.Config, logger *slog.Logger) (closeTa
 
 // tellOfAdded brings the operator's copies of older coordinators' folders up to date.
 func (p *Plan) tellOfAdded(older []Host) (err error) {
+	pool, note := string(p.authority.FirstPin()), replica.Note{Members: p.addresses()}
 	for _, host := range older {
-		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), p.authority.FirstPin(), p.addresses()); !errors.Is(written, os.ErrNotExist) {
+		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), pool, note); !errors.Is(written, os.ErrNotExist) {
 			err = errors.Join(err, written) // a retired host's folder may have been deleted
 		}
 	}

@@ -26,6 +26,8 @@ type Origin struct {
 	Founded uint64
 	// Epoch is later if an operator has since restored the pool, or given it a new one. A leader of those releases gives none.
 	Epoch uint64
+	// Presumed says that no operator has told the last restore to leave out coordinators.
+	Presumed bool
 }
 
 // adopted returns the epoch if an operator has chosen it, and otherwise zero.
@@ -51,11 +53,8 @@ type Directory struct {
 	learnt []string
 	// founded is that of the last leader, and adopted the latest of any.
 	founded, adopted uint64
-	// roster has the addresses that the last leader gave. ledAsConfigured says that the configured ones were then the same as now.
-	roster          []string
-	ledAsConfigured bool
-	// answers has what was last heard at each address.
-	answers map[string][]string
+	// roster has the addresses that the last leader gave.
+	roster []string
 	// receipts has the newest that a leader gave, or at first the one of each folder.
 	receipts []string
 }
@@ -64,18 +63,16 @@ type Directory struct {
 // keys is a word for the pool's, so that what was noted of a pool with others does not count.
 func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs ...string) *Directory {
 	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string][]string{}, founded: math.MaxUint64}
-	d.answers = map[string][]string{}
 	for _, dir := range dirs {
 		if dir == "" {
 			continue
 		}
 		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
-		var noted, settings string
+		var noted string
 		var founded, adopted uint64
 		words := readWords(filepath.Join(dir, originFile))
-		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted, &settings); err == nil && noted == keys {
+		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted); err == nil && noted == keys {
 			d.founded, d.adopted, d.receipts = min(d.founded, founded), max(d.adopted, adopted), union(d.receipts, words[min(read, len(words)):])
-			d.ledAsConfigured = d.ledAsConfigured || settings == wordFor(configured)
 		}
 	}
 	d.roster = d.learnt
@@ -104,6 +101,8 @@ var (
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
 		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them. " +
 		"If it was restored last, its host's clock was behind that of the restore before: set the clock, and restore it again")
+	errLeavesOut = errors.New("a coordinator leads a restored copy that leaves out coordinators which the pool has had, and may be a drill: " +
+		"if it is the pool, delete " + addressesFile + " in the settings' and data folders of this node, and restart it")
 )
 
 // Check says why the leader of such a pool may not be followed, if so.
@@ -115,8 +114,8 @@ func (d *Directory) Check(addresses []string, origin Origin) error {
 		return errSecondPool
 	case origin.Epoch != 0 && origin.Epoch < d.adopted:
 		return errReplacedPool
-	case origin.adopted() > d.adopted && !overlap(addresses, d.roster):
-		return d.checkStranger(addresses)
+	case origin.Presumed && origin.adopted() > d.adopted && slices.ContainsFunc(d.roster, func(known string) bool { return !slices.Contains(addresses, known) }):
+		return errLeavesOut
 	}
 	return nil
 }
@@ -138,7 +137,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	addresses = union(addresses, nil)
 	d.mu.Lock()
 	d.learnt, d.founded, d.adopted = addresses, origin.Founded, max(d.adopted, origin.adopted())
-	d.roster, d.ledAsConfigured = addresses, true
+	d.roster = addresses
 	d.mu.Unlock()
 	d.saveOrigin()
 	d.save(addressesFile, addresses)
@@ -147,7 +146,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 
 func (d *Directory) saveOrigin() {
 	d.mu.Lock()
-	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted), wordFor(d.configured)}, d.receipts...)
+	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted)}, d.receipts...)
 	d.mu.Unlock()
 	d.save(originFile, words)
 }

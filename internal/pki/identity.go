@@ -28,6 +28,7 @@ type Identity struct {
 	authority *x509.Certificate
 	chain     []*x509.Certificate
 	key       *ecdsa.PrivateKey
+	drill     bool
 	current   atomic.Pointer[tls.Certificate]
 }
 
@@ -78,8 +79,10 @@ func (id *Identity) MutualTLS() *tls.Config {
 	config, pin := id.PublicTLS(), id.Pin()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := pin.verify(state.PeerCertificates)
-		return err
+		if _, err := pin.verify(state.PeerCertificates); err != nil {
+			return err
+		}
+		return id.checkDrill(state.PeerCertificates[0])
 	}
 	return config
 }
@@ -92,6 +95,13 @@ func (id *Identity) DialKeeperTLS() *tls.Config { return id.dialTLS(Coordinator,
 
 func (id *Identity) dialTLS(roles ...Role) *tls.Config {
 	config := Follow(id.Pin(), nil).dialTLS(roles...)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return err
+		}
+		return id.checkDrill(state.PeerCertificates[0])
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
 	return config
 }

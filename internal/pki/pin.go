@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -88,12 +89,15 @@ type Peer struct {
 	Name    string
 	Role    Role
 	Expires time.Time
+	// Drill is set for a coordinator from [Authority.NewDrillCoordinator].
+	Drill bool
 }
 
 func peerOf(leaf *x509.Certificate) Peer {
 	peer := Peer{Name: leaf.Subject.CommonName, Expires: leaf.NotAfter}
 	if units := leaf.Subject.OrganizationalUnit; len(units) == 1 {
-		peer.Role = Role(units[0])
+		role, drill := strings.CutPrefix(units[0], drillPrefix)
+		peer.Role, peer.Drill = Role(role), drill
 	}
 	return peer
 }

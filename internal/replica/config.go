@@ -23,12 +23,12 @@ type Config struct {
 	Peers map[string]string
 	// Others are coordinators that may have joined since. They are asked too, unless their address is empty, and no group is founded unless they are up and empty.
 	Others map[string]string
-	// Members are those that OnMembers last got. A copy of the folder that lacks one of them is not taken as moved.
-	Members []string
+	// Noted is what OnNote last got. A copy of the folder that lacks one of its members is not taken as moved.
+	Noted Note
 	// Founded, if not empty, says how the coordinator knows that its group exists. It then founds none.
 	Founded string
-	// OnMembers, if set, gets the members' addresses by name once the group has committed anything, and after each change. It may block.
-	OnMembers func(map[string]string)
+	// OnNote, if set, is called once the group has committed anything, and after each change of its members. It may block.
+	OnNote func(Note)
 	// Tally, if set, lets the member find out that its folder has gone back in time.
 	Tally TallyFile
 	Dir   string
@@ -44,12 +44,22 @@ type Config struct {
 	Incomplete func() bool
 	// Reached, if set, reports whether this member, leading or not, is linked to a client and to all else that it needs to serve one. It must not block.
 	Reached func() bool
+	// Replaces is an operator's word that a restore may leave out coordinators of the group.
+	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.
 	Patience time.Duration
 	// Sizes are for tests, which want to see much happen with little data.
 	Sizes Sizes
+}
+
+// A Note is what a member keeps of its group outside its folder.
+type Note struct {
+	// Members are addresses, by name.
+	Members map[string]string
+	// RestoredAt is as in [Roster].
+	RestoredAt int64
 }
 
 // Sizes bound the log on disk and in memory.

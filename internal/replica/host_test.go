@@ -183,6 +183,7 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	if err := Salvage(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
 		t.Errorf("from an empty folder: %v", err)
 	}
+	last.cfg.Replaces = true
 	must(t, Salvage(last.cfg, survivor, numbered(1000, 16)))
 	g.acknowledged[1000] = 16
 	g.start(g.members...)

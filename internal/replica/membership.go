@@ -132,6 +132,7 @@ func (n *Node) nextRoster() *Roster {
 		request := o.requests[0]
 		next, err := request.step(r)
 		if next != nil {
+			next.Presumed = false
 			return next
 		}
 		if err != nil {

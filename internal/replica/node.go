@@ -77,7 +77,7 @@ type Node struct {
 	marks      []Mark
 	marksDirty bool
 	newest     Roster       // the newest heard of, which may be ahead of applied.Roster
-	told       wal.Position // of the roster that Config.OnMembers last got
+	told       wal.Position // of the roster that Config.OnNote last got
 
 	// Raft, which runs only while the disk is fit.
 	raft         *raft.RawNode

@@ -86,15 +86,12 @@ func (n *Node) learnRoster(r Roster) {
 // tellMembers waits for a commit, since a group without one may yet prove stillborn, and be founded again.
 // A disk in doubt may know less than was told before.
 func (n *Node) tellMembers() {
-	if n.cfg.OnMembers == nil || n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
+	if n.cfg.OnNote == nil || n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
 		return
 	}
 	n.told = n.newest.At
-	members := map[string]string{}
-	for _, s := range n.newest.Seats {
-		members[s.Name] = s.Address
-	}
-	n.addChore(func() error { n.cfg.OnMembers(members); return nil })
+	note := Note{n.newest.addresses(), n.newest.RestoredAt}
+	n.addChore(func() error { n.cfg.OnNote(note); return nil })
 }
 
 func (n *Node) stamp() Stamp {
@@ -129,7 +126,7 @@ func (n *Node) greet(p *peer) {
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}
-	if n.mayJoin(p.group) {
+	if n.mayJoin(p) {
 		m.Hello.Joining = n.wantedID()
 	}
 	for _, address := range n.addressesOf(p) {

@@ -77,7 +77,21 @@ func (n *Node) wantedID() uint64 {
 }
 
 // mayJoin keeps another pool's leader from emptying a disk that holds anything.
-func (n *Node) mayJoin(group uint64) bool { return group == n.state.Group || n.state.neverLed() }
+func (n *Node) mayJoin(p *peer) bool {
+	return p.group == n.state.Group || n.state.neverLed() && n.whyShunned(p) == ""
+}
+
+// whyShunned says why the member's note shows that a peer's group is not the pool, if it does.
+func (n *Node) whyShunned(p *peer) string {
+	switch roster := p.hello.Roster; {
+	case p.group == 0 || p.group == n.state.Group:
+	case roster.RestoredAt < n.cfg.Noted.RestoredAt:
+		return "belongs to the pool as it was before a restore: to go back to that, delete members.toml here, and restart"
+	case roster.Presumed && roster.lacks(n.cfg.Noted.Members) != "":
+		return "belongs to a restored copy without " + roster.lacks(n.cfg.Noted.Members) + ": if that is the pool, delete members.toml here, and restart"
+	}
+	return ""
+}
 
 // recover takes the next step toward being a trusted member, if the peers allow one.
 func (n *Node) recover() {
@@ -97,7 +111,7 @@ func (n *Node) recover() {
 		return
 	}
 	for _, p := range n.peers {
-		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && n.forkWith(p) == 0 && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
+		if n.present(p) && p.group != 0 && n.mayJoin(p) && n.forkWith(p) == 0 && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
 			n.enter(p.group, p.hello.Roster, n.wantedID())
 			return
 		}
@@ -191,7 +205,7 @@ func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
-	names := slices.Clone(n.cfg.Members)
+	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
 	if len(names) == 0 && n.alone() {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
 			_, earlier := n.cfg.Peers[name]

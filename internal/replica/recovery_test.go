@@ -317,7 +317,7 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 
 func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 	t.Parallel()
-	for size, noted := range map[int][]string{1: {"c1"}, 3: nil} {
+	for size, noted := range map[int]map[string]string{1: {"c1": "its address"}, 3: nil} {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {
 			g := startGroup(t, size)
 			g.stop(g.members...)
@@ -327,7 +327,7 @@ func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 				retired[m.cfg.Name] = m.cfg.Address
 			}
 			for _, m := range g.members[:size] {
-				m.cfg.Others, m.cfg.Members = retired, noted
+				m.cfg.Others, m.cfg.Noted.Members = retired, noted
 				copyOf(t, m)()
 			}
 			g.start(g.members[:size]...)

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -145,7 +147,9 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 		Group: newID(random), ID: newID(random), Store: newID(random), AdmittedAt: at.Applied.Index,
 		Term: at.Applied.Term, Commit: at.Applied.Index,
 	}
-	at.Roster = c.restoredRoster(at.Applied, s.ID)
+	if at.Roster, err = c.restoredRoster(at, s.ID); err != nil {
+		return err
+	}
 	if err = c.restoreStore(s.Store, at, chunks); err == nil && c.RestoreRest != nil {
 		err = c.RestoreRest()
 	}
@@ -155,7 +159,13 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {
 		return err
 	}
-	return c.unmarkRestoring()
+	if err := c.unmarkRestoring(); err != nil {
+		return err
+	}
+	if c.OnNote != nil { // or it could wait for former members
+		c.OnNote(Note{at.Roster.addresses(), at.Roster.RestoredAt})
+	}
+	return nil
 }
 
 // restoringFile is in a folder from before a restore's first record until after its
@@ -203,15 +213,24 @@ func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
 	return log.Append(entries, encodeState(s, nil))
 }
 
-func (c Config) restoredRoster(at wal.Position, id uint64) Roster {
-	roster := Roster{At: at, KnownIn: at.Term}.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
+// ErrLeavesOut means that a restore lacks both some of the group's coordinators and [Config.Replaces]. The group may be running on those.
+var ErrLeavesOut = errors.New("the restore leaves out coordinators that the pool has had")
+
+func (c Config) restoredRoster(from checkpoint, id uint64) (Roster, error) {
+	roster := Roster{
+		At: from.Applied, KnownIn: from.Applied.Term, Presumed: !c.Replaces,
+		RestoredAt: max(time.Now().Unix(), from.Roster.RestoredAt+1, c.Noted.RestoredAt+1),
+	}.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
 	for name, address := range c.Peers {
 		if name != c.Name {
 			roster = roster.withSeat(Seat{Name: name, Address: address})
 			roster.Restored = true
 		}
 	}
-	return roster
+	if lacking := cmp.Or(roster.lacks(c.Noted.Members), roster.lacks(from.Roster.addresses())); roster.Presumed && lacking != "" {
+		return Roster{}, fmt.Errorf("%w (%s)", ErrLeavesOut, lacking)
+	}
+	return roster, nil
 }
 
 func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader) error {

@@ -20,6 +20,11 @@ type Roster struct {
 	Seats   []Seat `json:"seats"` // by name
 	// Restored holds back a restored group until a majority of its seats vote.
 	Restored bool `json:"restored,omitempty"`
+	// RestoredAt orders the groups of one pool. It is the Unix time of the restore that made this one, or zero.
+	RestoredAt int64 `json:"restored_at,omitempty"`
+	// Presumed says that the restore was taken for the pool's own only because it left out no coordinator that
+	// it knew of. Whoever knows of another must not take it so. It ends with an operator's change of the roster.
+	Presumed bool `json:"presumed,omitempty"`
 }
 
 // A Seat is one coordinator's place, and the ids of the disks that fill it.
@@ -55,6 +60,27 @@ func (r Roster) seatOf(id uint64) Seat {
 }
 
 func (r Roster) holds(id uint64) bool { return r.seatOf(id).Name != "" }
+
+// addresses returns the seats', by name.
+func (r Roster) addresses() map[string]string {
+	addresses := map[string]string{}
+	for _, s := range r.Seats {
+		addresses[s.Name] = s.Address
+	}
+	return addresses
+}
+
+// lacks lists those of some coordinators that have no seat at their address, or returns "".
+func (r Roster) lacks(addresses map[string]string) string {
+	var lacking []string
+	for name, address := range addresses {
+		if i := r.find(name); i < 0 || r.Seats[i].Address != address {
+			lacking = append(lacking, name+" at "+address)
+		}
+	}
+	slices.Sort(lacking)
+	return strings.Join(lacking, ", ")
+}
 
 func (r Roster) joint() bool {
 	return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Outgoing != 0 })

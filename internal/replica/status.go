@@ -54,6 +54,8 @@ type Status struct {
 	Cramped bool `json:"cramped,omitempty"`
 	// FromCopies says that since this member started, the group has gone on from copies of its disks, which may be old.
 	FromCopies bool `json:"from_copies,omitempty"`
+	// Presumed is as in [Roster].
+	Presumed bool `json:"presumed,omitempty"`
 	// Doubted is as in [Node.Doubted].
 	Doubted bool `json:"doubted,omitempty"`
 	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
@@ -71,7 +73,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Presumed: n.newest.Presumed,
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
@@ -128,7 +130,7 @@ func (n *Node) leaderPeer() *peer {
 		return n.peerWithID(n.election.leader)
 	}
 	for _, p := range n.peers {
-		if n.present(p) && p.hello.Leads && n.mayJoin(p.group) {
+		if n.present(p) && p.hello.Leads && n.mayJoin(p) {
 			return p
 		}
 	}
@@ -175,6 +177,8 @@ func (n *Node) aboutPeers() string {
 			notes = append(notes, p.name+" is silent")
 		case !n.present(p):
 			notes = append(notes, p.name+" does not hear it")
+		case n.raft == nil && n.whyShunned(p) != "":
+			notes = append(notes, p.name+" "+n.whyShunned(p))
 		case p.hello.Witness:
 			notes = append(notes, p.name+" keeps its disk, and does not vote")
 		case p.hello.Standing == Fit && n.forkWith(p) != 0:

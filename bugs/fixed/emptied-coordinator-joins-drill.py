@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A working pool is restored onto three new hosts, in the order of docs/operating.md: the new list goes into the gateway's file,
-the gateway is restarted, the old coordinators are stopped, and the backup is restored. The restored pool should serve.
-With --control the gateway is restarted only after the old coordinators were stopped.
-Usage: restore-in-the-guides-order-is-refused.py BINARIES [--control]"""
+"""c3 was replaced by c4. A restore drill runs on two hosts: a new one, and the retired one, from the operator's copies of the folders.
+The live c2's data folder is then emptied, as the guide says for a damaged disk. It should rejoin the live pool.
+With --control the drill does not use the retired host's address. With --three, the drill's third coordinator runs too.
+Usage: emptied-coordinator-joins-drill.py BINARIES [--control]"""
 import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, time
 from collections.abc import Callable
 from pathlib import Path
@@ -164,27 +164,57 @@ def list_coordinators(host: str, addresses: dict[str, str]) -> None:
     path.write_text(re.sub(r"\[coordinators\]\n.*?\n\n", f"[coordinators]\n{rows}\n", path.read_text(), flags=re.S))
 
 
-OLD, NEW = ["c1", "c2", "c3"], ["c4", "c5", "c6"]
-must("init", POOL, "--coordinator", hosts(*OLD), "--gateway", hosts("g1"))
-start(*OLD, "g1")
+def drill(restorer: str, *others: str) -> None:
+    """Tries the restore as it is, and if that is refused, does as the refusal says."""
+    restore = ["restore", "pool.backup", "--config", etc(restorer), "--data", data(restorer)]
+    if "drill = true" in call(*restore).get("error", ""):
+        for host in restorer, *others:
+            (etc(host) / "node.toml").write_text("drill = true\n" + (etc(host) / "node.toml").read_text())
+        must(*restore)
+
+
+FIRST = ["c1", "c2", "c3"]
+must("init", POOL, "--coordinator", hosts(*FIRST), "--gateway", hosts("g1"))
+start(*FIRST, "g1")
 need(all_up(3), "the pool did not start")
+must("add-host", POOL, "--coordinator", hosts("c4"))
+start("c4")
+must("pool", "replace-coordinator", "c3", "c4", address("c4"))
+stop("c3")
+need(all_up(3), "c3 was not replaced")
+must("account", "add", "analyst", "-o", POOL / "analyst.toml")
+volunteers(3)
 must("backup", "pool.backup")
-for host in NEW:
-    must("add-host", POOL, "--coordinator", hosts(host))
-for host in [*NEW, "g1"]:
-    list_coordinators(host, {name: address(name) for name in NEW})
-for host in OLD if CONTROL else []:
-    stop(host)
-stop("g1")
-start("g1")
+job = must("submit", job_file("after-backup"), "--wait", who="analyst")["job"]
+epoch = must("pool", "status")["epoch"]
+
+if not CONTROL:
+    PORTS["c3-drill"] = PORTS["c3"]
+DRILL = {name: address(f"{name}-drill") for name in FIRST}
+for name in FIRST:
+    list_coordinators(f"{name}-drill", DRILL)
+    settings = etc(f"{name}-drill") / "node.toml"
+    settings.write_text(settings.read_text().replace(address(name), DRILL[name]).replace(f":{PORTS[name] + 10000}", f":{PORTS[name + '-drill'] + 10000}"))
+    (etc(f"{name}-drill") / "added.toml").unlink()  # so nothing in the drill names a live host
+drill("c1-drill", "c2-drill", "c3-drill")
+start("c1-drill", "c3-drill", *(["c2-drill"] if "--three" in sys.argv else []))
+need(until(30, lambda: readyz("c1-drill")[0] == readyz("c3-drill")[0] == 200), "the drill did not start")
 time.sleep(3)
-for host in [] if CONTROL else OLD:
-    stop(host)
-must("restore", "pool.backup", "--config", etc("c4"), "--data", data("c4"))
-start(*NEW)
-need(until(40, lambda: all(readyz(host)[0] == 200 for host in NEW)), f"the restored pool did not start: {[readyz(host) for host in NEW]}")
-if not all_up(3, 20):
-    stop("g1")
-    start("g1")
-    verdict(all_up(3, 10), f"after one more restart of the gateway: {call('pool', 'status').get('error')}")
-verdict(True, "the restored pool serves")
+need(must("pool", "status")["epoch"] == epoch, "the gateway took the drill at once")
+
+for attempt in range(1, 13):  # which pool it hears first is a race
+    stop("c2")
+    shutil.rmtree(data("c2"))
+    start("c2")
+    if not until(25, lambda: readyz("c2")[0] == 200):
+        verdict(False, f"try {attempt}: the emptied c2 does not rejoin: {readyz('c2')[1]}")
+    if until(3, lambda: call("pool", "status").get("epoch", epoch) != epoch):
+        print(f"try {attempt}: c2 joined the drill, and the gateway followed it:", [(m["name"], m["address"]) for m in members()])
+        gone = call("status", job, who="analyst").get("error")
+        print("the drill confirms a new job:", call("submit", job_file("next", seed=2), who="analyst").get("job"))
+        for name in [name for name in RUNNING if name.endswith("-drill")]:
+            stop(name)
+        time.sleep(8)
+        print("with the drill stopped:", call("pool", "status").get("error"))
+        verdict(False, f"the live pool's sealed job is gone, with no halt: {gone!r}")
+verdict(all_up(3) and must("status", job, who="analyst")["state"] == "sealed", "c2 rejoined the live pool each time")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Spare gateways are stopped while c3 is replaced by c4. A restore drill then runs at the retired host's address, which
-docs/storage.md#founding allows for. The spares are started again, with unchanged settings, and should come back to the live pool.
-With --control they are stopped only after c3 was replaced.
-Usage: stopped-gateway-follows-drill.py BINARIES [--control]"""
+"""A working pool is restored onto three new hosts, in the order of docs/operating.md: the new list goes into the gateway's file,
+the gateway is restarted, the old coordinators are stopped, and the backup is restored. The restored pool should serve.
+With --control the gateway is restarted only after the old coordinators were stopped.
+Usage: restore-in-the-guides-order-is-refused.py BINARIES [--control]"""
 import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, time
 from collections.abc import Callable
 from pathlib import Path
@@ -164,63 +164,27 @@ def list_coordinators(host: str, addresses: dict[str, str]) -> None:
     path.write_text(re.sub(r"\[coordinators\]\n.*?\n\n", f"[coordinators]\n{rows}\n", path.read_text(), flags=re.S))
 
 
-FIRST, SPARES = ["c1", "c2", "c3"], [f"g{i}" for i in range(2, 10)]  # which leader each hears first is a race
-must("init", POOL, "--coordinator", hosts(*FIRST), "--gateway", hosts("g1", *SPARES))
-start(*FIRST, "g1", *SPARES)
-need(all_up(3) and until(30, lambda: all(readyz(g)[0] == 200 for g in SPARES)), "the pool did not start")
-must("account", "add", "analyst", "-o", POOL / "analyst.toml")
-for spare in [] if CONTROL else SPARES:
-    stop(spare)
-must("add-host", POOL, "--coordinator", hosts("c4"))
-start("c4")
-must("pool", "replace-coordinator", "c3", "c4", address("c4"))
-stop("c3")
-need(all_up(3), "c3 was not replaced")
-time.sleep(3)
-for spare in SPARES if CONTROL else []:
-    stop(spare)
-
-
-def through(gateway: str, who: str) -> None:
-    """Leaves one gateway in a config, as a DNS name or a balancer would choose."""
-    path = POOL / f"{who}.toml"
-    path.write_text(re.sub(r"(?m)^(gateways?) = \[.*?\]", rf"\1 = ['{address(gateway)}']", path.read_text()))
-    need(address(gateway) in path.read_text(), "the config has no list of gateways")
-
-
-through("g1", "operator")
-through("g1", "analyst")
-shutil.copy(POOL / "operator.toml", POOL / "probe.toml")
-volunteers(3)
+OLD, NEW = ["c1", "c2", "c3"], ["c4", "c5", "c6"]
+must("init", POOL, "--coordinator", hosts(*OLD), "--gateway", hosts("g1"))
+start(*OLD, "g1")
+need(all_up(3), "the pool did not start")
 must("backup", "pool.backup")
-job = must("submit", job_file("after-backup"), "--wait", who="analyst")["job"]
-epoch = must("pool", "status")["epoch"]
-
-list_coordinators("c3-drill", {"c3": address("c3")})
-(etc("c3-drill") / "added.toml").unlink()
-must("restore", "pool.backup", "--config", etc("c3-drill"), "--data", data("c3-drill"))
-start("c3-drill")
-need(until(20, lambda: readyz("c3")[0] == 200), "the drill did not start")
+for host in NEW:
+    must("add-host", POOL, "--coordinator", hosts(host))
+for host in [*NEW, "g1"]:
+    list_coordinators(host, {name: address(name) for name in NEW})
+for host in OLD if CONTROL else []:
+    stop(host)
+stop("g1")
+start("g1")
 time.sleep(3)
-need(must("pool", "status")["epoch"] == epoch, "the running gateway took the drill")
-
-misled = []
-for spare in SPARES:
-    start(spare)
-    need(until(20, lambda: readyz(spare)[0] == 200), f"{spare} did not start")
-    time.sleep(1)
-    through(spare, "probe")
-    if must("pool", "status", who="probe")["epoch"] != epoch:
-        misled.append(spare)
-if not misled:
-    verdict(must("status", job, who="analyst")["state"] == "sealed", "every gateway came back to the live pool")
-print(f"{misled} of {len(SPARES)} serve the drill")
-through(misled[0], "analyst")
-print("the live pool's sealed job:", call("status", job, who="analyst").get("error"))
-print("a new job is confirmed by the drill:", call("submit", job_file("next", seed=2), who="analyst").get("job"))
-stop("c3-drill")
-time.sleep(8)
-print(f"with the drill stopped, {misled[0]} says:", readyz(misled[0]))
-through("g1", "analyst")
-print("the analyst, through g1:", call("status", job, who="analyst").get("error"))
-verdict(False, f"a gateway left the live pool for a drill. The live pool's halt: {call('pool', 'status').get('halted')!r}")
+for host in [] if CONTROL else OLD:
+    stop(host)
+must("restore", "pool.backup", "--replace-pool", "--config", etc("c4"), "--data", data("c4"))
+start(*NEW)
+need(until(40, lambda: all(readyz(host)[0] == 200 for host in NEW)), f"the restored pool did not start: {[readyz(host) for host in NEW]}")
+if not all_up(3, 20):
+    stop("g1")
+    start("g1")
+    verdict(all_up(3, 10), f"after one more restart of the gateway: {call('pool', 'status').get('error')}")
+verdict(True, "the restored pool serves")

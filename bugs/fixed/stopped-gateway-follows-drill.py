@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""c3 was replaced by c4. A restore drill runs on two hosts: a new one, and the retired one, from the operator's copies of the folders.
-The live c2's data folder is then emptied, as the guide says for a damaged disk. It should rejoin the live pool.
-With --control the drill does not use the retired host's address. With --three, the drill's third coordinator runs too.
-Usage: emptied-coordinator-joins-drill.py BINARIES [--control]"""
+"""Spare gateways are stopped while c3 is replaced by c4. A restore drill then runs at the retired host's address.
+The spares are started again, with unchanged settings, and should come back to the live pool.
+With --control they are stopped only after c3 was replaced.
+Usage: stopped-gateway-follows-drill.py BINARIES [--control]"""
 import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, time
 from collections.abc import Callable
 from pathlib import Path
@@ -164,48 +164,72 @@ def list_coordinators(host: str, addresses: dict[str, str]) -> None:
     path.write_text(re.sub(r"\[coordinators\]\n.*?\n\n", f"[coordinators]\n{rows}\n", path.read_text(), flags=re.S))
 
 
-FIRST = ["c1", "c2", "c3"]
-must("init", POOL, "--coordinator", hosts(*FIRST), "--gateway", hosts("g1"))
-start(*FIRST, "g1")
-need(all_up(3), "the pool did not start")
+def drill(restorer: str, *others: str) -> None:
+    """Tries the restore as it is, and if that is refused, does as the refusal says."""
+    restore = ["restore", "pool.backup", "--config", etc(restorer), "--data", data(restorer)]
+    if "drill = true" in call(*restore).get("error", ""):
+        for host in restorer, *others:
+            (etc(host) / "node.toml").write_text("drill = true\n" + (etc(host) / "node.toml").read_text())
+        must(*restore)
+
+
+FIRST, SPARES = ["c1", "c2", "c3"], [f"g{i}" for i in range(2, 10)]  # which leader each hears first is a race
+must("init", POOL, "--coordinator", hosts(*FIRST), "--gateway", hosts("g1", *SPARES))
+start(*FIRST, "g1", *SPARES)
+need(all_up(3) and until(30, lambda: all(readyz(g)[0] == 200 for g in SPARES)), "the pool did not start")
+must("account", "add", "analyst", "-o", POOL / "analyst.toml")
+for spare in [] if CONTROL else SPARES:
+    stop(spare)
 must("add-host", POOL, "--coordinator", hosts("c4"))
 start("c4")
 must("pool", "replace-coordinator", "c3", "c4", address("c4"))
 stop("c3")
 need(all_up(3), "c3 was not replaced")
-must("account", "add", "analyst", "-o", POOL / "analyst.toml")
+time.sleep(3)
+for spare in SPARES if CONTROL else []:
+    stop(spare)
+
+
+def through(gateway: str, who: str) -> None:
+    """Leaves one gateway in a config, as a DNS name or a balancer would choose."""
+    path = POOL / f"{who}.toml"
+    path.write_text(re.sub(r"(?m)^(gateways?) = \[.*?\]", rf"\1 = ['{address(gateway)}']", path.read_text()))
+    need(address(gateway) in path.read_text(), "the config has no list of gateways")
+
+
+through("g1", "operator")
+through("g1", "analyst")
+shutil.copy(POOL / "operator.toml", POOL / "probe.toml")
 volunteers(3)
 must("backup", "pool.backup")
 job = must("submit", job_file("after-backup"), "--wait", who="analyst")["job"]
 epoch = must("pool", "status")["epoch"]
 
-if not CONTROL:
-    PORTS["c3-drill"] = PORTS["c3"]
-DRILL = {name: address(f"{name}-drill") for name in FIRST}
-for name in FIRST:
-    list_coordinators(f"{name}-drill", DRILL)
-    settings = etc(f"{name}-drill") / "node.toml"
-    settings.write_text(settings.read_text().replace(address(name), DRILL[name]).replace(f":{PORTS[name] + 10000}", f":{PORTS[name + '-drill'] + 10000}"))
-    (etc(f"{name}-drill") / "added.toml").unlink()  # so nothing in the drill names a live host
-must("restore", "pool.backup", "--config", etc("c1-drill"), "--data", data("c1-drill"))
-start("c1-drill", "c3-drill", *(["c2-drill"] if "--three" in sys.argv else []))
-need(until(30, lambda: readyz("c1-drill")[0] == readyz("c3-drill")[0] == 200), "the drill did not start")
+list_coordinators("c3-drill", {"c3": address("c3")})
+(etc("c3-drill") / "added.toml").unlink()
+drill("c3-drill")
+start("c3-drill")
+need(until(20, lambda: readyz("c3")[0] == 200), "the drill did not start")
 time.sleep(3)
-need(must("pool", "status")["epoch"] == epoch, "the gateway took the drill at once")
+need(must("pool", "status")["epoch"] == epoch, "the running gateway took the drill")
 
-for attempt in range(1, 13):  # which pool it hears first is a race
-    stop("c2")
-    shutil.rmtree(data("c2"))
-    start("c2")
-    if not until(25, lambda: readyz("c2")[0] == 200):
-        verdict(False, f"try {attempt}: the emptied c2 does not rejoin: {readyz('c2')[1]}")
-    if until(3, lambda: call("pool", "status").get("epoch", epoch) != epoch):
-        print(f"try {attempt}: c2 joined the drill, and the gateway followed it:", [(m["name"], m["address"]) for m in members()])
-        gone = call("status", job, who="analyst").get("error")
-        print("the drill confirms a new job:", call("submit", job_file("next", seed=2), who="analyst").get("job"))
-        for name in [name for name in RUNNING if name.endswith("-drill")]:
-            stop(name)
-        time.sleep(8)
-        print("with the drill stopped:", call("pool", "status").get("error"))
-        verdict(False, f"the live pool's sealed job is gone, with no halt: {gone!r}")
-verdict(all_up(3) and must("status", job, who="analyst")["state"] == "sealed", "c2 rejoined the live pool each time")
+misled = []
+for spare in SPARES:
+    start(spare)
+    need(until(20, lambda: readyz(spare)[0] == 200), f"{spare} did not start")
+    time.sleep(1)
+    through(spare, "probe")
+    if must("pool", "status", who="probe")["epoch"] != epoch:
+        misled.append(spare)
+if not misled:
+    verdict(must("status", job, who="analyst")["state"] == "sealed", "every gateway came back to the live pool")
+print(f"{misled} of {len(SPARES)} serve the drill")
+through(misled[0], "analyst")
+print("the live pool's sealed job:", call("status", job, who="analyst").get("error"))
+print("a new job is confirmed by the drill:", call("submit", job_file("next", seed=2), who="analyst").get("job"))
+stop("c3-drill")
+time.sleep(8)
+print(f"with the drill stopped, {misled[0]} says:", readyz(misled[0]))
+through("g1", "analyst")
+print("the analyst, through g1:", call("status", job, who="analyst").get("error"))
+verdict(False, f"a gateway left the live pool for a drill. The live pool's halt: {call('pool', 'status').get('halted')!r}")
