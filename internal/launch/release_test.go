@@ -77,7 +77,8 @@ func TestTheBackupOfEachReleaseRestores(t *testing.T) {
 			t.Parallel()
 			dir := unpack(t, "testdata/release-"+p.release+".zip")
 			os.RemoveAll(filepath.Join(dir, "pool", "c1"))
-			if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--config", filepath.Join(dir, "pool", launch.ConfigDir, "c1")); result.Code != 0 {
+			config := filepath.Join(dir, "pool", launch.ConfigDir, "c1") // it has a new port
+			if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--replace-pool", "--config", config); result.Code != 0 {
 				t.Fatal(result.Stderr)
 			}
 			p.finishJobs(t, dir, p.acceptedAtBackup)
