@@ -97,8 +97,9 @@ func (l *liar) intercept(frame *wire.ToAgent, socket agent.Conn) {
 }
 
 // falsify returns a well-formed file for the output, whose change survives the reduction.
+// It adds no row to a concat that has one, since a user who counts rows would see through that.
 func falsify(output contract.Output, file []byte, t twist) []byte {
-	if !output.Reduce.OneRow() {
+	if output.Reduce == contract.Top || output.Reduce == contract.Concat && len(file) == 0 {
 		file = append(make([]byte, output.RowBytes()), file...)
 	}
 	if len(file) < contract.ValueBytes {
