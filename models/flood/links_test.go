@@ -107,3 +107,28 @@ culvert = [{ ends = [[19.5, 12.5], [28.5, 12.5]], width = 3, height = 2, barrels
 		t.Errorf("the land behind the wall has %.2f m of water", depth)
 	}
 }
+
+func TestAWideCulvertPoursNothingOnALowBank(t *testing.T) {
+	t.Parallel()
+	for name, land := range map[string]float64{"a wall": 0.3, "a plateau": 1.2} {
+		site := madeUp(70, 41, 2, func(x, y float64) float64 {
+			switch off, bed := math.Abs(y-41), 10-0.01*x; {
+			case x < 60 && off > 12 || x > 60 && x < 70:
+				return 15
+			case x < 60 || off < 3.5:
+				return bed
+			case off < 5.5:
+				return bed + 1.2
+			default:
+				return bed + land
+			}
+		}, "behind,73,47,RES,0,1,0\n", anyRiver+`hydraulics = { duration_hours = 0.3, ramp_hours = 0.1, manning_n = 0.015 }
+inflow = { edge = "west", from = 30, to = 52 }
+outflow = [{ edge = "east", slope = 0.01 }]
+culvert = [{ ends = [[59, 41], [71, 41]], width = 3, height = 2, barrels = 3 }]
+`)
+		if depth := load(t, site, nil).Scenarios[0].Site.Solve(22).Depths()[1]; depth > 0 {
+			t.Errorf("the land behind %s has %.3f m of water", name, depth)
+		}
+	}
+}

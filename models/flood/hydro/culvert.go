@@ -31,7 +31,10 @@ const drowningIntensity = 3.5
 
 // drive shares the culvert among its links by their depths, since it may be wider than its stream.
 func (c *Culvert) drive(s *solver, links []link) {
-	depthIn := func(l *link) float64 { return max(s.level(l.from), s.level(l.to)) - max(l.from.bed, l.to.bed) }
+	depthIn := func(l *link) float64 {
+		depth := max(s.level(l.from), s.level(l.to)) - max(l.from.bed, l.to.bed)
+		return float64(depth * min(l.from.awash(links[0].from), l.to.awash(links[0].to)))
+	}
 	all := 0.0
 	for i := range links {
 		all += depthIn(&links[i])
@@ -43,6 +46,17 @@ func (c *Culvert) drive(s *solver, links []link) {
 			return share * flow, share * area
 		})
 	}
+}
+
+// awash goes from 0 to 1 as the water at a culvert's mouth comes to cover an end on the bank beside it.
+// Until then nothing is poured there, where it could run down the bank's far side.
+func (e end) awash(mouth end) float64 {
+	const covered = 0.25 // of the bank's height
+	bank := e.bed - mouth.bed
+	if bank <= 0 {
+		return 1
+	}
+	return min(max(mouth.calm/bank-1, 0)/covered, 1)
 }
 
 func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {

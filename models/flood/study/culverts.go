@@ -15,8 +15,10 @@ const (
 	maxCulverts = 5000
 	// In metres: the sizes of a barrel, and how far its floor may lie from the ground. A grid's cell is often higher than the ditch in it.
 	smallestBarrel, largestBarrel, offGround = 0.1, 30, 5
-	maxBarrels                               = 25
-	concrete                                 = 0.013
+	// lowestRoad, in metres, is more than a bed is uneven.
+	lowestRoad = 0.5
+	maxBarrels = 25
+	concrete   = 0.013
 )
 
 type culvertFile struct {
@@ -57,8 +59,12 @@ func (l *loader) layCulverts(site *sim.Site, files []culvertFile) error {
 }
 
 func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert, err error) {
+	f.Ends = l.clearOfLevees(f.Ends)
 	middle, err := l.link(f.Ends, terrain.Bed)
 	if err != nil {
+		return c, err
+	}
+	if err := l.checkEndsAreInTheBed(middle, terrain.Bed); err != nil {
 		return c, err
 	}
 	size := func(key string, value float64) bound {
@@ -104,6 +110,29 @@ func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert
 		return walledOff(middle.From, link.From) || walledOff(middle.To, link.To)
 	})
 	return c, nil
+}
+
+// cellBeyond returns the next cell on the way from one through another, or that other at the terrain's edge.
+func (l *loader) cellBeyond(from, through int) int {
+	a, b := l.centreOf(from), l.centreOf(through)
+	if cell, inside := l.cellAt(l.beyond([]float64{a.x, a.y}, []float64{b.x, b.y}, 1)); inside {
+		return cell
+	}
+	return through
+}
+
+// checkEndsAreInTheBed refuses an end on top of the bank that the culvert passes under, where no water would reach it.
+func (l *loader) checkEndsAreInTheBed(middle hydro.Link, bed []float64) error {
+	ends := [2]int{middle.From, middle.To}
+	for i, end := range ends {
+		other := ends[1-i]
+		foot, otherSide := l.cellBeyond(other, end), min(bed[other], bed[l.cellBeyond(end, other)])
+		if bed[end] > max(bed[foot], otherSide)+lowestRoad {
+			return fmt.Errorf("end %d is in a cell of the bank, %s above the ground beside it; move it out into the stream's bed, as to %s",
+				i+1, l.height(bed[end]-bed[foot]), l.Place(foot))
+		}
+	}
+	return nil
 }
 
 // withCulvertsOpen returns a river with a trench in place of each culvert, to see where its water can go.

@@ -60,18 +60,38 @@ func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	switch {
 	case f.Point == nil:
 		cells, err := l.riverCells(f.stretch, bed)
-		if err == nil && f.From == nil {
+		if err != nil {
+			return nil, err
+		}
+		if cells = l.betweenNewBanks(cells, bed); f.From == nil {
 			err = l.checkOneChannel(f.Edge, cells, bed)
 		}
 		return cells, err
 	case len(f.Point) != 2 || f.stretch != stretch{}:
 		return nil, errors.New("give either an edge, or point = [x, y]")
 	}
-	column, row, inside := l.Frame.Locate(f.Point[0], f.Point[1])
-	if cell := row*l.Frame.Columns + column; inside && bed[cell] < hydro.Wall {
-		return []int{cell}, nil
+	at := point{f.Point[0], f.Point[1]}
+	if cell, inside := l.cellAt(at); inside && bed[cell] < hydro.Wall {
+		return []int{l.onOwnSide(at, cell)}, nil
 	}
 	return nil, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
+}
+
+// betweenNewBanks returns those of an inflow's cells that a scenario has not raised or cut off from the river.
+// Each gets an equal share of the flow, which would otherwise fall on a new levee and behind it.
+func (l *loader) betweenNewBanks(cells []int, bed []float64) []int {
+	before := l.baseline.Site.River.Terrain.Bed
+	lowest := lowestOf(bed, cells)
+	isBank := func(cell int) bool { return bed[cell]-before[cell] > max(bed[lowest]-before[lowest], 0)+lowestLevee }
+	first := slices.Index(cells, lowest)
+	last := first
+	for first > 0 && !isBank(cells[first-1]) {
+		first--
+	}
+	for last+1 < len(cells) && !isBank(cells[last+1]) {
+		last++
+	}
+	return cells[first : last+1]
 }
 
 // checkOneChannel refuses a whole edge that is more than a river, since each of its cells gets an equal share of the flow.

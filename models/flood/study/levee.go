@@ -1,20 +1,22 @@
 package study
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
 func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
-	if len(f.Levees) == 0 {
+	if l.built = (earthworks{}); len(f.Levees) == 0 {
 		return nil
 	}
 	land := s.Site.River.Terrain.Bed
 	bed := slices.Clone(land)
-	s.Site.River.Terrain.Bed = bed
+	s.Site.River.Terrain.Bed, l.built = bed, earthworks{f.Levees, land, bed}
 	for i, levee := range f.Levees {
 		change, err := l.buildLevee(levee, land, bed)
 		if err != nil {
@@ -22,7 +24,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 		}
 		s.Changes = append(s.Changes, change)
 	}
-	l.besideLevees(f.Levees, land, &s.Site)
+	l.besideLevees(&s.Site)
 	return nil
 }
 
@@ -70,27 +72,48 @@ func (l *loader) leveeCells(f levee) ([]int, error) {
 	return nil, errors.New("give either a line of two or more points, or a file of cells")
 }
 
-// cellsAlong returns a chain of cells that touch at sides or corners. Water
-// crosses only sides, so the chain is tight.
+// cellsAlong returns the cells that a line passes through. They touch at sides or corners,
+// and water crosses only sides, so the chain is tight.
 func (l *loader) cellsAlong(line [][]float64) ([]int, error) {
 	var cells []int
-	var lastColumn, lastRow int
-	for i, point := range line {
-		if len(point) != 2 {
+	var column, row int
+	for i, to := range line {
+		if len(to) != 2 {
 			return nil, fmt.Errorf("point %d is not [x, y]", i+1)
 		}
-		column, row, ok := l.Frame.Locate(point[0], point[1])
+		lastColumn, lastRow, ok := l.Frame.Locate(to[0], to[1])
 		if !ok {
 			return nil, fmt.Errorf("point %d is off the terrain, which covers %s", i+1, l.Frame.Extent())
 		}
-		steps := max(column-lastColumn, lastColumn-column, row-lastRow, lastRow-row, 1)
-		for step := 0; i > 0 && step <= steps; step++ {
-			between := func(from, to int) int { return (from*(steps-step) + to*step + steps/2) / steps }
-			cells = append(cells, between(lastRow, row)*l.Frame.Columns+between(lastColumn, column))
+		if i == 0 {
+			column, row = lastColumn, lastRow
+			cells = append(cells, row*l.Frame.Columns+column)
 		}
-		lastColumn, lastRow = column, row
+		for column != lastColumn || row != lastRow {
+			from, size := line[i-1], l.Frame.CellSize
+			across := leaves(column, lastColumn, (from[0]-l.Frame.West)/size, (to[0]-from[0])/size)
+			down := leaves(row, lastRow, (l.Frame.North()-from[1])/size, (from[1]-to[1])/size)
+			if across <= down {
+				column += cmp.Compare(lastColumn, column)
+			}
+			if down <= across {
+				row += cmp.Compare(lastRow, row)
+			}
+			cells = append(cells, row*l.Frame.Columns+column)
+		}
 	}
 	return cells, nil
+}
+
+// leaves returns the share of its way at which a line leaves a column, or a row, for the last one. Its start and span are in cells.
+func leaves(column, last int, start, span float64) float64 {
+	switch {
+	case column < last:
+		return (float64(column+1) - start) / span
+	case column > last:
+		return (float64(column) - start) / span
+	}
+	return math.Inf(1)
 }
 
 // cellsListed returns the cells under a table's points, which are not joined.

@@ -8,34 +8,75 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
-// A levee is narrower than the cells that it raises, so a building in one of those stands beside it.
-// Left in that cell, it would stay dry until the crest was topped, even on the river's side.
+// A levee is narrower than the cells that it raises, so a building, an inflow or a culvert's end in one of those lies beside it.
+// Left in that cell it would be on the crest.
 
 type point struct{ x, y float64 }
 
-// besideLevees gives each building in a raised cell the water of the nearest cell on its own side.
-// It keeps its ground. One that stands on the levee's very line stays on the crest.
-func (l *loader) besideLevees(levees []levee, land []float64, site *sim.Site) {
-	terrain := &site.River.Terrain
+// earthworks is a scenario's levees, and its terrain without and with them.
+type earthworks struct {
+	levees    []levee
+	land, bed []float64
+}
+
+func (e earthworks) raises(cell int) bool { return e.levees != nil && e.bed[cell] != e.land[cell] }
+
+func (e earthworks) haveLines() bool {
+	return slices.ContainsFunc(e.levees, func(f levee) bool { return f.Line != nil })
+}
+
+func (e earthworks) part(from, to point) bool {
+	return slices.ContainsFunc(e.levees, func(f levee) bool { return meets(f.Line, from, to) })
+}
+
+// besideLevees gives each building in a raised cell the water of its own side. It keeps its ground.
+func (l *loader) besideLevees(site *sim.Site) {
 	site.Plots = slices.Clone(site.Plots)
 	for row, plot := range site.Plots {
-		if terrain.Bed[plot.Cell] == land[plot.Cell] {
-			continue
+		if cell := l.onOwnSide(point{l.Buildings[row].X, l.Buildings[row].Y}, plot.Cell); cell != plot.Cell {
+			site.Plots[row].Spot = site.River.Terrain.Middle(cell)
 		}
-		at, nearest := point{l.Buildings[row].X, l.Buildings[row].Y}, math.Inf(1)
-		// Listed cells have no line, so their levee is taken to pass through their centres.
-		if at == l.centreOf(plot.Cell) && !slices.ContainsFunc(levees, func(f levee) bool { return f.Line != nil }) {
-			continue
+	}
+}
+
+// onOwnSide returns a point's cell, or if a levee raises that, the nearest other on the point's side.
+// One that is on the levee's very line stays on the crest.
+func (l *loader) onOwnSide(at point, home int) int {
+	// Listed cells have no line, so their levee is taken to pass through their centres.
+	if !l.built.raises(home) || at == l.centreOf(home) && !l.built.haveLines() {
+		return home
+	}
+	best, nearest := home, math.Inf(1)
+	for cell := range around(l.Frame, home) {
+		to := l.centreOf(cell)
+		open := !l.built.raises(cell) && l.built.land[cell] < hydro.Wall
+		distance := float64((to.x-at.x)*(to.x-at.x)) + float64((to.y-at.y)*(to.y-at.y))
+		if open && distance < nearest && !l.built.part(at, to) {
+			best, nearest = cell, distance
 		}
-		for cell := range around(l.Frame, plot.Cell) {
-			to := l.centreOf(cell)
-			open := terrain.Bed[cell] == land[cell] && land[cell] < hydro.Wall
-			distance := float64((to.x-at.x)*(to.x-at.x)) + float64((to.y-at.y)*(to.y-at.y))
-			if open && distance < nearest && !slices.ContainsFunc(levees, func(f levee) bool { return meets(f.Line, at, to) }) {
-				site.Plots[row].Spot, nearest = terrain.Middle(cell), distance
+	}
+	return best
+}
+
+// clearOfLevees lengthens a culvert or a breach that crosses a levee's line, until its ends are out of the raised cells.
+func (l *loader) clearOfLevees(ends [][]float64) [][]float64 {
+	const furthest = 4 // half cells
+	if !areEnds(ends) || !l.built.part(point{ends[0][0], ends[0][1]}, point{ends[1][0], ends[1][1]}) {
+		return ends
+	}
+	cleared := slices.Clone(ends)
+	for i, end := range ends {
+		for halves := range furthest + 1 {
+			at := l.beyond(ends[1-i], end, float64(halves)/2)
+			if cell, inside := l.cellAt(at); inside && !l.built.raises(cell) {
+				if halves > 0 && !l.built.part(l.beyond(ends[1-i], end, 1e-6), at) {
+					cleared[i] = []float64{at.x, at.y}
+				}
+				break
 			}
 		}
 	}
+	return cleared
 }
 
 func (l *loader) centreOf(cell int) (p point) {

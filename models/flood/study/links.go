@@ -54,15 +54,29 @@ func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
 	return links
 }
 
+func areEnds(ends [][]float64) bool { return len(ends) == 2 && len(ends[0]) == 2 && len(ends[1]) == 2 }
+
+func (l *loader) cellAt(p point) (cell int, inside bool) {
+	column, row, inside := l.Frame.Locate(p.x, p.y)
+	return row*l.Frame.Columns + column, inside
+}
+
+// beyond returns where the line from one point through another is, some cells further on.
+func (l *loader) beyond(from, through []float64, cells float64) point {
+	east, north := through[0]-from[0], through[1]-from[1]
+	by := cells * l.Frame.CellSize / math.Sqrt(float64(east*east)+float64(north*north))
+	return point{through[0] + float64(east*by), through[1] + float64(north*by)}
+}
+
 // link returns the cells under two points.
 func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
-	if len(ends) != 2 || len(ends[0]) != 2 || len(ends[1]) != 2 {
+	if !areEnds(ends) {
 		return hydro.Link{}, errors.New("give its ends, as [[x, y], [x, y]]")
 	}
 	var cells [2]int
 	for i, end := range ends {
-		column, row, inside := l.Frame.Locate(end[0], end[1])
-		if cells[i] = row*l.Frame.Columns + column; !inside || bed[cells[i]] >= hydro.Wall {
+		cell, inside := l.cellAt(point{end[0], end[1]})
+		if cells[i] = cell; !inside || bed[cell] >= hydro.Wall {
 			return hydro.Link{}, fmt.Errorf("end %d has no terrain under it; the terrain covers %s", i+1, l.Frame.Extent())
 		}
 	}
@@ -78,11 +92,14 @@ func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
 
 // cellsBetween returns the straight way from one of a link's cells to the other.
 func (l *loader) cellsBetween(link hydro.Link) []int {
-	centre := func(cell int) []float64 {
-		x, y := l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
-		return []float64{x, y}
+	columns := l.Frame.Columns
+	column, row, lastColumn, lastRow := link.From%columns, link.From/columns, link.To%columns, link.To/columns
+	steps := max(column-lastColumn, lastColumn-column, row-lastRow, lastRow-row, 1)
+	cells := make([]int, steps+1)
+	for step := range cells {
+		between := func(from, to int) int { return (from*(steps-step) + to*step + steps/2) / steps }
+		cells[step] = between(row, lastRow)*columns + between(column, lastColumn)
 	}
-	cells, _ := l.cellsAlong([][]float64{centre(link.From), centre(link.To)}) // both are on the terrain
 	return cells
 }
 

@@ -124,6 +124,7 @@ func (l *loader) fragility(points [][]float64, breach hydro.Breach) (curve sim.F
 }
 
 func (l *loader) breach(f reachFile, bed []float64) (hydro.Breach, error) {
+	f.Ends = l.clearOfLevees(f.Ends)
 	middle, err := l.link(f.Ends, bed)
 	if err != nil {
 		return hydro.Breach{}, err

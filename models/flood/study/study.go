@@ -94,6 +94,7 @@ type loader struct {
 	series    *columns  // nil without hydraulics.series
 	hours     []float64 // of its rows
 	baseline  Scenario
+	built     earthworks // of the scenario that is being read
 }
 
 // Load reads the study file at path. If adjust is not nil, it may change the
