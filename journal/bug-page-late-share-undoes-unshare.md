@@ -6,6 +6,10 @@
 
 **Cause.** Each click has a new request id, so the repeat does not close the first.
 
-**Open.** No fix has been tried. The page should repeat a change with its id until it has an answer. Reusing the id for the next equal click is not enough: after a change in between, the pool would call that click done.
+**Fix.** The page stores its last change until the pool has decided on it, for all tabs and across a reload, and sends no other before that (`static/changes.js`). Once it has stopped waiting for a change, it sends a copy with the header `Tidepool-Withdraw`. The leader answers that like any copy, but carries nothing out. So the page learns whether the change was done, and says so.
 
-**Test.** `bugs/page-late-share-undoes-unshare.py`, which is expected to fail.
+Two simpler ways lost. Reusing the id for the next equal click would, after a change in between, have the pool call that click done. Repeating a stored change until it is answered would share a job days later, when the page is next opened.
+
+**Cost.** While a change is in doubt, the page sends no other, and says why. A pool whose coordinators are not all upgraded ignores ids, as it does for the commands.
+
+**Test.** `TestThePagesLateChangeUndoesNoLaterOne` in Chromium, and `bugs/fixed/page-late-share-undoes-unshare.py`.

@@ -15,7 +15,14 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-var errSecretShownOnce = refuse(http.StatusConflict, "its secret is shown only once: make another with a new request")
+// withdrawHeader marks a copy of a request that its sender no longer wants. It has no effect, and
+// is answered as any other copy is: so it shows whether one has taken effect, and lets none do so later.
+const withdrawHeader = "Tidepool-Withdraw"
+
+var (
+	errSecretShownOnce = refuse(http.StatusConflict, "its secret is shown only once: make another with a new request")
+	errWithdrawn       = refuse(http.StatusConflict, "the request was withdrawn")
+)
 
 // requestKey stands for all copies of a change that has an id, and is nil for other requests. It covers
 // what is asked, so an id that is used again for something else does no harm. A JSON body must
@@ -46,6 +53,9 @@ func (c *call) origin(request []byte) *schema.Origin {
 
 // do commits the one command that carries out a request, unless another copy of that has had its answer.
 func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
+	if c.rights&page != 0 && c.Header.Get(withdrawHeader) != "" {
+		return ledger.Outcome{}, errWithdrawn
+	}
 	command.Origin = c.origin(c.requestKey())
 	outcome, err := s.commit(c, command)
 	c.changed = c.changed || err == nil

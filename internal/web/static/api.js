@@ -28,7 +28,10 @@
 export const prefix = () => `${localStorage.getItem("folder") ?? "."}/api/v1`;
 
 // Longer than a fail-over, so that only a real outage is shown as one.
-const timeoutMs = 10_000;
+export const timeoutMs = 10_000;
+
+// Whether the pool knows the copies of a request apart from new ones. It does not until all its coordinators are of 0.5.0.
+export let heedsIds = false;
 
 export class Refusal extends Error {
   /**
@@ -50,19 +53,8 @@ export async function call(path, options) {
   const response = await fetch(prefix() + path, { signal: AbortSignal.timeout(timeoutMs), ...options });
   const folder = response.headers.get("Tidepool-Folder");
   if (folder) localStorage.setItem("folder", folder);
+  heedsIds ||= response.headers.has("Tidepool-Once");
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error);
   return body;
-}
-
-/**
- * Asks for a change. The header shows that the request is this page's, and not another site's.
- * @param {string} method
- * @param {string} path
- * @param {object} [body]
- */
-export function change(method, path, body) {
-  // A browser may send a request twice by itself.
-  const headers = { "Tidepool-Page": "yes", "Tidepool-Request": crypto.getRandomValues(new Uint32Array(4)).join("-") };
-  return call(path, { method, headers, body: body && JSON.stringify(body) });
 }

@@ -1,6 +1,6 @@
 // What an analyst can do to one of their jobs. Each control is a form that names its action.
 
-import { change } from "./api.js";
+import { change } from "./changes.js";
 import { card, element, foreign, form, input } from "./dom.js";
 
 /** @typedef {import("./api.js").Job} Job */
@@ -8,24 +8,24 @@ import { card, element, foreign, form, input } from "./dom.js";
 // An extension's key lasts until the pool has answered. So a retry makes no second job, and a later wish makes a new one.
 let extensions = crypto.randomUUID();
 
-/** @type {(path: string, shards: number) => Promise<Job>} */
-async function extend(path, shards) {
-  const job = await change("POST", `${path}/extend`, { shards, key: `page-${extensions}-${path}-${shards}` });
+/** @type {(deed: string, path: string, shards: number) => Promise<Job>} */
+async function extend(deed, path, shards) {
+  const job = await change(deed, "POST", `${path}/extend`, { shards, key: `page-${extensions}-${path}-${shards}` });
   extensions = crypto.randomUUID();
   return job;
 }
 
 /**
  * Each returns the job to show next.
- * @type {Record<string, (path: string, value: string) => Promise<Job | undefined>>}
+ * @type {Record<string, (deed: string, path: string, value: string) => Promise<Job | undefined>>}
  */
 const actions = {
-  pause: (path) => change("PATCH", path, { paused: true }),
-  resume: (path, timeout) => change("PATCH", path, { paused: false, timeout }),
-  cancel: async (path) => (confirm("Cancel this job for good? Its work is lost.") ? change("POST", `${path}/cancel`) : undefined),
-  extend: (path, shards) => extend(path, wholeNumber(shards)),
-  share: (path, name) => change("PATCH", path, { share: [name] }),
-  unshare: (path, name) => change("PATCH", path, { unshare: [name] }),
+  pause: (deed, path) => change(deed, "PATCH", path, { paused: true }),
+  resume: (deed, path, timeout) => change(deed, "PATCH", path, { paused: false, timeout }),
+  cancel: async (deed, path) => (confirm("Cancel this job for good? Its work is lost.") ? change(deed, "POST", `${path}/cancel`) : undefined),
+  extend: (deed, path, shards) => extend(deed, path, wholeNumber(shards)),
+  share: (deed, path, name) => change(deed, "PATCH", path, { share: [name] }),
+  unshare: (deed, path, name) => change(deed, "PATCH", path, { unshare: [name] }),
 };
 
 /** @type {(text: string) => number} */
@@ -35,12 +35,13 @@ function wholeNumber(text) {
 }
 
 /**
+ * @param {string} deed how to name it in a message
  * @param {string} action
  * @param {string} job
  * @param {string} value what was typed into the form
  * @returns {Promise<Job | undefined>}
  */
-export const act = (action, job, value) => actions[action](`/jobs/${encodeURIComponent(job)}`, value);
+export const act = (deed, action, job, value) => actions[action](deed, `/jobs/${encodeURIComponent(job)}`, value);
 
 /** @type {(job: Job) => HTMLElement} */
 export function controls(job) {

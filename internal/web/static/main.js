@@ -1,6 +1,7 @@
 // Signs in, and keeps the view that the address names up to date.
 
-import { call, change, Refusal } from "./api.js";
+import { call, Refusal } from "./api.js";
+import { endDoubt, forgetUndecided, NotSent, onDoubtEnded } from "./changes.js";
 import { act } from "./controls.js";
 import { fleetFigures, fleetMakeUp } from "./fleet.js";
 import { jobView } from "./job.js";
@@ -101,11 +102,12 @@ async function refresh() {
   clearTimeout(timer);
   let outage = "";
   try {
-    if (localStorage.getItem(signingOut)) await change("DELETE", "/session");
+    if (localStorage.getItem(signingOut)) await call("/session", { method: "DELETE", headers: { "Tidepool-Page": "yes" } });
     const account = await call("/me");
     if (turn !== latest) return;
     if (account.role === "operator" && currentAddress().has("job")) location.hash = ""; // an analyst has left it there
     showAccount(account);
+    endDoubt();
     const view = await build(account);
     // A slow answer must not paint over a newer one: progress would seem to fall.
     if (turn !== latest) return;
@@ -119,6 +121,7 @@ async function refresh() {
     if (refusal || byId("view").querySelector(".badge.ok")) update(byId("view"), []);
     if (refusal?.status === 401) {
       localStorage.removeItem(signingOut);
+      forgetUndecided();
       notify("outage", "");
       notify("failure", "");
       showAccount();
@@ -161,16 +164,18 @@ byId("view").addEventListener("submit", async (event) => {
   notify("failure", "");
   const deed = `"${form.querySelector("button")?.textContent}" on job ${id}`;
   try {
-    const job = await act(action, id, value);
+    const job = await act(deed, action, id, value);
     form.reset();
     if (job && currentAddress().get("job") === id) location.hash = `job=${job.job}`;
     refresh();
   } catch (error) {
     const refused = error instanceof RangeError || (error instanceof Refusal && ![502, 504].includes(error.status));
     inDoubt = !refused;
-    notify("failure", refused ? `${deed} was refused: ${error.message}` : `${deed} got no answer, so it may or may not have been done.`);
+    if (error instanceof NotSent) notify("failure", `${deed} was not sent, because ${error.message}.`);
+    else notify("failure", refused ? `${deed} was refused: ${error.message}` : `${deed} got no answer, so it may or may not have been done.`);
   }
 });
+onDoubtEnded((text) => notify("failure", text));
 byId("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (byId("token"));

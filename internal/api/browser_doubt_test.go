@@ -1,0 +1,82 @@
+package api_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/web"
+)
+
+// A stallingLink serves the page, and can keep its changes from the pool.
+type stallingLink struct {
+	pool    http.Handler
+	stalled atomic.Bool
+	// first is the first change that was kept back.
+	first atomic.Pointer[http.Request]
+}
+
+func (l *stallingLink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodPatch || !l.stalled.Load() {
+		l.pool.ServeHTTP(w, r)
+		return
+	}
+	kept := httptest.NewRequest(r.Method, "http://"+r.Host+r.RequestURI, strings.NewReader(string(must(io.ReadAll(r.Body)))))
+	kept.Header = r.Header.Clone()
+	l.first.CompareAndSwap(nil, kept)
+	http.Error(w, `{"error": "no answer"}`, http.StatusBadGateway)
+}
+
+func (l *stallingLink) deliverLate() { l.pool.ServeHTTP(httptest.NewRecorder(), l.first.Swap(nil)) }
+
+func TestThePagesLateChangeUndoesNoLaterOne(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
+	p.addAccount("reviewer")
+	link := &stallingLink{pool: web.Handler(p.analyst.Proxy())}
+	server := httptest.NewServer(link)
+	t.Cleanup(server.Close)
+	b.do(chromedp.Navigate(server.URL + "/#job=" + job))
+	b.signIn(p.Analyst.Token)
+	share := `"Share" on job ` + job
+	shareInVain := func() {
+		b.finds(`localStorage.getItem("undecided-change")`, "null")
+		link.stalled.Store(true)
+		b.submit("share", "reviewer")
+		b.finds(failureText, share+" got no answer, so it may or may not have been done.")
+	}
+	staysPrivate := func() {
+		t.Helper()
+		link.deliverLate()
+		if readers := must(p.analyst.Status(t.Context(), job)).SharedWith; len(readers) > 0 {
+			t.Fatalf("the job is shared with %v", readers)
+		}
+	}
+
+	shareInVain()
+	b.do(chromedp.Reload())
+	link.stalled.Store(false)
+	b.submit("share", "reviewer")
+	b.submit("unshare", "")
+	b.finds(`document.querySelector("[data-action=unshare]")`, "null")
+	staysPrivate()
+
+	// The page itself makes no change that its analyst has stopped waiting for.
+	shareInVain()
+	b.submit("pause", "")
+	b.shows(`"Pause" on job ` + job + " was not sent, because " + share)
+	link.stalled.Store(false)
+	b.finds(failureText, share+" was not done. Try it again.")
+	staysPrivate()
+
+	shareInVain()
+	link.deliverLate()
+	link.stalled.Store(false)
+	b.finds(failureText, share+" was done after all.")
+}
