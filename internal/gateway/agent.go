@@ -21,6 +21,10 @@ const (
 )
 
 func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
+	if g.isCutOff() {
+		http.Error(w, cutOffReason, http.StatusServiceUnavailable)
+		return
+	}
 	if !g.connections.TryAcquire(1) {
 		g.metrics.turnedAway.Inc()
 		http.Error(w, "this gateway has all the agents that it can take", http.StatusServiceUnavailable)

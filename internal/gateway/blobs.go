@@ -24,7 +24,7 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	s, files, status := g.beginDownload(token, hash)
 	if s == nil {
-		http.Error(w, http.StatusText(status), status)
+		g.denyBlob(w, status)
 		return
 	}
 	defer g.endDownload(s, files)
@@ -41,6 +41,15 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 	defer file.Close()
 	w.Header().Set("Cache-Control", "private")
 	g.sendBlob(e, r, hash, file)
+}
+
+// denyBlob says that the gateway knows of no such agent or file, unless it has no leader to know that from.
+func (g *Gateway) denyBlob(w http.ResponseWriter, status int) {
+	if _, led := g.Leader(); led {
+		http.Error(w, http.StatusText(status), status)
+	} else {
+		refuseBlob(w, cutOffReason)
+	}
 }
 
 func refuseBlob(w http.ResponseWriter, why string) {

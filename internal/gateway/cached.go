@@ -35,7 +35,7 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	defer e.finish()
 	hash, l := g.awaitCached(r.Context(), wire.CacheName(name))
 	if l == nil || l.secret == nil {
-		http.NotFound(e, r)
+		g.denyBlob(e, http.StatusNotFound)
 		return
 	}
 	if !g.cachedDownloads.take(e, g.limits.cachedDownloads) {
@@ -69,7 +69,7 @@ func (g *Gateway) awaitCached(ctx context.Context, name wire.CacheName) (contrac
 				patience = listingPatience
 			}
 		}
-		if time.Since(began) > patience || !wait.For(ctx, lookAgain) {
+		if time.Since(began) > patience || g.isCutOff() || !wait.For(ctx, lookAgain) {
 			return contract.Hash{}, nil
 		}
 	}

@@ -49,7 +49,7 @@ type Config struct {
 	// SettingsDir, if set, outlives Dir. The gateway keeps there too what it learns of the coordinators.
 	SettingsDir string
 	// CutOffAfter is how long the gateway keeps its agents while it hears from no
-	// coordinator at all. It and the limits are zero for their defaults.
+	// leader. It and the limits are zero for their defaults.
 	CutOffAfter time.Duration
 	CacheBytes  int64
 	MaxAgents   int
@@ -72,7 +72,7 @@ type Gateway struct {
 	requests, cachedDownloads, longHellos places
 	limits                                limits
 
-	heard atomic.Int64 // uptime of the last frame from any coordinator
+	led atomic.Int64 // uptime of the last frame from a leader that it follows
 
 	// ctx ends when Run does.
 	ctx  context.Context
@@ -93,6 +93,7 @@ type Gateway struct {
 
 // New prepares a gateway and its cache.
 func New(config Config) (*Gateway, error) {
+	config.CutOffAfter = cmp.Or(config.CutOffAfter, DefaultCutOffAfter)
 	g := &Gateway{
 		config:          config,
 		log:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -119,6 +120,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	g.metrics = newMetrics(g)
+	g.led.Store(int64(uptime()))
 	return g, nil
 }
 
@@ -142,9 +144,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	g.mu.Unlock()
 	g.dialling.Go(func() { g.pool.Witness(g.ctx, g.toKeepers, g.Leader) })
 
-	g.heard.Store(int64(uptime()))
-	cutOffAfter := cmp.Or(g.config.CutOffAfter, DefaultCutOffAfter)
-	sweep := time.NewTicker(cutOffAfter / 2)
+	sweep := time.NewTicker(g.config.CutOffAfter / 2)
 	defer sweep.Stop()
 	trim := time.NewTicker(time.Second)
 	defer trim.Stop()
@@ -156,7 +156,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-sweep.C:
 			g.endUnannouncedJobs()
 			g.dropOldParcels()
-			if uptime()-time.Duration(g.heard.Load()) > cutOffAfter {
+			if g.isCutOff() {
 				g.sendAgentsAway()
 			}
 		case <-ctx.Done():
@@ -166,13 +166,21 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 }
 
-// sendAgentsAway lets agents look for a gateway that is not cut off. A pool that
-// only lacks a leader is no reason to: they would be no better off elsewhere.
+// cutOffReason goes with the status 503, on which a reverse proxy tries another gateway.
+const cutOffReason = "this gateway reaches no leading coordinator"
+
+// isCutOff reports whether the gateway has had no leader for long. It cannot tell whether others have one:
+// the coordinators that it does reach may be cut off with it.
+func (g *Gateway) isCutOff() bool {
+	return uptime()-time.Duration(g.led.Load()) > g.config.CutOffAfter
+}
+
+// sendAgentsAway lets agents look for a gateway that is not cut off.
 func (g *Gateway) sendAgentsAway() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.sessions {
-		s.refuse(wire.Refusal_REASON_BUSY, "this gateway reaches no coordinator")
+		s.refuse(wire.Refusal_REASON_BUSY, cutOffReason)
 	}
 }
 

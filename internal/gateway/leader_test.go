@@ -71,13 +71,41 @@ func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
 }
 
 func TestAGatewayThatIsCutOffLetsItsAgentsGo(t *testing.T) {
-	r := newRig(t)
-	r.start(gateway.Config{CutOffAfter: 50 * time.Millisecond})
-	a := r.dial()
-	a.send(&wire.FromAgent{Hello: a.hello()})
-	if refusal := a.next().Refusal; refusal == nil || refusal.Reason != wire.Refusal_REASON_BUSY {
-		t.Errorf("got %v", refusal)
+	for _, reaches := range []string{"no coordinator", "a follower"} {
+		t.Run(reaches, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			c := r.newCoordinator("c1")
+			r.start(gateway.Config{CutOffAfter: 3 * wire.LinkHeartbeat}, c)
+			l := receive(t, c.links)
+			l.lead(1)
+			a := r.join(l)
+			if reaches == "a follower" {
+				l.send(&wire.ToGateway{Leadership: &wire.Leadership{Term: 1}})
+			} else {
+				l.frozen.Store(true)
+			}
+			if refusal := a.next().Refusal; refusal == nil || refusal.Reason != wire.Refusal_REASON_BUSY {
+				t.Errorf("got %v", refusal)
+			}
+		})
 	}
+}
+
+// Only on that status does a reverse proxy try another gateway.
+func TestAGatewayThatIsCutOffAnswers503UntilItHasALeader(t *testing.T) {
+	r := newRig(t)
+	c := r.newCoordinator("c1")
+	r.start(gateway.Config{CutOffAfter: 3 * wire.LinkHeartbeat}, c)
+	l, name := receive(t, c.links), strings.Repeat("0", 64)
+	pooltest.Eventually(t, "agents were turned away", func() bool { return r.get(wire.AgentPath).status == http.StatusServiceUnavailable })
+	for _, path := range []string{wire.AgentBlobPath + name, wire.CachePath + name, "/api/v1/me"} {
+		if got := r.get(path); got.status != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %d", path, got.status)
+		}
+	}
+	l.lead(1)
+	r.join(l)
 }
 
 func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {

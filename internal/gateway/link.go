@@ -100,7 +100,6 @@ func (g *Gateway) readLink(l *link) error {
 		}
 		watchdog.Reset(wire.LinkSilence)
 		l.heard.Store(int64(uptime()))
-		g.heard.Store(l.heard.Load())
 
 		frame := new(wire.ToGateway)
 		if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {
@@ -164,6 +163,7 @@ func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
 		}
 		return
 	}
+	g.led.Store(int64(uptime()))
 	for _, j := range announced {
 		g.announceJob(j)
 	}

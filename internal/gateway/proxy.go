@@ -59,6 +59,9 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	defer g.requests.leave(e)
 	patience, cancel := context.WithTimeout(r.Context(), leaderPatience)
 	defer cancel()
+	if g.isCutOff() { // behind a load balancer, the caller needs its time to come upon another gateway
+		cancel()
+	}
 	ld := g.awaitLeader(patience)
 	if ld == nil {
 		g.refuseRequest(e, false, g.whyNoLeader())
