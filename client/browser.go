@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -14,29 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/pki"
 )
-
-// Authority returns the certificate of the pinned authority, for programs that
-// cannot check a pin themselves, such as a browser or Python.
-func (c *Client) Authority(ctx context.Context) (*x509.Certificate, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
-	defer cancel()
-	if _, err := c.Me(ctx); err != nil {
-		return nil, err
-	}
-	message, err := c.encode(ctx, c.config.Gateways[c.gateway.Load()], request{method: http.MethodGet, path: "/me"}, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := c.http.Do(message)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	defer response.Body.Close()
-	return pki.Root(response.TLS), nil
-}
 
 // Proxy passes requests to a gateway over the pinned connection, so that a
 // browser need not know the pool's authority. It adds no credentials.
@@ -52,14 +28,34 @@ const PageHeader = "Tidepool-Page"
 // So the page's cookie is for a folder with a random name, which only the page is told. Its name has the port too.
 var sessionFolder = regexp.MustCompile(`^/session-\w+`)
 
+const (
+	// proxySilence lets a far pool answer before it is asked whether it lives, and finds a frozen one before the page gives up.
+	proxySilence = 3 * time.Second
+	// A body over smallBodyBytes may fill a slow link, and no question beside it would then be answered in time.
+	smallBodyBytes = 16 << 10
+)
+
 func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 	_, port, _ := net.SplitHostPort(r.Host)
 	gateway, ownCookies, folder := c.gateway.Load(), "_"+port, sessionFolder.FindString(r.URL.Path)
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	silence := proxySilence
+	if r.ContentLength < 0 || r.ContentLength > smallBodyBytes {
+		silence = bulkSilence
+	}
+	moved := c.watch(ctx, c.config.Gateways[gateway], silence, func() {
+		c.passOver(gateway)
+		cancel(errSilent)
+	})
 	proxy := httputil.ReverseProxy{
 		Transport: c.http.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Path, p.Out.URL.RawPath = strings.TrimPrefix(p.In.URL.Path, folder), strings.TrimPrefix(p.In.URL.RawPath, folder)
 			p.SetURL(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
+			if p.Out.Body != nil {
+				p.Out.Body = &watchedReader{ReadCloser: p.Out.Body, ctx: ctx, moved: moved}
+			}
 			p.Out.Header.Del("Cookie")
 			for _, cookie := range p.In.Cookies() {
 				if name, own := strings.CutSuffix(cookie.Name, ownCookies); own {
@@ -69,6 +65,10 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			}
 		},
 		ModifyResponse: func(response *http.Response) error {
+			moved()
+			if response.StatusCode != http.StatusSwitchingProtocols {
+				response.Body = &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
+			}
 			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
 				return ErrNeedsChunks
 			}
@@ -96,8 +96,9 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 				c.passOver(gateway)
 				status, message = http.StatusBadGateway, ErrUnavailable.Error()
 			}
-			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || errors.Is(context.Cause(ctx), errSilent) {
 				if tries > 1 && r.Method == http.MethodGet {
+					cancel(nil)
 					c.forward(w, r, tries-1)
 					return
 				}
@@ -108,5 +109,5 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			_ = json.NewEncoder(w).Encode(Error{Message: message})
 		},
 	}
-	proxy.ServeHTTP(w, r)
+	proxy.ServeHTTP(w, r.WithContext(ctx))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
 	"sync"
@@ -143,4 +144,25 @@ func TestALongExportRidesOutTheFailOverThatANewCommandWould(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestTheLocalProxyGetsPastAFrozenGatewayAndAwaitsASlowOne(t *testing.T) {
+	for method, want := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPost: http.StatusGatewayTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			proxy := play(func(r *http.Request) (int, io.Reader) {
+				if r.URL.Host == "frozen" || r.URL.Path != "/healthz" && !wait.For(r.Context(), 50*time.Second) {
+					return 0, nil
+				}
+				return http.StatusOK, strings.NewReader("{}")
+			}).client("frozen", "slow").Proxy()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			for _, want := range []int{want, http.StatusOK} {
+				got := httptest.NewRecorder()
+				if proxy.ServeHTTP(got, httptest.NewRequestWithContext(ctx, method, Prefix+"/jobs", nil)); got.Code != want {
+					t.Errorf("%s got %d, want %d", method, got.Code, want)
+				}
+			}
+		})
+	}
 }

@@ -17,19 +17,24 @@ const askAfter = 500 * time.Millisecond
 func (c *Client) watched(ctx context.Context, gateway string, r request) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	r.onMoved = c.watch(ctx, gateway, askAfter, func() { cancel(errSilent) })
+	return c.exchange(ctx, gateway, r, bulkSilence)
+}
+
+// watch calls onFrozen if moved is not called for a time, and the gateway then answers no question. It ends with ctx.
+func (c *Client) watch(ctx context.Context, gateway string, silence time.Duration, onFrozen func()) (moved func()) {
 	var movedAt atomic.Pointer[time.Time]
 	go func() {
-		for pause := askAfter; wait.For(ctx, pause); {
+		for pause := silence; wait.For(ctx, pause); {
 			last := movedAt.Load()
-			if pause = askAfter; last != nil && time.Since(*last) < askAfter {
+			if pause = silence; last != nil && time.Since(*last) < silence {
 				pause -= time.Since(*last)
-			} else if !c.lives(ctx, gateway) && movedAt.Load() == last {
-				cancel(errSilent)
+			} else if !c.lives(ctx, gateway) && movedAt.Load() == last && ctx.Err() == nil {
+				onFrozen()
 			}
 		}
 	}()
-	r.onMoved = func() { movedAt.Store(new(time.Now())) }
-	return c.exchange(ctx, gateway, r, bulkSilence)
+	return func() { movedAt.Store(new(time.Now())) }
 }
 
 // lives reports whether a gateway gives any answer in time.

@@ -6,6 +6,8 @@
 
 **Cause.** The command prints the old authority, which may sign no intermediate, so OpenSSL refuses the link from it to the new one.
 
-**Open.** No fix has been tried. It should print both authorities.
+**Fix.** `tidepool ca` prints both authorities. A node's chain has the new one only as signed by the old, which Python does not take as a root. So the command asks the leader for the self-signed one, and checks it against the leader's own certificate.
 
-**Test.** `bugs/new-keys-shut-out-curl.py`, which is expected to fail.
+**Cost.** One more endpoint, `GET /authority`. A file from before the first step must still be fetched again, as after the second.
+
+**Test.** `TestAPoolsKeysAreReplacedInMidJob` checks each gateway against what the command prints, after each step. The script is `bugs/fixed/new-keys-shut-out-curl.py`.

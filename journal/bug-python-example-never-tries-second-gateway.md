@@ -6,6 +6,10 @@
 
 **Cause.** One try may take all of its patience, and every call starts at the first gateway.
 
-**Open.** No fix has been tried. A try should connect within a few seconds.
+**Fix.** Each try first asks `GET /me`, for 5 s. A call starts at the gateway that last worked, and its patience starts at its first failure, so a gateway that freezes in mid-call is got past too.
 
-**Test.** `bugs/python-example-never-tries-second-gateway.py`, which is expected to fail.
+The example also exited with 0 for a disputed job, as a tester of plain HTTP had suspected. It now exits with 1 and says why, as the commands do.
+
+**Cost.** One more request for each call.
+
+**Test.** `TestThePythonExampleGetsPastAFrozenGatewayAndFailsOnADispute`, and `bugs/fixed/python-example-never-tries-second-gateway.py`.

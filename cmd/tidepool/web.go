@@ -56,7 +56,14 @@ func newCACommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			next, err := pool.NextAuthority(cmd.Context())
+			if err != nil {
+				return err
+			}
 			text := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw}))
+			if next != nil {
+				text += string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: next.Raw}))
+			}
 			return cli.Printf(cmd, map[string]string{"certificate": text}, "%s", text)
 		})
 }

@@ -7,9 +7,9 @@
 It needs only the standard library of Python 3.11, TIDEPOOL_CONFIG, and chunks.py beside it.
 """
 
+import collections
 import hashlib
 import http.client
-import itertools
 import json
 import os
 import ssl
@@ -28,22 +28,26 @@ Json = dict[str, Any]
 
 # These pass by themselves: a busy pool, or a change of leader.
 PASSING = {429, 502, 503, 504}
-PATIENCE_SECONDS = 60
+PATIENCE_SECONDS, QUICK_SECONDS = 60, 5
 MAX_BATCH_BYTES, MAX_BATCH_CHUNKS = 8 << 20, 1024
 
 
 class Pool:
     def __init__(self, config: Json, ca_file: str) -> None:
-        self.gateways: list[str] = config["gateways"]
+        self.gateways: collections.deque[str] = collections.deque(config["gateways"])
         self.headers = {"Authorization": f"Bearer {config['token']}"}
         self.tls = ssl.create_default_context(cafile=ca_file)
 
     def call(self, method: str, path: str, body: bytes | None = None) -> Json:
-        """Try each gateway in turn. Every call made here is safe to repeat."""
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        for gateway in itertools.cycle(self.gateways):
+        """Try each gateway in turn, from the last that worked. Every call made here is safe to repeat."""
+        deadline = 0.0
+        while True:
+            gateway = self.gateways[0]
             request = urllib.request.Request(f"https://{gateway}/api/v1{path}", body, self.headers, method=method)
+            # The call itself may be slow, so a quick one first finds out whether the gateway has frozen.
+            quick = urllib.request.Request(f"https://{gateway}/api/v1/me", headers=self.headers)
             try:
+                urllib.request.urlopen(quick, context=self.tls, timeout=QUICK_SECONDS).close()
                 with urllib.request.urlopen(request, context=self.tls, timeout=PATIENCE_SECONDS) as response:
                     answer: Json = json.load(response)
                     return answer
@@ -54,8 +58,10 @@ class Pool:
                     break
             except (OSError, http.client.HTTPException) as error:
                 problem = f"{gateway}: {error}"
+            deadline = deadline or time.monotonic() + PATIENCE_SECONDS
             if time.monotonic() > deadline:
                 break
+            self.gateways.rotate(-1)
             time.sleep(0.2)
         sys.exit(problem)
 
@@ -113,6 +119,8 @@ def main(ca_file: str, job_file: str) -> int:
     except (OSError, tomllib.TOMLDecodeError) as error:
         sys.exit(str(error))
     print(json.dumps(job))
+    if "dispute" in job:
+        sys.exit("the job is disputed, so its result may be wrong: replay it or submit it again")
     return 0 if "outputs" in job else 1
 
 

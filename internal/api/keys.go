@@ -8,6 +8,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
+func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
+
 func (s *server) getNodeKeys(*call) (any, error) {
 	return client.NodeKeysList{Nodes: s.nodeKeys()}, nil
 }

@@ -49,6 +49,7 @@ var routes = []route{
 	{http.MethodGet, "/me", analysts | operators | page, (*server).getMe},
 	{http.MethodPost, "/session", analysts | operators, (*server).signIn},
 	{http.MethodDelete, "/session", analysts | operators | page, (*server).signOut},
+	{http.MethodGet, "/authority", analysts | operators, (*server).getAuthority},
 	{http.MethodGet, "/fleet", analysts | operators | page, (*server).getFleet},
 
 	{http.MethodPut, "/blobs/{hash}", analysts, (*server).putBlob},

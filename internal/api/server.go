@@ -30,6 +30,8 @@ type Options struct {
 	Keys       pki.History
 	// Drill says that this is a copy beside the pool. It gives and heeds no receipts, or each would halt the other.
 	Drill bool
+	// Authority is the certificate of the key that signs the nodes' certificates, as DER.
+	Authority []byte
 	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.
 	NodeKeys func() []client.NodeKeys
 	Logger   *slog.Logger

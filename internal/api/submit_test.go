@@ -4,6 +4,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -188,6 +189,27 @@ func TestThePythonExampleGetsPastAProxysErrorPage(t *testing.T) {
 	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, proxy.Listener.Addr().String(), authority)
 	python.Dir, python.Env = "../../examples/python", append(os.Environ(), "no_proxy=*")
 	if output, err := python.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+func TestThePythonExampleGetsPastAFrozenGatewayAndFailsOnADispute(t *testing.T) {
+	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
+		t.Skip("Python 3.11 is not installed")
+	}
+	t.Parallel()
+	frozen := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer frozen.Close()
+	gateway := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"job": "1", "state": "sealed", "outputs": {}, "dispute": {"shards": 1}}`)
+	}))
+	defer gateway.Close()
+	authority, config := filepath.Join(t.TempDir(), "ca.pem"), filepath.Join(t.TempDir(), "analyst.toml")
+	writeFile(t, authority, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: gateway.Certificate().Raw})))
+	writeFile(t, config, fmt.Sprintf("token = 't'\ngateways = ['%s', '%s']", frozen.Addr(), gateway.Listener.Addr()))
+	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "../../examples/python/submit.py", authority, writeJob(t, kernels.Job{Shards: 1}))
+	python.Env = append(os.Environ(), client.ConfigVariable+"="+config, "no_proxy=*")
+	if output, err := python.CombinedOutput(); err == nil || !strings.Contains(string(output), "the job is disputed") {
 		t.Errorf("%v: %s", err, output)
 	}
 }

@@ -4,6 +4,7 @@ package launch_test
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net/http"
 	"os"
@@ -39,6 +40,7 @@ func TestAPoolsKeysAreReplacedInMidJob(t *testing.T) {
 			p.awaitCoordinators()
 		}
 		p.awaitFinding("keys", map[int]string{2: "the old keys still count", 3: "no older ones count"}[len(step)])
+		p.checkGatewaysAsCurlWould()
 	}
 
 	p.restart("a4", program)
@@ -81,6 +83,20 @@ func TestAPoolsKeysAreReplacedInMidJob(t *testing.T) {
 	config.Gateways = []string{impostor(t, must(stolen.NewIdentity(pki.Gateway, "g1")))}
 	if _, err := pooltest.Client(t, config).Me(t.Context()); !errors.Is(err, pki.ErrUntrusted) {
 		t.Errorf("a gateway with the old key gave %v", err)
+	}
+}
+
+func (p *rolling) checkGatewaysAsCurlWould() {
+	var printed struct{ Certificate string }
+	p.insist(&printed, launch.AnalystFile, "ca")
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(printed.Certificate))
+	for _, gateway := range p.analyst.Config().Gateways {
+		conn, err := tls.Dial("tcp", gateway, &tls.Config{RootCAs: roots})
+		if err != nil {
+			p.Fatalf("what `tidepool ca` prints does not fit %s: %v", gateway, err)
+		}
+		conn.Close()
 	}
 }
 

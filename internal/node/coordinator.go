@@ -60,7 +60,8 @@ func (s *server) startCoordinator() error {
 
 	callers := newCallers(s.config.Name, authority)
 	public, witnesses := api.New(s.ctx, c, api.Options{
-		SigningKey: authority.SigningKey, Keys: authority.History, Drill: s.config.Drill, NodeKeys: callers.list, Logger: s.log,
+		SigningKey: authority.SigningKey, Keys: authority.History, Authority: authority.Certificate().Raw,
+		Drill: s.config.Drill, NodeKeys: callers.list, Logger: s.log,
 	})
 	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})

@@ -87,6 +87,9 @@ func sign(template, parent *x509.Certificate, subject any, key *ecdsa.PrivateKey
 // Pin returns what clients need to recognise the pool.
 func (a *Authority) Pin() Pin { return pinOf(rootOf(a.chain)) }
 
+// Certificate returns the self-signed certificate of the current key.
+func (a *Authority) Certificate() *x509.Certificate { return a.certificate }
+
 // Issued reports whether a certificate is signed by the current key, and not by one that it replaces.
 func (a *Authority) Issued(leaf *x509.Certificate) bool {
 	return leaf.CheckSignatureFrom(a.certificate) == nil

@@ -44,6 +44,12 @@ func Root(state *tls.ConnectionState) *x509.Certificate {
 	return state.PeerCertificates[len(state.PeerCertificates)-1] // a public server leaves its root out
 }
 
+// ShowsNextAuthority reports whether the server of a verified connection is between the two steps.
+func ShowsNextAuthority(state *tls.ConnectionState) bool {
+	chain := state.PeerCertificates
+	return slices.Index(chain, rootOf(chain)) > 1 && slices.Contains([]Role{Coordinator, Gateway}, peerOf(chain[0]).Role)
+}
+
 // FirstPin is the pin that the node's pool began with, which no replacement of its keys changes.
 func (id *Identity) FirstPin() Pin { return pinOf(id.chain[len(id.chain)-1]) }
 
