@@ -75,19 +75,7 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			if r.URL.Path == folder+Prefix+"/diagnosis" && folder != "" && response.StatusCode == http.StatusOK {
 				return c.addGateways(response)
 			}
-			cookies := response.Cookies()
-			response.Header.Del("Set-Cookie")
-			for _, cookie := range cookies {
-				// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
-				cookie.Name, cookie.Secure = cookie.Name+ownCookies, r.TLS != nil
-				if r.Header.Get(PageHeader) != "" {
-					if cookie.Path = folder; cookie.Value != "" {
-						cookie.Path = "/session-" + rand.Text()
-						response.Header.Set("Tidepool-Folder", cookie.Path)
-					}
-				}
-				response.Header.Add("Set-Cookie", cookie.String())
-			}
+			localizeCookies(response, r, ownCookies, folder)
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
@@ -110,4 +98,21 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// localizeCookies makes an answer's cookies those of this port and session alone.
+func localizeCookies(response *http.Response, r *http.Request, ownCookies, folder string) {
+	cookies := response.Cookies()
+	response.Header.Del("Set-Cookie")
+	for _, cookie := range cookies {
+		// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
+		cookie.Name, cookie.Secure = cookie.Name+ownCookies, r.TLS != nil
+		if r.Header.Get(PageHeader) != "" {
+			if cookie.Path = folder; cookie.Value != "" {
+				cookie.Path = "/session-" + rand.Text()
+				response.Header.Set("Tidepool-Folder", cookie.Path)
+			}
+		}
+		response.Header.Add("Set-Cookie", cookie.String())
+	}
 }
