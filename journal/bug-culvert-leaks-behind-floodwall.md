@@ -6,7 +6,7 @@
 
 **Cause.** A strip whose end lay on the wall was dropped, but those beyond it were kept.
 
-**Fix.** A culvert has no link with a ridge between its end and the middle link's. Breaches are not checked for this.
+**Fix.** A culvert has no link with a ridge between its end and the middle link's. Breaches have [their own check](bug-breach-tunnels-through-floodwall.md).
 
 **Cost.** None.
 

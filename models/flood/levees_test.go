@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -93,5 +94,74 @@ func TestACulvertThatEndsOnItsRoadIsRefused(t *testing.T) {
 culvert = [{ width = 3, height = 2, ends = [[145, 105], [159, 105]] }]`)
 	if _, err := study.Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), "culvert 1: end 2 is in a cell of the bank") || !strings.Contains(err.Error(), "(165, 105)") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALeveeOfPointsIsTightOrRefused(t *testing.T) {
+	t.Parallel()
+	draw := rand.New(rand.NewPCG(3, 4))
+	for range 60 {
+		step, slope := 5+13*draw.Float64(), 0.15*draw.Float64()
+		points := "x,y\n"
+		for x := 1.0; x < 300; x += step {
+			points += fmt.Sprintf("%v,%v\n", x, 125+slope*x)
+		}
+		site := madeUp(30, 20, 10, stream, "behind,155,195,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).Append("wall.csv", points)
+		s, err := study.Load(site.Write(t), nil)
+		if err != nil {
+			if step <= 10 || !strings.Contains(err.Error(), "water would pass between") {
+				t.Errorf("points every %v m: %v", step, err)
+			}
+			continue
+		}
+		raised := map[int]bool{}
+		for cell, bed := range s.Scenarios[1].Site.River.Terrain.Bed {
+			raised[cell%30] = raised[cell%30] || bed == 20
+		}
+		for column := range 28 {
+			if !raised[column] {
+				t.Errorf("points every %v m leave a hole in column %d", step, column)
+			}
+		}
+	}
+}
+
+func TestABlockHasTheWaterOfItsOwnSideOfAWall(t *testing.T) {
+	t.Parallel()
+	for _, wall := range []float64{159, 161, 171} {
+		site := madeUp(30, 20, 10, func(x, y float64) float64 {
+			if x > 120 && x < 190 && y > 120 && y < 160 {
+				return 20
+			}
+			return stream(x, y)
+		}, "block,155,155,RES,0,1,0\n", westToEast+fmt.Sprintf(`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "wall", levee = [{ line = [[1, %v], [299, %[1]v]], crest = 15 }] }]`, wall))
+		s := load(t, site, func(f *study.File) { f.Terrain.Blocks = new(true) })
+		if depth := s.Scenarios[1].Site.Solve(150).Depths()[1]; !(depth > 0) {
+			t.Errorf("a wall behind it, at y = %v, keeps the block dry", wall)
+		}
+	}
+}
+
+func TestABreachPassesUnderNoSecondWall(t *testing.T) {
+	t.Parallel()
+	s := load(t, madeUp(40, 20, 20, func(x, y float64) float64 {
+		switch {
+		case y < 20 || y > 380:
+			return 16
+		case y < 100:
+			return 7 - 0.0005*x
+		case y < 120:
+			return 13
+		}
+		return 8
+	}, "inside,450,190,RES,0,1,0\noutside,350,190,RES,0,1,0\n", anyRiver+`hydraulics = { duration_hours = 2, ramp_hours = 0.1 }
+inflow = { edge = "west", from = 20, to = 100 }
+outflow = [{ edge = "east", from = 20, to = 100, slope = 0.0005 }]
+reach = [{ name = "dike", ends = [[350, 70], [350, 130]], fragility = [[8.5, 0], [9, 1]], breach_width = 200, breach_hours = 0.1 }]
+scenario = [{ name = "ring", levee = [{ line = [[390, 130], [510, 130], [510, 250], [390, 250], [390, 130]], crest = 16 }] }]`), nil)
+	if depths := s.Scenarios[1].Site.SolveEvent(sim.Event{Size: 400, Strengths: []float64{8.6}}).Depths(); depths[1] > 0 || !(depths[2] > 0) {
+		t.Errorf("%v m of water inside the ring, and %v m outside", depths[1], depths[2])
 	}
 }

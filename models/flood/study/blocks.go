@@ -30,6 +30,11 @@ func opensEastward(t *hydro.Terrain, cell int) bool {
 
 // footOfBlock returns the nearest ground below the block that a cell is part of, or that cell if it is part of none.
 func (l *loader) footOfBlock(t *hydro.Terrain, start int) int {
+	return l.footAmong(t, start, func(int) bool { return true })
+}
+
+// footAmong is footOfBlock where only some of the ground will do.
+func (l *loader) footAmong(t *hydro.Terrain, start int, usable func(cell int) bool) int {
 	wall, foot := wallHeight(t), start
 	if opensEastward(t, start) {
 		return start
@@ -55,7 +60,7 @@ func (l *loader) footOfBlock(t *hydro.Terrain, start int) int {
 	}
 	nearest := math.Inf(1)
 	for _, cell := range drops {
-		if apart := l.apart(cell, start); !seen[cell] && t.Bed[cell] <= t.Bed[start]-wall && apart < nearest {
+		if apart := l.apart(cell, start); !seen[cell] && t.Bed[cell] <= t.Bed[start]-wall && apart < nearest && usable(cell) {
 			nearest, foot = apart, cell
 		}
 	}
@@ -64,9 +69,9 @@ func (l *loader) footOfBlock(t *hydro.Terrain, start int) int {
 	}
 	// That may be a cell which the wall only crosses, or a lower roof.
 	for cell := range around(l.Frame, foot) {
-		if t.Bed[cell] < t.Bed[foot]-wall/10 {
+		if t.Bed[cell] < t.Bed[foot]-wall/10 && usable(cell) {
 			foot = cell
 		}
 	}
-	return l.footOfBlock(t, foot)
+	return l.footAmong(t, foot, usable)
 }

@@ -13,6 +13,10 @@ import (
 
 type point struct{ x, y float64 }
 
+func (p point) distance(to point) float64 {
+	return math.Sqrt(float64((to.x-p.x)*(to.x-p.x)) + float64((to.y-p.y)*(to.y-p.y)))
+}
+
 // earthworks is a scenario's levees, and its terrain without and with them.
 type earthworks struct {
 	levees    []levee
@@ -32,8 +36,20 @@ func (e earthworks) part(from, to point) bool {
 // besideLevees gives each building in a raised cell the water of its own side. It keeps its ground.
 func (l *loader) besideLevees(site *sim.Site) {
 	site.Plots = slices.Clone(site.Plots)
+	land := site.River.Terrain
+	land.Bed = l.built.land
 	for row, plot := range site.Plots {
-		if cell := l.onOwnSide(point{l.Buildings[row].X, l.Buildings[row].Y}, plot.Cell); cell != plot.Cell {
+		at := point{l.Buildings[row].X, l.Buildings[row].Y}
+		cell, _ := l.cellAt(at)
+		switch {
+		case cell == plot.Cell:
+			cell = l.onOwnSide(at, cell)
+		case l.built.raises(plot.Cell) || l.built.part(at, l.centreOf(plot.Cell)): // a block, which is cut off from its nearest foot
+			cell = l.footAmong(&land, cell, func(foot int) bool { return !l.built.raises(foot) && !l.built.part(at, l.centreOf(foot)) })
+		default:
+			continue
+		}
+		if cell != plot.Cell && land.Bed[cell] < hydro.Wall {
 			site.Plots[row].Spot = site.River.Terrain.Middle(cell)
 		}
 	}
@@ -50,8 +66,7 @@ func (l *loader) onOwnSide(at point, home int) int {
 	for cell := range around(l.Frame, home) {
 		to := l.centreOf(cell)
 		open := !l.built.raises(cell) && l.built.land[cell] < hydro.Wall
-		distance := float64((to.x-at.x)*(to.x-at.x)) + float64((to.y-at.y)*(to.y-at.y))
-		if open && distance < nearest && !l.built.part(at, to) {
+		if distance := at.distance(to); open && distance < nearest && !l.built.part(at, to) {
 			best, nearest = cell, distance
 		}
 	}

@@ -26,12 +26,17 @@ type opening struct {
 // linksOf returns a link for each cell of an opening's width, side by side, as far as its bank runs.
 // One cell could neither bring nor take away the flow of them all.
 //
-// The bank may curve, or slant against the line between the ends. So each link slides along that line to where its ends are lowest.
+// The bank may curve, or slant against the line between the ends. So each link slides along that line to where its ends are lowest,
+// but never past a second wall.
 func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
 	east, north := o.ends[1][0]-o.ends[0][0], o.ends[1][1]-o.ends[0][1]
 	perCell := l.Frame.CellSize / math.Sqrt(float64(east*east)+float64(north*north))
 	east, north = east*perCell, north*perCell
 	links, cells := []hydro.Link{o.middle}, o.width/l.baseline.Site.River.Terrain.CellSize
+	if cells <= 1 {
+		return links
+	}
+	before, behind := l.basinAround(o.middle.From, bed, (o.bottom+o.top)/2, cells), l.basinAround(o.middle.To, bed, (o.bottom+o.top)/2, cells)
 	var slid [2]float64 // in cells, on each side
 	for strip := 1; float64(strip) < cells; strip++ {
 		side, aside := strip%2, float64((strip+1)/2*(strip%2*2-1))
@@ -40,7 +45,7 @@ func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
 			slide := from + by
 			x, y := float64(east*slide)-float64(north*aside), float64(north*slide)+float64(east*aside)
 			link, err := l.link([][]float64{{o.ends[0][0] + x, o.ends[0][1] + y}, {o.ends[1][0] + x, o.ends[1][1] + y}}, bed)
-			if err != nil || l.crestAlong(link, bed) <= (o.bottom+o.top)/2 {
+			if err != nil || !before[link.From] || !behind[link.To] || l.crestAlong(link, bed) <= (o.bottom+o.top)/2 {
 				continue
 			}
 			if toe := max(bed[link.From], bed[link.To], o.bottom+(o.top-o.bottom)/unevenFoot); toe < lowest {
@@ -52,6 +57,22 @@ func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
 		}
 	}
 	return links
+}
+
+// basinAround returns the cells that water below a level can reach from an opening's end, without crossing a scenario's levee.
+// It looks a little further than the opening's links can lie. width is in cells.
+func (l *loader) basinAround(end int, bed []float64, level, width float64) map[int]bool {
+	const detour = 4
+	basin, columns := map[int]bool{end: true}, l.Frame.Columns
+	for open := []int{end}; len(open) > 0; open = open[1:] {
+		for cell := range around(l.Frame, open[0]) {
+			sharesSide := cell%columns == open[0]%columns || cell/columns == open[0]/columns
+			if sharesSide && !basin[cell] && bed[cell] < level && !l.built.raises(cell) && l.apart(cell, end) <= width/2+detour {
+				basin[cell], open = true, append(open, cell)
+			}
+		}
+	}
+	return basin
 }
 
 func areEnds(ends [][]float64) bool { return len(ends) == 2 && len(ends[0]) == 2 && len(ends[1]) == 2 }

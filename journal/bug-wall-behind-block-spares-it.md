@@ -1,0 +1,13 @@
+# A wall behind a building that is a block spared it
+
+**Found by** a tester of flood studies. 0.4.0 has it too.
+
+**How it showed.** A scenario's wall ran 1 m behind a block, which had the sea on its other three sides. Its loss went from $117,129 a year to nothing.
+
+**Cause.** The wall raised the cell at the block's foot, and the nearest other cell on the building's side was its own roof.
+
+**Fix.** A block whose foot is raised, or lies beyond the wall, gets the nearest foot on its own side.
+
+**Cost.** None.
+
+**Test.** `TestABlockHasTheWaterOfItsOwnSideOfAWall` failed without the fix. The tester's script passes.
