@@ -10,4 +10,4 @@
 
 **Cost.** A call for each segment as a shard starts. Other kernels are compiled as before, and no contract changes.
 
-**Test.** `TestVeryManyDataSegmentsArePlaced`, which aborts without the fix. The same limit is still reached by [globals](bug-many-globals-crash-engine.md).
+**Test.** `TestVeryManyDataSegmentsArePlaced`, which aborts without the fix. The same limit was also reached by [globals](bug-many-globals-crash-engine.md).

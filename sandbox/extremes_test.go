@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -73,5 +74,51 @@ func TestVeryManyDataSegmentsArePlaced(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// numbered repeats text, with # standing for 0, 1 and so on.
+func numbered(count int, text string) string {
+	var all strings.Builder
+	for i := range count {
+		all.WriteString(strings.ReplaceAll(text, "#", fmt.Sprint(i)))
+	}
+	return all.String()
+}
+
+func TestOneFunctionMayNameVeryManyGlobalsOrSegments(t *testing.T) {
+	const count, callOf = 66_000, "(table.set (i32.const 0) (global.get %s)) (call_indirect (result i64) (i32.const 0))"
+	for name, c := range map[string]struct {
+		fields, code string
+		want         uint64
+	}{
+		"globals": {
+			numbered(count, "(global (mut i64) (i64.const 1))") + "(global $last (mut i64) (i64.const 5))",
+			numbered(count, "(global.set # (i64.const #))") + "(i64.mul (global.get $last) (i64.add (global.get 2) (global.get 65999)))",
+			5 * (2 + 65999),
+		},
+		"segments": {
+			numbered(count, `(data "")`) + `(data $last "\01\02\03")`,
+			numbered(count, "(data.drop #)") + "(memory.init $last (i32.const 64) (i32.const 1) (i32.const 2)) (i64.load16_u (i32.const 64))",
+			0x0302,
+		},
+		"references": {
+			numbered(count, "(global $null# (mut funcref) (ref.null func))") + numbered(2000, "(global $seven# (mut funcref) (ref.func $seven))") +
+				"(global $nine funcref (ref.func $nine)) (table 1 funcref) (func $seven (result i64) (i64.const 7)) (func $nine (result i64) (i64.const 900))",
+			"(global.set $null3 (global.get $nine)) (global.set $seven0 (ref.func $nine))" +
+				fmt.Sprintf(strings.Repeat(callOf, 3), "$null3", "$seven0", "$seven1999") +
+				"(i64.add (i64.add (i64.add (i64.extend_i32_u (ref.is_null (global.get $null4))))))",
+			900 + 900 + 7 + 1,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			module := wat(t, command("(memory 1)"+c.fields+"(func $main (param i32)"+c.code+"(call $answer))"))
+			p := job{module: module}.load(t, Engines()[0])
+			for shard := range uint64(2) {
+				if got := binary.LittleEndian.Uint64(output(t, p, shard)); got != c.want {
+					t.Errorf("shard %d gives %d, want %d", shard, got, c.want)
+				}
+			}
+		})
 	}
 }

@@ -10,8 +10,8 @@ const (
 	// maxActiveSegments is well below the number, under 33,000, at which wasmtime 48
 	// panics as it compiles the one function that places them all.
 	maxActiveSegments = 10_000
-	// segmentsPerFunction keeps each added function cheap to compile.
-	segmentsPerFunction = 1000
+	// stepsPerFunction keeps each added function cheap to compile.
+	stepsPerFunction = 1000
 )
 
 // placeDataByCode makes _start copy the active segments into memory, if they are too many for wasmtime.
@@ -39,16 +39,21 @@ func placeDataByCode(m *wasm.Module) {
 	}
 	place := m.AddFunction(wasm.Signature{Params: []wasm.Type{wasm.I32, wasm.I32, wasm.I32}}, nil,
 		wasm.Code{}.Op(wasm.LocalGet, 0).Op(wasm.LocalGet, 1).Op(wasm.LocalGet, 2).Op(wasm.MemoryInit, pack, 0).Op(wasm.End))
-	var start wasm.Code
+	var steps []wasm.Code
 	packed := &m.Data[pack].Bytes
-	for segments := range slices.Chunk(active, segmentsPerFunction) {
-		var code wasm.Code
-		for _, segment := range segments {
-			code = code.I32(int32(segment.Offset)).I32(int32(len(*packed))).I32(int32(len(segment.Bytes))).Op(wasm.Call, place)
-			*packed = append(*packed, segment.Bytes...)
-		}
-		start = start.Op(wasm.Call, m.AddFunction(wasm.Signature{}, nil, code.Op(wasm.End)))
+	for _, segment := range active {
+		steps = append(steps, wasm.Code{}.I32(int32(segment.Offset)).I32(int32(len(*packed))).I32(int32(len(segment.Bytes))).Op(wasm.Call, place))
+		*packed = append(*packed, segment.Bytes...)
+	}
+	startWith(m, append(steps, wasm.Code{}.Op(wasm.DataDrop, pack)))
+}
+
+// startWith makes _start take some steps first, in their order.
+func startWith(m *wasm.Module, steps []wasm.Code) {
+	var start wasm.Code
+	for some := range slices.Chunk(steps, stepsPerFunction) {
+		start = start.Op(wasm.Call, m.AddFunction(wasm.Signature{}, nil, slices.Concat(some...).Op(wasm.End)))
 	}
 	entry := &m.Exports[slices.IndexFunc(m.Exports, func(e wasm.Export) bool { return e.Name == StartExport })]
-	entry.Index = m.AddFunction(wasm.Signature{}, nil, start.Op(wasm.DataDrop, pack).Op(wasm.Call, entry.Index).Op(wasm.End))
+	entry.Index = m.AddFunction(wasm.Signature{}, nil, start.Op(wasm.Call, entry.Index).Op(wasm.End))
 }

@@ -15,17 +15,20 @@ var atomicLoadFromSecondMemory = []byte{0xfe, 0x10, 0x40 | 2, 1, 0}
 
 // ForWasmtime lets the host stop an admitted module, by setting a word in a
 // second memory that the kernel's own code cannot name. On amd64 it also takes the
-// shortcuts of cranelift.go. Very many data segments are placed by [placeDataByCode].
+// shortcuts of cranelift.go. Very many data segments are placed by [placeDataByCode],
+// and very many globals are reached through [accessors].
 //
 // wasmtime's epochs do the same, but by a call that may return. The compiler then
 // keeps a loop's floats on the stack, which cost a Go solver a third of its speed.
 func ForWasmtime(m *wasm.Module, goarch string) error {
 	m.HasStopMemory = true
+	accessors := newAccessors(m)
 	for i := range m.Functions {
 		body, err := m.Check(&m.Functions[i])
 		if err != nil {
 			return err
 		}
+		accessors.thin(body.Instructions)
 		f := withPolls(m, m.Functions[i], body, goarch == "amd64")
 		// Admission has left room for the polls, but not for the shortcuts.
 		if bodyBytes(&f) > wasm.MaxBodyBytes || len(m.Types[f.Type].Params)+len(f.Locals) > wasm.MaxLocals {
@@ -33,6 +36,7 @@ func ForWasmtime(m *wasm.Module, goarch string) error {
 		}
 		m.Functions[i] = f
 	}
+	accessors.moveReferences()
 	placeDataByCode(m)
 	return nil
 }
