@@ -18,7 +18,7 @@ That left a whole host that goes back: the revoked token worked until that opera
 
 Three rules keep this from stopping a sound pool. Only the pool can sign a receipt, and one of a retired key does not count here. A receipt of a later epoch is ignored, since it may come from a restore drill. A halted pool gives none out, so the newer disks can be put back. A leader that does not answer the gateway within 3 s is followed anyway.
 
-**What stays.** If every gateway and keeper that saw the change is down, or went back too, no running server holds a byte that differs from those of a pool which was merely switched off at the earlier time. That pool must resume with a bare majority, so no rule can stop the one and not the other. A halted pool still serves operators, even one whose token was revoked in the lost writes. Votes and seals are not in the audit log, so their loss shows only by an analyst's receipt.
+**What stays.** If every gateway and keeper that saw the change is down, or went back too, no running server holds a byte that differs from those of a pool which was merely switched off at the earlier time. That pool must resume with a bare majority, so no rule can stop the one and not the other. Votes and seals are not in the audit log, so their loss shows only by an analyst's receipt.
 
 **Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files. A gateway makes one request more before it follows a new leader, and two a second while nothing changes. A pool that is started on earlier copies halts at once.
 

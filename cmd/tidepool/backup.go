@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -58,25 +59,30 @@ func newRestoreCommand() *cobra.Command {
 		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
 		"To try a backup beside a running pool, first set `drill = true` in the copies' node.toml."
 	replaces := cmd.Flags().Bool("replace-pool", false, "take the pool's place, though node.toml leaves out coordinators that it had")
+	addsOperator := cmd.Flags().Bool("add-operator", false, "add an operator and print its token, if you have none from that time")
 	loadConfig := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := loadConfig()
 		if err != nil {
 			return err
 		}
-		restore := node.Restore
-		if *replaces {
-			restore = node.ReplacePool
+		options := node.RestoreOptions{ReplacePool: *replaces}
+		answer := map[string]any{"data": config.Data}
+		advice := "Use an operator's config from that time, or restore with --add-operator."
+		if *addsOperator {
+			options.OperatorToken = rand.Text()
+			answer["token"], advice = options.OperatorToken, "Put this in an operator's config: token = '"+options.OperatorToken+"'"
 		}
-		if err := restore(config, args[0]); err != nil {
+		if err := node.Restore(config, args[0], options); err != nil {
 			return err
 		}
 		members := slices.Sorted(maps.Keys(config.Coordinators))
-		return cli.Printf(cmd, map[string]any{"data": config.Data, "coordinators": members},
+		answer["coordinators"] = members
+		return cli.Printf(cmd, answer,
 			"Restored into %s. Now start %s: the empty ones catch up from %s.\n"+
 				"Tokens are as they were then: one that was replaced or revoked since works again, and a newer one does not. "+
-				"So use an operator's config from that time, and repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n",
-			config.Data, strings.Join(members, ", "), config.Name)
+				"So repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
+			config.Data, strings.Join(members, ", "), config.Name, advice)
 	}
 	return cmd
 }

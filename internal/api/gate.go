@@ -61,9 +61,10 @@ func (s *server) admit(c *call) error {
 	}
 
 	var halted, lost string
+	var epoch uint64
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		halted = l.Pool().Halted
+		halted, epoch = l.Pool().Halted, l.Pool().Epoch
 		account, c.remembered = c.credentials.account(l).CloneVT(), l.RemembersRequests()
 		return nil
 	})
@@ -80,6 +81,8 @@ func (s *server) admit(c *call) error {
 	case account == nil:
 		s.limits.forget(tokenHash)
 		return errBadToken
+	case s.laterOperators.exclude(epoch, account):
+		return errRevokedLater
 	case hasToken:
 		s.limits.know(tokenHash)
 	}

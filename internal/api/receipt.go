@@ -48,6 +48,11 @@ func (r receipt) epoch() uint64 { return r.Epoch }
 type changeReceipt struct {
 	Epoch uint64
 	ledger.AuditMark
+	Operators tokenSet
+}
+
+func changeReceiptFor(l *ledger.Ledger) changeReceipt {
+	return changeReceipt{l.Pool().Epoch, l.LastAudit(), operatorsTokens(l)}
 }
 
 func (changeReceipt) context() string { return "tidepool/1/change/" }
@@ -164,7 +169,7 @@ func (s *server) lostChange(r changeReceipt) (lost string, err error) {
 // giveChangeReceipt is for the answer to a request that has changed something.
 func (s *server) giveChangeReceipt(c *call) {
 	r, err := read(s, func(l *ledger.Ledger) (changeReceipt, error) {
-		return changeReceipt{l.Pool().Epoch, l.LastAudit()}, nil
+		return changeReceiptFor(l), nil
 	})
 	if err == nil && r.Index != 0 {
 		c.response.Header().Set(client.ReceiptHeader, s.sign(r))

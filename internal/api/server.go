@@ -57,7 +57,8 @@ type server struct {
 	// deeds keeps the copies of one request apart.
 	deeds turns
 	// changes is rung after each command.
-	changes bell
+	changes        bell
+	laterOperators laterOperators
 }
 
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath].

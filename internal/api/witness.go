@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -67,23 +68,36 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 	var own changeReceipt
 	var heeds bool
 	err = s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		own, heeds = changeReceipt{l.Pool().Epoch, l.LastAudit()}, l.Pool().Halted == ""
+		own, heeds = changeReceiptFor(l), l.Pool().Halted == ""
 		if l.RulesVersion() < witnessedRules {
 			own.Index = 0
 		}
 		return nil
 	})
-	if err != nil || !heeds {
+	if err != nil {
 		return "", err
 	}
 	// A later epoch may be that of a drill. Whether to follow the earlier one is for the witness to say.
 	shown := slices.DeleteFunc(promisesIn(testimony.Receipts, s.signingKeys()), func(p shownPromise) bool { return p.epoch() > own.Epoch })
-	switch lost, err := s.findLost(shown, false); {
+	var lost string
+	for _, p := range shown {
+		lacking, err := s.findLost([]shownPromise{p}, false)
+		if err != nil {
+			return "", err
+		}
+		if change, ok := p.promise.(changeReceipt); ok && lacking != "" {
+			s.laterOperators.note(own.Epoch, change.Operators)
+		}
+		lost = cmp.Or(lost, lacking)
+	}
+	switch {
+	case !heeds:
+		return "", nil
 	case lost != "":
 		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost)
 		return "", err
-	case err != nil || own.Index == 0:
-		return "", err
+	case own.Index == 0:
+		return "", nil
 	}
 	return s.sign(own), nil
 }

@@ -52,9 +52,13 @@ func decodeCommand(entry []byte) (*schema.Command, error) {
 	return command, nil
 }
 
-// RestoreEntry returns the first entry of a restored pool. It raises the epoch.
-func RestoreEntry() []byte {
+// RestoreEntries returns the first entries of a restored pool. They raise the epoch, and add the account unless it is nil.
+func RestoreEntries(added *schema.Account) [][]byte {
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
-	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
+	entries := [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())}
+	if added != nil {
+		entries = append(entries, encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, time.Now()))
+	}
+	return entries
 }

@@ -39,13 +39,17 @@ func (s *server) startCoordinator() error {
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
-	closeTally := s.config.openTally(&member, s.log)
+	tally, err := s.config.openTally()
+	if err != nil {
+		return err
+	}
+	member.Tally = tally
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
 		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(),
 	})
 	if err != nil {
-		closeTally()
+		tally.Close()
 		return err
 	}
 	s.registry.MustRegister(c.Collector())
@@ -65,7 +69,7 @@ func (s *server) startCoordinator() error {
 	})
 	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
-	s.parts.Go(func() error { defer closeTally(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
+	s.parts.Go(func() error { defer tally.Close(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
 }
 

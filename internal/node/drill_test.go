@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -93,11 +92,11 @@ func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
 	p.stop("c2", "g1", "k1")
 
 	p.empty("c1")
-	if err := node.Restore(p.config("c1"), backup); err == nil || !strings.Contains(err.Error(), "c2 at") {
+	if err := p.restore("c1", backup); err == nil || !strings.Contains(err.Error(), "c2 at") {
 		t.Fatalf("a restore that says neither drill nor pool: %v", err)
 	}
 	p.setDrill(true, "c1", "drill", "drill-keeper")
-	p.check(node.Restore(p.config("c1"), backup))
+	p.check(p.restore("c1", backup))
 	p.start("c1")
 	p.awaitReady("c1")
 	live = append(live, "g3")
@@ -121,9 +120,7 @@ func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
 		t.Errorf("after the drill, its client finds %+v", pool)
 	}
 	p.setDrill(false, "c1")
-	stopped, stop := context.WithCancel(t.Context())
-	stop()
-	if err := node.Run(stopped, p.config("c1"), p.log); err == nil || !strings.Contains(err.Error(), "a drill's data") {
+	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "a drill's data") {
 		t.Errorf("the drill's data with the pool's settings: %v", err)
 	}
 }
@@ -136,7 +133,7 @@ func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
 	p.stop("c1", "c2", "c3")
 	p.empty("c1", "c2", "c3")
 	p.setDrill(true, "c1", "c3")
-	p.check(node.Restore(p.config("c1"), backup))
+	p.check(p.restore("c1", backup))
 	p.start("c2", "c1", "c3")
 	p.awaitReady("c1", "c3")
 	p.says("c2", "c1 is silent, c3 is silent")
@@ -154,7 +151,7 @@ func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testin
 	p.start("g1")
 	p.awaitReady("g1")
 	p.stop("c1")
-	p.check(node.ReplacePool(p.config("c2"), backup))
+	p.check(p.replaceWith("c2", backup))
 	p.start("c2")
 	p.eventually("the gateway follows c2", func() bool { return p.coordinator("c2").Role == "leader" })
 }
@@ -179,14 +176,14 @@ func TestNodesThatKnowOfLaterCoordinatorsShunARestoreWithoutThem(t *testing.T) {
 	p.stop("c1", "c2", "c3", "c4")
 	goBack("c1", "c3")
 	p.empty("c1", "c2", "c3")
-	p.check(node.Restore(p.config("c1"), backup))
+	p.check(p.restore("c1", backup))
 	p.start("c1", "c2", "c3")
 	p.says("c2", "restored copy without c4")
 	p.gatewaySays("leaves out coordinators")
 
 	p.stop("c1", "c2", "c3")
 	p.empty("c1", "c2", "c3")
-	p.check(node.ReplacePool(p.config("c1"), backup))
+	p.check(p.replaceWith("c1", backup))
 	p.start("c1", "c2", "c3")
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
@@ -199,7 +196,7 @@ func TestAnEmptiedCoordinatorDoesNotJoinThePoolThatARestoreReplaced(t *testing.T
 	p.stop("c1", "c2", "c3")
 	p.empty("c3")
 	p.list("c3", p.Coordinators[2])
-	p.check(node.ReplacePool(p.config("c3"), backup))
+	p.check(p.replaceWith("c3", backup))
 	p.empty("c3")
 	p.start("c1", "c2", "c3")
 	p.awaitReady("c1", "c2")
@@ -215,7 +212,7 @@ func TestARestoredPoolDoesNotWaitForFormerCoordinators(t *testing.T) {
 	p.stop("c1", "c2")
 	data, restored := p.config("c1").Data, filepath.Join(p.dir, "restored")
 	p.check(os.RemoveAll(data))
-	p.check(node.ReplacePool(p.config("c1"), backup))
+	p.check(p.replaceWith("c1", backup))
 	// The guide's chown makes copies of the files too.
 	p.check(errors.Join(os.Rename(data, restored), os.CopyFS(data, os.DirFS(restored))))
 	p.start("c1")

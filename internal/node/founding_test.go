@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -32,6 +33,13 @@ func (p *pool) grow(names ...string) {
 		must(p.operator(0).AddCoordinator(p.t.Context(), seat)) // this waits for the change that is under way
 		must(p.operator(0).Diagnose(p.t.Context()))             // and this for all to have heard of it
 	}
+}
+
+// tryStart stops the node again at once.
+func (p *pool) tryStart(name string) error {
+	stopped, stop := context.WithCancel(p.t.Context())
+	stop()
+	return node.Run(stopped, p.config(name), p.log)
 }
 
 // says waits until a node is not ready, for a reason with those words.
@@ -142,9 +150,17 @@ func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
 
 	p.stop("c1")
 	p.check(os.RemoveAll(p.config("c1").Data))
-	p.check(node.Restore(p.config("c1"), survivor))
+	p.check(p.restore("c1", survivor))
 	p.start("c1")
 	p.awaitReady("c1", "g1", "k1")
+}
+
+func TestNoCoordinatorStartsWhereItCanKeepNoNotes(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.check(os.Mkdir(filepath.Join(p.Folder("c1"), "tally.v1"), 0o700)) // which even root cannot write
+	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "settings' folder") {
+		t.Error(err)
+	}
 }
 
 func TestNoCoordinatorStartsAfterAFailedRestore(t *testing.T) {
@@ -153,7 +169,7 @@ func TestNoCoordinatorStartsAfterAFailedRestore(t *testing.T) {
 	p.check(os.WriteFile(junk, []byte("no backup"), 0o600))
 	for _, from := range []string{junk, filepath.Join(p.dir, "missing"), p.dir} {
 		p.check(os.RemoveAll(p.config("c1").Data))
-		if node.Restore(p.config("c1"), from) == nil {
+		if p.restore("c1", from) == nil {
 			t.Fatalf("%s was restored", from)
 		}
 		if _, err := os.Stat(filepath.Join(p.config("c1").Data, "RESTORING")); err != nil {
@@ -170,7 +186,7 @@ func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
 	p.stop("c1", "c2", "c3")
 	survivor := filepath.Join(p.dir, "survivor")
 	p.check(errors.Join(os.Rename(p.config("c3").Data, survivor), os.RemoveAll(p.config("c1").Data), os.RemoveAll(p.config("c2").Data)))
-	p.check(node.Restore(p.config("c3"), survivor))
+	p.check(p.restore("c3", survivor))
 	p.start("c1", "c2")
 	p.says("c1", "It founds no new pool")
 	p.stop("c1", "c2")
@@ -188,7 +204,7 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.stop("c1", "g1", "k1")
 	data, old := p.config("c1").Data, filepath.Join(p.dir, "old")
 	p.check(os.Rename(data, old))
-	p.check(node.Restore(p.config("c1"), old))
+	p.check(p.restore("c1", old))
 	p.start("c1", "g1", "k1")
 	p.awaitReady("c1", "g1", "k1")
 
@@ -205,7 +221,7 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 
 	p.stop("c1")
 	p.check(os.Rename(data, old))
-	p.check(node.Restore(p.config("c1"), old))
+	p.check(p.restore("c1", old))
 	p.start("c1")
 	p.awaitReady("c1", "g1", "k1")
 }

@@ -82,15 +82,13 @@ func (c *Config) remember(member *replica.Config, pool string, logger *slog.Logg
 // tallyFile is the coordinator's count of its log's writes, which shows a data folder that has gone back in time.
 const tallyFile = "tally.v1"
 
-// openTally gives a member that file. The caller closes it once the member has stopped.
-func (c *Config) openTally(member *replica.Config, logger *slog.Logger) (closeTally func()) {
+// openTally also shows that notes can be kept there. Without them a folder that is empty or has gone back could pass for sound.
+func (c *Config) openTally() (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(c.dir, tallyFile), os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
-		logger.Warn("cannot count the log's writes: let the coordinator write to its settings' folder", "error", err)
-		return func() {}
+		return nil, fmt.Errorf("a coordinator must be able to write to its settings' folder, where it keeps notes against a lost or old disk: %w", err)
 	}
-	member.Tally = file
-	return func() { file.Close() }
+	return file, nil
 }
 
 // tellOfAdded brings the operator's copies of older coordinators' folders up to date.

@@ -236,7 +236,7 @@ func TestALostPoolIsRestored(t *testing.T) {
 	if err := errors.Join(os.WriteFile(whole, backup.Bytes(), 0o600), os.WriteFile(cut, backup.Bytes()[:backup.Len()-1], 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if node.Restore(p.config("c2"), whole) == nil {
+	if p.restore("c2", whole) == nil {
 		t.Fatal("a restore overwrote a data folder")
 	}
 	if err := os.Rename(p.config(leader.Name).Data, survivor); err != nil {
@@ -247,10 +247,10 @@ func TestALostPoolIsRestored(t *testing.T) {
 		for _, name := range coordinators {
 			os.RemoveAll(p.config(name).Data)
 		}
-		if node.Restore(p.config("c2"), cut) == nil {
+		if p.restore("c2", cut) == nil {
 			t.Fatal("a backup that is cut short was restored")
 		}
-		if err := node.Restore(p.config("c2"), from); err != nil {
+		if err := p.restore("c2", from); err != nil {
 			t.Fatal(err)
 		}
 		p.start(coordinators...)
@@ -288,7 +288,7 @@ func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
 	for _, c := range coordinators {
 		os.RemoveAll(p.config(c.Name).Data)
 	}
-	if err := node.Restore(p.config("c1"), survivor); err != nil {
+	if err := p.restore("c1", survivor); err != nil {
 		t.Fatal(err)
 	}
 	p.start("c1", "c2")

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
 func TestARestoredCoordinatorIsNotReadyUntilItServes(t *testing.T) {
@@ -17,7 +16,7 @@ func TestARestoredCoordinatorIsNotReadyUntilItServes(t *testing.T) {
 	p.stop("c1", "c2", "c3")
 	survivor := filepath.Join(p.dir, "survivor")
 	p.check(errors.Join(os.Rename(p.config("c1").Data, survivor), os.RemoveAll(p.config("c2").Data), os.RemoveAll(p.config("c3").Data)))
-	p.check(node.Restore(p.config("c1"), survivor))
+	p.check(p.restore("c1", survivor))
 
 	p.start("c1")
 	p.says("c1", "restored from a backup")

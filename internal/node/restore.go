@@ -6,26 +6,30 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
-// The other coordinators that its settings list must start empty. Those must include all that the pool had, unless this is a drill.
-func Restore(config *Config, from string) error { return restore(config, from, config.Drill) }
-
-// ReplacePool is [Restore] onto any coordinators, which take the pool's place.
-func ReplacePool(config *Config, from string) error {
-	if config.Drill {
-		return fmt.Errorf("a drill replaces no pool, and %s has `drill = true`", ConfigFile)
-	}
-	return restore(config, from, true)
+// RestoreOptions are what only the operator knows.
+type RestoreOptions struct {
+	// ReplacePool lets the settings leave out coordinators that the pool had.
+	ReplacePool bool
+	// OperatorToken, if set, is for an operator's account that is added, since the backup's tokens may all be lost.
+	OperatorToken string
 }
 
-func restore(config *Config, from string, anyHosts bool) error {
+// Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
+// The other coordinators that its settings list must start empty.
+func Restore(config *Config, from string, options RestoreOptions) error {
+	if config.Drill && options.ReplacePool {
+		return fmt.Errorf("a drill replaces no pool, and %s has `drill = true`", ConfigFile)
+	}
 	if config.Coordinator == nil {
 		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
@@ -42,10 +46,18 @@ func restore(config *Config, from string, anyHosts bool) error {
 		return err
 	}
 	config.remember(&member, identity.PoolName(), slog.Default())
-	member.Replaces = anyHosts
-	err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from)
+	member.Replaces = options.ReplacePool || config.Drill
+	err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from, options.account())
 	if errors.Is(err, replica.ErrLeavesOut) {
 		return fmt.Errorf("%w: to put it in the pool's place, add --replace-pool. To try the backup beside the pool, set `drill = true` at the top of %s on each of the drill's nodes", err, ConfigFile)
 	}
 	return err
+}
+
+func (o RestoreOptions) account() *schema.Account {
+	if o.OperatorToken == "" {
+		return nil
+	}
+	now, hash := time.Now().UTC(), contract.HashOf([]byte(o.OperatorToken))
+	return &schema.Account{Name: now.Format("restore-20060102-150405"), Role: schema.Role_ROLE_OPERATOR, TokenHash: hash[:], Created: now.Unix()}
 }

@@ -97,6 +97,32 @@ func TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation(t *testing.T
 	}
 }
 
+func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	dismissed := p.ClientConfig(must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "dismissed", Role: client.Operator})).Token)
+	p.stop("c1")
+	goBack := p.snapshot("c1")
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(t.Context(), "dismissed")) })
+	p.stop("c1", "g1")
+	goBack("c1")
+	for range 2 { // the second leader finds the pool halted already
+		p.start("c1", "g1")
+		p.awaitHalt(0, "rolled back")
+		if _, err := pooltest.Client(t, dismissed).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "revoked in the writes") {
+			t.Fatalf("the revoked operator gets %v", err)
+		}
+		p.stop("c1", "g1")
+	}
+	p.start("c1", "g1")
+	p.awaitHalt(0, "rolled back")
+	must(p.operator(0).RevokeToken(t.Context(), "dismissed"))
+	must(p.operator(0).NewEpoch(t.Context()))
+}
+
 // The host is put back whole, and so is the gateway through which it is asked.
 func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 	t.Parallel()

@@ -83,6 +83,7 @@ func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store,
 	}
 	options := pebbleOptions(cfg)
 	options.ErrorIfNotExists, options.ErrorIfExists = !create, create
+	_, options.ReadOnly = cfg.FS.(ReadOnlyFS)
 	options.Logger = pebbleLogger{fail}
 	options.EventListener = failureListener(fail)
 	// Opening may end in Fatalf, and then never returns.
@@ -145,7 +146,9 @@ func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stopReclaiming = stop
-	s.reclaiming.Go(func() { s.keepReclaiming(ctx, options) })
+	if !options.ReadOnly {
+		s.reclaiming.Go(func() { s.keepReclaiming(ctx, options) })
+	}
 	return nil
 }
 

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,20 +18,20 @@ import (
 )
 
 // Restore fills the empty folder of one stopped coordinator from a backup. That
-// founds a new group, with a seat for each of cfg.Peers, whose first entry is
-// first: the machine can tell by it. The others start empty, and the group
+// founds a new group, with a seat for each of cfg.Peers, whose first entries are
+// first: the machine can tell by them. The others start empty, and the group
 // serves once most have caught up.
-func Restore(cfg Config, backup io.Reader, first []byte) error {
+func Restore(cfg Config, backup io.Reader, first ...[]byte) error {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
 		return err
 	}
-	return cfg.restore(backup, [][]byte{first})
+	return cfg.restore(backup, first)
 }
 
 // Salvage is [Restore] from the folder of a stopped coordinator, for a group that
 // has lost most of its disks. It keeps every entry there, committed or not.
-func Salvage(cfg Config, survivor string, first []byte) error {
+func Salvage(cfg Config, survivor string, first ...[]byte) error {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
 		return err
@@ -38,11 +41,13 @@ func Salvage(cfg Config, survivor string, first []byte) error {
 	if stores, _ := old.storeNumbers(); len(stores) == 0 || old.restoring() {
 		return fmt.Errorf("%s is not the data folder of a coordinator", survivor)
 	}
-	lock, err := old.lockDir()
-	if err != nil {
+	// Nothing is written there, so a disk that is full or read-only can do without the lock.
+	if lock, err := old.lockDir(); err == nil {
+		defer lock.Close()
+	} else if !slices.ContainsFunc([]error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}, func(e error) bool { return errors.Is(err, e) }) {
 		return err
 	}
-	defer lock.Close()
+	old.FS = ReadOnlyFS{old.FS}
 	log, found, err := old.openLog()
 	if err = errors.Join(err, found.Damage); err != nil {
 		return err
@@ -68,7 +73,7 @@ func Salvage(cfg Config, survivor string, first []byte) error {
 	backup, sink := io.Pipe()
 	streamed := make(chan error)
 	go func() { streamed <- sink.CloseWithError(writeStream(sink, at, machineReader{store})) }()
-	return errors.Join(cfg.restore(backup, append(entries, first)), backup.Close(), <-streamed)
+	return errors.Join(cfg.restore(backup, append(entries, first...)), backup.Close(), <-streamed)
 }
 
 // entriesAfter leaves changes of roster empty, so that the other entries keep their indexes.

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,4 +57,23 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 			g.stop(m)
 		}
 	}
+}
+
+func TestSalvageFromADiskThatHasBecomeReadOnly(t *testing.T) {
+	g := startGroup(t, 1)
+	g.fillStores()
+	m := g.members[0]
+	g.stop(m)
+	survivor, disk := m.cfg.Dir, m.cfg.FS
+	m.cfg.Dir = t.TempDir()
+	m.cfg.FS = errorfs.Wrap(cmp.Or(disk, vfs.Default), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpMkdirAll && strings.HasPrefix(op.Path, survivor) {
+			return syscall.EROFS
+		}
+		return nil
+	}))
+	must(t, Salvage(m.cfg, survivor))
+	m.cfg.FS = disk
+	g.start(m)
+	g.converge()
 }

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
+// The restored pool also has the account added, unless that is nil.
+func Restore(ctx context.Context, config coordinator.Config, from string, added *schema.Account) error {
+	member, first := config.Replica, coordinator.RestoreEntries(added)
+	if info, err := os.Stat(from); err == nil && info.IsDir() {
+		member.RestoreRest = func() error { return restoreObjects(ctx, config, objectsOfFolder(ctx, from)) }
+		return replica.Salvage(member, from, first...)
+	}
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	backup := bufio.NewReader(file)
+	if line, _ := backup.Peek(len(backupLine)); string(line) == backupLine {
+		_, _ = backup.Discard(len(line)) // they are buffered
+		member.RestoreRest = func() error {
+			return restoreObjects(ctx, config, func(take takeObject) error {
+				leftOut, err := objects.ReadArchive(backup, take)
+				if leftOut > 0 {
+					slog.Warn("the disk has no room for some values of unfinished jobs, whose shards will run again", "objects", leftOut)
+				}
+				return err
+			})
+		}
+	}
+	return replica.Restore(member, backup, first...)
+}
+
+type takeObject = func(objects.Name, []byte) error
+
+func restoreObjects(ctx context.Context, config coordinator.Config, all func(takeObject) error) error {
+	folder, bucket, err := config.OpenShelves()
+	if err != nil {
+		return err
+	}
+	if bucket != nil {
+		return all(func(name objects.Name, data []byte) error { return bucket.Write(ctx, name, data) })
+	}
+	names, err := folder.List(ctx)
+	if err != nil {
+		return err
+	}
+	earlier := map[objects.Name]bool{}
+	for _, name := range names {
+		earlier[name] = true
+	}
+	// Those are not written again, which could fail for the room that they take themselves.
+	err = all(func(name objects.Name, data []byte) error {
+		if earlier[name] {
+			if _, damage := objects.ReadChecked(ctx, folder, name); damage == nil {
+				return nil
+			}
+		}
+		return folder.Write(ctx, name, data)
+	})
+	if err == nil {
+		return nil
+	}
+	// What it has written would take the room of the next try.
+	names, unlisted := folder.List(ctx)
+	for _, name := range names {
+		if !earlier[name] {
+			err = errors.Join(err, folder.Delete(ctx, name))
+		}
+	}
+	return errors.Join(err, unlisted)
+}
+
+func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
+	return func(take takeObject) error {
+		folder, err := objects.OpenFolder(replica.ReadOnlyFS{FS: vfs.Default}, data)
+		if err != nil {
+			return err
+		}
+		names, err := folder.List(ctx)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			object, err := objects.ReadChecked(ctx, folder, name)
+			if errors.Is(err, objects.ErrDamaged) {
+				continue // the rest is still worth having, and doctor reports it if it is wanted
+			} else if err == nil {
+				err = take(name, object)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", data, err)
+			}
+		}
+		return nil
+	}
+}
