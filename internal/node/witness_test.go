@@ -54,10 +54,10 @@ func (p *pool) witnessed(witness string, change func(*client.Client)) {
 	settle("a later one")
 }
 
-func (p *pool) awaitHalt(gateway int, words string) {
+func (p *pool) awaitHalt(words string) {
 	p.t.Helper()
 	p.eventually("the pool halted, since "+words, func() bool {
-		pool, _ := p.operator(gateway).Pool(p.t.Context())
+		pool, _ := p.operator(0).Pool(p.t.Context())
 		return strings.Contains(pool.Halted, words)
 	})
 }
@@ -111,14 +111,14 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	goBack("c1")
 	for range 2 { // the second leader finds the pool halted already
 		p.start("c1", "g1")
-		p.awaitHalt(0, "rolled back")
+		p.awaitHalt("rolled back")
 		if _, err := pooltest.Client(t, dismissed).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "revoked in the writes") {
 			t.Fatalf("the revoked operator gets %v", err)
 		}
 		p.stop("c1", "g1")
 	}
 	p.start("c1", "g1")
-	p.awaitHalt(0, "rolled back")
+	p.awaitHalt("rolled back")
 	must(p.operator(0).RevokeToken(t.Context(), "dismissed"))
 	must(p.operator(0).NewEpoch(t.Context()))
 }
@@ -146,7 +146,7 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 				p.stop("c1", "c2", "g1", witness)
 				goBack("c1", "g1")
 				p.start("c1", "g1", witness)
-				p.awaitHalt(0, "A gateway or keeper holds its receipt")
+				p.awaitHalt("A gateway or keeper holds its receipt")
 
 				if halted := must(p.operator(0).NewEpoch(t.Context())).Halted; halted != "" {
 					t.Fatal(halted)
@@ -184,7 +184,7 @@ func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
 	p.stop("c3")
 	goForward("c3")
 	p.start("c3")
-	p.awaitHalt(0, "c3 says that it holds confirmed writes")
+	p.awaitHalt("c3 says that it holds confirmed writes")
 }
 
 func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
