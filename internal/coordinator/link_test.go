@@ -29,6 +29,34 @@ func TestANewTimeoutReachesAGatewayThatWasToldOfThePausedJob(t *testing.T) {
 	}
 }
 
+func TestAGatewayIsToldOfEveryJobWhoseLeasesGoOn(t *testing.T) {
+	for name, relink := range map[string]func(*rig){
+		"a new leader": (*rig).succeed,
+		"a new link": func(r *rig) {
+			r.core.CloseLink(r.link)
+			r.link = r.core.OpenLink(func() {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 1)
+			r.join(1, 2, 3)
+			r.work(1, 1, 2, 3)
+			r.join(4)
+			r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
+			r.tick()
+			recheck := r.inbox(4).Leases
+			if !r.job().Sealed() || len(recheck) != 1 {
+				t.Fatalf("the recheck has the leases %v", recheck)
+			}
+			relink(r)
+			r.send(&wire.Event{Session: 4, Attach: hello(4, 1, recheck...)})
+			if jobs := r.link.Take().GetJobs(); len(jobs) != 1 || jobs[0].Id != testJob {
+				t.Errorf("the gateway was told of %v", jobs)
+			}
+		})
+	}
+}
+
 func TestAGreetingOfAnySizeGoesInSmallFramesAndInOrder(t *testing.T) {
 	greeting, contract := &wire.ToGateway{Leadership: &wire.Leadership{}, Deliveries: []*wire.Delivery{{}}}, make([]byte, 400<<10)
 	for id := range uint64(1000) {

@@ -126,13 +126,17 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 type outbox struct{ *reign }
 
 func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
-	s := o.sessionOf(worker)
-	j := o.ledger.Job(lease.Job)
+	o.Keep(lease.Job)
+	frame := o.sessionOf(worker).frame()
+	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
+}
+
+// Keep tells the gateways of a job. They end one that they are not told of, and its agents drop their leases without a word.
+func (o outbox) Keep(job uint64) {
+	j := o.ledger.Job(job)
 	for _, l := range o.links { // a load balancer may take the agent's downloads to any of them
 		l.announce(j)
 	}
-	frame := s.frame()
-	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
 }
 
 func (o outbox) Cancel(worker ledger.WorkerID, job uint64, span reduce.Block) {

@@ -286,6 +286,7 @@ func (r *rig) write(id ledger.WorkerID, what string, span reduce.Block) {
 	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name(), what, span))
 }
 
+func (*rig) Keep(uint64)   {}
 func (*rig) Begin(uint64)  {}
 func (*rig) Retire(uint64) {}
 

@@ -35,12 +35,11 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 		}
 	}
 	for _, c := range claims {
-		if find(a.held, c.Job, c.Span) != nil || find(a.uncounted, c.Job, c.Span) != nil {
-			continue
-		}
-		adopted := d.adopt(a, c)
-		if !adopted {
+		switch known := find(a.held, c.Job, c.Span) != nil || find(a.uncounted, c.Job, c.Span) != nil; {
+		case !known && !d.adopt(a, c):
 			d.out.Cancel(a.ID(), c.Job, c.Span)
+		case d.workByID[c.Job] != nil:
+			d.out.Keep(c.Job)
 		}
 	}
 }

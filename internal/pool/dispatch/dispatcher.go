@@ -26,6 +26,8 @@ type Outbox interface {
 	// Lease and Cancel are only for workers that are attached.
 	Lease(ledger.WorkerID, Lease)
 	Cancel(worker ledger.WorkerID, job uint64, span reduce.Block)
+	// Keep says that a worker which has just attached goes on with a lease of the job.
+	Keep(job uint64)
 	// Begin says that a job may get leases from now on. Until then a blank one only waits, and needs no attention.
 	Begin(job uint64)
 	// Retire says that a job has no more leases, at least for now.
