@@ -62,24 +62,29 @@ func (c *Core) Storage() Storage {
 	if c.config.Objects == nil {
 		return storage
 	}
-	reports := slices.DeleteFunc(c.config.Objects.Reports(), func(report objects.Report) bool { return report.TotalBytes == 0 })
+	status := c.log.Status()
+	voters := votersOf(status)
+	reports := slices.DeleteFunc(c.config.Objects.Reports(), func(report objects.Report) bool {
+		learns := !voters[report.Name] && slices.ContainsFunc(status.Members, func(m replica.Member) bool { return m.Name == report.Name })
+		return learns || report.TotalBytes == 0
+	})
 	slices.SortFunc(reports, func(a, b objects.Report) int { return -a.Compare(b.Space) })
-	if needed := countVoters(c.log.Status()) / 2; needed < len(reports) {
+	if needed := len(voters) / 2; needed < len(reports) {
 		last := reports[needed]
 		storage = Storage{RoomBytes: last.Room(), Full: last.Full(), InBucket: last.InBucket}
 	}
 	return storage
 }
 
-// countVoters leaves out seats that no disk has filled, and counts a coordinator once while it changes disks.
-func countVoters(status replica.Status) int {
+// votersOf leaves out learners and seats that no disk has filled, and has a coordinator once while it changes disks.
+func votersOf(status replica.Status) map[string]bool {
 	voters := map[string]bool{}
 	for _, member := range status.Members {
 		if member.Voter {
 			voters[member.Name] = true
 		}
 	}
-	return len(voters)
+	return voters
 }
 
 // rooms is what the leader last knew of disks and quotas.

@@ -28,3 +28,18 @@ func TestAnEmptySeatDoesNotLetOneFullDiskStopThePool(t *testing.T) {
 		t.Errorf("got %+v", storage)
 	}
 }
+
+// A learningRig has one voter, whose disk is full, and a learner with room.
+type learningRig struct{ crowdedRig }
+
+func (learningRig) Status() replica.Status {
+	return replica.Status{Members: []replica.Member{{ID: 1, Name: "c2", Address: "2", Voter: true}, {ID: 2, Name: "c3", Address: "3"}}}
+}
+
+func TestALearnersRoomDoesNotHideThatTheVotersAreFull(t *testing.T) {
+	r := learningRig{crowdedRig{newRig(t, 1, 1)}}
+	r.core.log, r.core.config.Objects = r, r
+	if storage := r.core.Storage(); !storage.Full || storage.RoomBytes > 0 {
+		t.Errorf("got %+v", storage)
+	}
+}
