@@ -118,7 +118,10 @@ func (r reports) Reports() []objects.Report { return r.c.objects.Reports() }
 func (c *Coordinator) PutObject(ctx context.Context, data []byte, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
 	var r *reign
 	var p permit
-	err := c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
+	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		if halted := l.Pool().Halted; halted != "" { // it would refuse the command, and delete nothing
+			return fmt.Errorf("%w: %s", ledger.ErrHalted, halted)
+		}
 		r = c.core.reign
 		p = r.takePermit()
 		return nil
