@@ -6,7 +6,7 @@
 
 **Cause.** A download sent nothing until it had 64 KiB, and a command takes 30 s of silence for a fault.
 
-**Fix.** Every download sends what it has once that has waited 5 s and more comes. One object that takes over 30 s to read would still end a backup; that was not tried.
+**Fix.** Every download sends what it has once that has waited 5 s and more comes. One object that takes over 30 s to read was [a second bug](bug-slow-object-ends-backup.md).
 
 **Cost.** A download that fails after its first 5 s ends with a broken connection, and not with the reason.
 

@@ -41,11 +41,12 @@ func (s *server) writeDownload(c *call, file download) {
 		sent.refusal = client.ErrNeedsChunks
 	}
 	buffered := bufio.NewWriterSize(sent, downloadBuffer)
-	var to io.Writer = buffered
+	var err error
 	if sent.refusal == nil {
-		to = &promptWriter{buffer: buffered, response: http.NewResponseController(w)}
+		err = writePromptly(buffered, http.NewResponseController(w), file.write)
+	} else {
+		err = file.write(buffered)
 	}
-	err := file.write(to)
 	if err == nil && !sent.started {
 		w.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
 		sent.refusal = nil
@@ -61,31 +62,6 @@ func (s *server) writeDownload(c *call, file download) {
 		w.Header().Del("Content-Disposition")
 		s.writeError(w, err)
 	}
-}
-
-// downloadDelay is how long bytes wait in the buffers while more come. A client takes 30 s of silence for a fault.
-const downloadDelay = 5 * time.Second
-
-// A promptWriter is for a download that is made slowly, as from many small objects in a distant bucket.
-type promptWriter struct {
-	buffer   *bufio.Writer
-	response *http.ResponseController
-	// since is when the first bytes came, or the last were sent.
-	since time.Time
-}
-
-func (w *promptWriter) Write(p []byte) (int, error) {
-	if w.since.IsZero() {
-		w.since = time.Now()
-	}
-	n, err := w.buffer.Write(p)
-	if err == nil && n > 0 && time.Since(w.since) > downloadDelay {
-		if err = w.buffer.Flush(); err == nil {
-			err = w.response.Flush()
-		}
-		w.since = time.Now()
-	}
-	return n, err
 }
 
 type startedWriter struct {
