@@ -15,6 +15,15 @@ An upload that begins just after a deletion may have to send again what is trimm
 
 **Test.** `TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds`, `TestJobsAreAcceptedWhileTheirPacksAreTrimmed` and `TestATrimMovesAPacksUsersUnlessTheyHaveChanged`.
 
-**Still open in a bucket.** The same tester showed that the fix lost data there (trim-strands-restored-folder). A pool that was restored from a data folder older than the deletion looked for the old pack, which had left the bucket, and so lost the inputs of a job that nobody had deleted.
-To wait until every coordinator has the new pack would not cover earlier copies of the disks. So the fix is undone for buckets: `TestABucketKeepsEachPackThatAJobHasNeeded` checks that, and `TestKnownBug_shared_pack_keeps_deleted_files` shows what stays.
-A cure needs a restored pool to find chunks in packs that its ledger never knew. Without a bucket, an older folder has its own copy of the old pack.
+## In a bucket
+
+The same tester showed that the fix [lost data there](bug-trim-strands-restored-folder.md). A pool that was restored from a data folder older than the deletion looked for the old pack, which had left the bucket. Without a bucket, an older folder has its own copy.
+
+**Fix** (`objects/forward.go`, `files/rescue.go`). Before a trim is logged, the leader leaves an empty file in the bucket whose name leads from the old pack to the new. A leader that lacks objects follows those names, finds its chunks by their hashes, and moves each job and file that is whole again to a new pack. The others, which the later state had deleted, stay lost.
+The old pack is deleted only once the floor's mark has passed the new one. So an earlier state always sees that it must [delete nothing](bug-rollback-empties-the-bucket.md). A name is deleted once it leads nowhere.
+
+Three other ways were weighed, and not built. A pack for each chunk or file would make 100,000 to 400,000 objects and log entries of 100 GB, and would not mend the packs that are stored. To wait until every coordinator has the new pack does not cover earlier copies. To blank chunks in place breaks the pack's hash.
+
+**Cost.** One empty file for each trim. A leader that lacks objects lists those every 30 s. After such a restore, the moved inputs cannot be read until it has copied them. 0.4.0 cannot follow the names.
+
+**Test.** `TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers`, which fails without either half, `TestARescueMovesOnlyTheUsersThatItMends`, and those in `objects/forward_test.go`.

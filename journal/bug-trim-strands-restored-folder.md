@@ -6,8 +6,6 @@
 
 **Cause.** The trim deleted the old pack from the bucket, and the restored ledger knew no other.
 
-**Fix.** Packs are kept whole in a bucket.
+**Fix.** At first, packs were kept whole in a bucket. Now the restored pool [finds the new pack](bug-shared-pack-keeps-deleted-files.md#in-a-bucket).
 
-**Cost.** There, a deleted job's file again stays while another job needs its pack.
-
-**Test.** `TestABucketKeepsEachPackThatAJobHasNeeded`. The tester's script passes.
+**Test.** `TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers`.

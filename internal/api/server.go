@@ -71,6 +71,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 	s.reading = newReadingRoom()
 	go s.keepSampling(ctx)
 	go s.keepTrimming(ctx)
+	go s.keepRescuing(ctx)
 	go s.keepNotingGateways(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {

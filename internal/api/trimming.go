@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -15,6 +16,8 @@ const (
 	trimEvery = 500 * time.Millisecond
 	// trimRetry follows a failure that is likely to last, such as a full disk.
 	trimRetry = 30 * time.Second
+	// rescueEvery is how often a leader that lacks objects looks for what is left of its packs.
+	rescueEvery = 30 * time.Second
 )
 
 // submitters are the analysts whose jobs are being checked. A trim costs one of them only
@@ -51,6 +54,18 @@ func (s *server) keepTrimming(ctx context.Context) {
 		if _, overtaken := errors.AsType[ledger.Refusal](err); err != nil && !overtaken && !errors.Is(err, replica.ErrNotLeader) && ctx.Err() == nil {
 			s.Logger.Warn("cannot take deleted files out of the packs that they share", "error", err)
 			wait.For(ctx, trimRetry)
+		}
+	}
+}
+
+func (s *server) keepRescuing(ctx context.Context) {
+	rescuer := files.NewRescuer(s.files)
+	for pause := trimEvery; wait.For(ctx, pause); {
+		soonAgain, err := rescuer.Rescue(ctx)
+		if pause = rescueEvery; soonAgain {
+			pause = trimEvery
+		} else if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot take back all files that a later state of the pool has moved", "error", err)
 		}
 	}
 }

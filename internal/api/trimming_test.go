@@ -5,16 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/inputs"
-	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -90,43 +92,53 @@ func TestJobsAreAcceptedWhileTheirPacksAreTrimmed(t *testing.T) {
 	})
 }
 
-// deleteInABucket deletes a job whose pack another needs. It returns the bucket's files before, and some rounds of upkeep later.
-func deleteInABucket(t *testing.T, tileBytes int) (before, after map[string]string) {
-	bucket, p := mockbucket.Start(t), startPool(t, smallPool(0))
+func startPoolWithABucket(t *testing.T) (testPool, *mockbucket.Bucket) {
+	bucket, p := mockbucket.Start(t), startPool(t, smallPool(3))
 	p.Stop()
 	path := filepath.Join(p.Dir, launch.ConfigDir, "c1", node.ConfigFile)
 	must(0, os.WriteFile(path, fmt.Appendf(must(os.ReadFile(path)), "\n[coordinator.bucket]\nurl = %q\naccess_key = 'a'\nsecret_key = 's'\n", bucket.URL), 0o600))
-	p = resumePool(t, launch.Options{Dir: p.Dir})
-	remove := func(job client.Job) {
-		must(p.analyst.Cancel(t.Context(), job.ID))
-		must(0, p.analyst.Delete(t.Context(), job.ID))
-	}
-	first := p.analyst.job("submit", writeTiles(t, 4, tileBytes, 1))
-	p.analyst.job("submit", writeTiles(t, 4, tileBytes, 3))
-	before = bucket.Files()
-	remove(first)
-	for round := range byte(4) {
-		input := noise(1000, 100+round)
-		remove(p.analyst.submit(kernels.Job{Shards: 1, Input: input}))
-		pooltest.Eventually(t, "a later job's input has gone", func() bool { return keyOf(input, bucket.Files()) == "" })
-	}
-	return before, bucket.Files()
+	return resumePool(t, launch.Options{Dir: p.Dir, Agents: 3}), bucket
 }
 
-func keyOf(data []byte, files map[string]string) string {
-	for key, file := range files {
-		if strings.Contains(file, string(data[:64])) {
-			return key
-		}
-	}
-	return ""
+func hasInBucket(bucket *mockbucket.Bucket, data []byte) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(bucket.Files())), func(file string) bool { return strings.Contains(file, string(data[:64])) })
 }
 
-// A restore from a data folder that is older than the deletion needs it.
-func TestABucketKeepsEachPackThatAJobHasNeeded(t *testing.T) {
+// The pack is trimmed twice. A pool that is restored from a data folder from before that must find the inputs of the job that nobody deleted.
+func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing.T) {
 	const size = 1 << 20
-	before, after := deleteInABucket(t, size)
-	if pack := keyOf(noise(size, 0), before); after[pack] == "" {
-		t.Errorf("the pack %q has gone", pack)
+	p, bucket := startPoolWithABucket(t)
+	var jobs []string
+	for _, every := range []int{1, 2, 4} {
+		jobs = append(jobs, p.analyst.job("submit", writeTiles(t, 6, size, every), "--wait").ID)
 	}
+	var want, got bytes.Buffer
+	must(0, p.analyst.Export(t.Context(), jobs[2], &want))
+	p.Stop()
+	older := filepath.Join(t.TempDir(), "older")
+	must(0, os.CopyFS(older, os.DirFS(p.Nodes[0].Data)))
+
+	p = resumePool(t, launch.Options{Dir: p.Dir})
+	for i, job := range jobs[:2] {
+		own := noise(size, byte(i+1))
+		if !hasInBucket(bucket, own) {
+			t.Fatal("the file has gone before its job")
+		}
+		must(0, p.analyst.Delete(t.Context(), job))
+		pooltest.Eventually(t, "the file left the bucket", func() bool { return !hasInBucket(bucket, own) })
+	}
+	if stored := p.storedBytes(); stored >= 3*size {
+		t.Errorf("the quota counts %d bytes", stored)
+	}
+	p.Stop()
+
+	must(0, os.RemoveAll(p.Nodes[0].Data))
+	p.operator.run("restore", older, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+	p = resumePool(t, launch.Options{Dir: p.Dir})
+	pooltest.Eventually(t, "the last job was exported as before", func() bool {
+		got.Reset()
+		return p.analyst.Export(t.Context(), jobs[2], &got) == nil && bytes.Equal(got.Bytes(), want.Bytes())
+	})
+	must(0, errors.Join(p.analyst.Delete(t.Context(), jobs[0]), p.analyst.Delete(t.Context(), jobs[1])))
+	must(0, p.operator.Backup(t.Context(), io.Discard)) // which lacks nothing
 }

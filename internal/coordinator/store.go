@@ -116,6 +116,18 @@ func (r reports) Reports() []objects.Report { return r.c.objects.Reports() }
 // PutObject puts data on a majority of disks, or in the bucket, and then does the command that
 // refers to it. The error may also be [objects.ErrFull]. If the command is not done, the object is deleted.
 func (c *Coordinator) PutObject(ctx context.Context, data []byte, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
+	return c.putAndName(ctx, data, c.objects.Put, command)
+}
+
+// ReplaceObject is [Coordinator.PutObject] for data that an earlier state of the pool would look for in another object.
+func (c *Coordinator) ReplaceObject(ctx context.Context, former objects.Name, data []byte, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
+	put := func(ctx context.Context, name objects.Name, data []byte) error {
+		return c.objects.PutSuccessor(ctx, former, name, data)
+	}
+	return c.putAndName(ctx, data, put, command)
+}
+
+func (c *Coordinator) putAndName(ctx context.Context, data []byte, put func(context.Context, objects.Name, []byte) error, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
 	var r *reign
 	var p permit
 	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
@@ -131,7 +143,7 @@ func (c *Coordinator) PutObject(ctx context.Context, data []byte, command func(*
 	}
 
 	name := objects.NameOf(p.stamp, data)
-	err = c.objects.Put(ctx, name, data)
+	err = put(ctx, name, data)
 
 	done, naming := make(chan ledger.Outcome, 1), command(objectOf(name))
 	c.locked(func() {

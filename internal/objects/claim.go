@@ -23,11 +23,13 @@ const (
 
 // marks are what a listing shows beside the objects.
 type marks struct {
-	floors []uint64
-	forked bool
+	floors   []uint64
+	forked   bool
+	forwards []forward
 }
 
 func marksAmong(keys []string) (found marks) {
+	found.forwards = forwardsAmong(keys)
 	for _, key := range keys {
 		var floor uint64
 		if _, err := fmt.Sscanf(path.Base(key), floorMark, &floor); err == nil {
@@ -44,6 +46,8 @@ type claim struct {
 	mu    sync.Mutex
 	epoch uint64
 	marks
+	// spent are the forwards that led nowhere at the last listing.
+	spent []forward
 }
 
 // surveyBucket lists the folder of the ledger's epoch, and claims it. It is for the leader.
@@ -72,7 +76,7 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 		}
 		found.forked = true
 	}
-	c.epoch, c.marks = epoch, found
+	c.epoch, c.marks, c.spent = epoch, found, s.spentAmong(found, namesAmong(keys))
 	s.noteListing(epoch, before, namesAmong(keys))
 	s.Inventory.setClaimed(epoch, found.forked)
 	return nil

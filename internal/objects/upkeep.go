@@ -32,7 +32,7 @@ func (s *Store) Run(ctx context.Context) {
 		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
 	}
 	if s.Bucket != nil {
-		rounds = append(rounds, s.markFloor, s.fillBucket)
+		rounds = append(rounds, s.markFloor, s.dropSpentForward, s.fillBucket)
 	} else if s.Folder != nil {
 		rounds = append(rounds, s.makeRoom)
 	}
@@ -90,7 +90,7 @@ func each(names []Name, do func(Name)) {
 
 func (s *Store) deleteDead(ctx context.Context) {
 	if s.inCharge() {
-		s.delete(ctx, s.Inventory.Dead())
+		s.delete(ctx, s.exceptJustReplaced(s.Inventory.Dead()))
 	}
 }
 

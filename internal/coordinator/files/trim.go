@@ -21,9 +21,6 @@ const trimsAtOnce = 256
 
 // Trim takes the chunks that nothing needs out of the loose packs, but for those of analysts who are busy.
 // What fails stays loose for the next call. It returns the first error.
-//
-// In a bucket every pack is kept whole. A pool that is restored from an older data folder
-// looks there for the packs that it knew, and would lose the inputs of jobs that nobody deleted.
 func (s Store) Trim(ctx context.Context, busy func(analyst string) bool) error {
 	var loose []uint64
 	failed := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
@@ -32,12 +29,6 @@ func (s Store) Trim(ctx context.Context, busy func(analyst string) bool) error {
 	})
 	for batch := range slices.Chunk(loose, trimsAtOnce) {
 		uses := slices.DeleteFunc(s.usesOf(batch), func(use ledger.PackUse) bool { return busy(use.Analyst) })
-		if s.Node.Objects().Bucket != nil {
-			for _, use := range uses {
-				failed = cmp.Or(failed, s.keepWhole(ctx, use))
-			}
-			continue
-		}
 		needed, err := s.neededChunks(ctx, uses)
 		failed = cmp.Or(failed, err)
 		for _, use := range uses {
@@ -111,17 +102,14 @@ func trimCommand(use ledger.PackUse, kept *schema.Pack) *schema.Command {
 	return &schema.Command{Op: &schema.Command_Trim{Trim: &schema.Trim{Pack: use.Pack, Use: use.Digest(), Kept: kept}}}
 }
 
-func (s Store) keepWhole(ctx context.Context, use ledger.PackUse) error {
-	_, err := s.Node.Do(ctx, trimCommand(use, nil))
-	return err
-}
-
 func (s Store) trim(ctx context.Context, use ledger.PackUse, needed map[contract.Hash]bool) error {
 	kept := slices.DeleteFunc(slices.Clone(use.Places), func(place ledger.Place) bool { return !needed[place.Hash()] })
 	if len(kept) == len(use.Places) || len(kept) == 0 { // nothing lists the latter, so the sweeps take it
-		return s.keepWhole(ctx, use)
+		_, err := s.Node.Do(ctx, trimCommand(use, nil))
+		return err
 	}
-	old, err := s.Node.Objects().Get(ctx, objects.Name(ledger.NameOf(kept[0].Object())))
+	name := objects.Name(ledger.NameOf(kept[0].Object()))
+	old, err := s.Node.Objects().Get(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -129,7 +117,7 @@ func (s Store) trim(ctx context.Context, use ledger.PackUse, needed map[contract
 	for _, place := range kept {
 		_ = pack.ReadChunk(bytes.NewReader(old[place.Offset():]), int(place.Size())) // the bytes are all there
 	}
-	_, err = s.Node.PutObject(ctx, pack.data, func(stored *schema.Object) *schema.Command {
+	_, err = s.Node.ReplaceObject(ctx, name, pack.data, func(stored *schema.Object) *schema.Command {
 		return trimCommand(use, &schema.Pack{Object: stored, Table: pack.table})
 	})
 	return err

@@ -249,6 +249,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.addPack(command.Actor, op.AddPack)
 	case *schema.Command_Trim:
 		return l.trim(op.Trim)
+	case *schema.Command_Rescue:
+		return l.rescue(op.Rescue)
 	case *schema.Command_AddBlob:
 		return l.addBlob(command.Actor, op.AddBlob)
 	case *schema.Command_Sweep:

@@ -16,7 +16,7 @@ import (
 //
 // The new pack has a new id. A job that was checked against the old one is then refused, and checked again.
 
-// A PackUse is a loose pack, and what needs its chunks.
+// A PackUse is a pack, and what needs its chunks.
 type PackUse struct {
 	Pack    uint64
 	Analyst string
@@ -24,6 +24,9 @@ type PackUse struct {
 	// Inputs have the indexes of the jobs that list the pack, and InBlobs the chunks that blobs list.
 	Inputs  map[contract.Hash]contract.Input
 	InBlobs map[contract.Hash]bool
+	// Jobs have the hashes of each job's indexes, and Blobs those of each blob's chunks in the pack.
+	Jobs  map[uint64][]contract.Hash
+	Blobs map[contract.Hash][]contract.Hash
 }
 
 // Digest changes whenever the chunks that are needed may have.
@@ -47,25 +50,42 @@ func (book *fileBook) UseOf(id uint64) (use PackUse, loose bool) {
 	if _, loose = slices.BinarySearch(book.pool.LoosePacks, id); !loose {
 		return use, false
 	}
-	pack := book.pack(id)
-	use = PackUse{id, pack.Analyst, slices.Collect(placesIn(pack)), map[contract.Hash]contract.Input{}, map[contract.Hash]bool{}}
-	for _, j := range book.jobsListing(id) {
+	return book.useOf(book.pack(id)), true
+}
+
+// UseOfObject returns that of each pack that is stored as an object.
+func (book *fileBook) UseOfObject(name ObjectName) (uses []PackUse) {
+	for _, pack := range book.packs {
+		if NameOf(pack.Object) == name {
+			uses = append(uses, book.useOf(pack))
+		}
+	}
+	return uses
+}
+
+func (book *fileBook) useOf(pack *schema.Pack) PackUse {
+	use := PackUse{
+		Pack: pack.Id, Analyst: pack.Analyst, Places: slices.Collect(placesIn(pack)), Inputs: map[contract.Hash]contract.Input{},
+		InBlobs: map[contract.Hash]bool{}, Jobs: map[uint64][]contract.Hash{}, Blobs: map[contract.Hash][]contract.Hash{},
+	}
+	for _, j := range book.jobsListing(pack.Id) {
+		use.Jobs[j.ID()] = j.indexes()
 		for _, input := range j.contract.Inputs {
 			if input.Kind != contract.Whole {
 				use.Inputs[input.Hash] = input
 			}
 		}
 	}
-	for _, blob := range book.blobs {
+	for hash, blob := range book.blobs {
 		for _, extent := range blob.Extents {
-			if extent.Pack == id {
+			if extent.Pack == pack.Id {
 				for _, place := range use.Places[extent.First:][:extent.Count] {
-					use.InBlobs[place.Hash()] = true
+					use.InBlobs[place.Hash()], use.Blobs[hash] = true, append(use.Blobs[hash], place.Hash())
 				}
 			}
 		}
 	}
-	return use, true
+	return use
 }
 
 func (book *fileBook) jobsListing(pack uint64) (jobs []*Job) {
@@ -106,45 +126,76 @@ func (book *fileBook) trim(trim *schema.Trim) error {
 		book.tighten(trim.Pack)
 		return nil
 	}
-	old, numbers := book.pack(trim.Pack), map[contract.Hash]uint32{}
-	for place := range placesIn(trim.Kept) {
-		numbers[place.Hash()] = place.number
-	}
+	numbers := numbersIn(trim.Kept)
 	for hash := range use.InBlobs {
 		if _, kept := numbers[hash]; !kept {
 			return refuse("the new pack lacks a chunk of a file")
 		}
 	}
-	if err := book.addPack(old.Analyst, &schema.Pack{Object: trim.Kept.Object, Table: trim.Kept.Table, Upload: old.Upload}); err != nil {
+	old := book.pack(trim.Pack)
+	if err := book.moveUsers(use, trim.Kept); err != nil {
 		return err
-	}
-	kept := book.pack(book.outcome.Pack)
-	book.moveBlobs(use, func(hash contract.Hash) Place { return Place{pack: kept, number: numbers[hash]} })
-	for _, j := range book.jobsListing(old.Id) {
-		j.record.Order.Packs = slices.DeleteFunc(slices.Concat(j.record.Order.Packs, []uint64{kept.Id}), func(id uint64) bool { return id == old.Id })
-		book.saveJob(j)
 	}
 	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool { return pack == old })
 	book.dropPack(old)
 	return nil
 }
 
-func (book *fileBook) moveBlobs(from PackUse, to func(contract.Hash) Place) {
-	for _, blob := range book.blobs {
-		if !slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return extent.Pack == from.Pack }) {
+// rescue is for a pool on earlier copies of its disks, whose pack a later state has trimmed. The users
+// that need more than is left stay with the lost pack, so that they are mended when they are submitted again.
+func (book *fileBook) rescue(rescue *schema.Rescue) error {
+	lost := book.pack(rescue.Pack)
+	if lost == nil || rescue.Found == nil {
+		return refuse("the pack has gone")
+	}
+	use, numbers := book.useOf(lost), numbersIn(rescue.Found)
+	maps.DeleteFunc(use.Jobs, func(id uint64, _ []contract.Hash) bool { return !slices.Contains(rescue.Jobs, id) })
+	maps.DeleteFunc(use.Blobs, func(_ contract.Hash, chunks []contract.Hash) bool {
+		return slices.ContainsFunc(chunks, func(hash contract.Hash) bool { _, found := numbers[hash]; return !found })
+	})
+	if err := book.moveUsers(use, rescue.Found); err != nil {
+		return err
+	}
+	book.free(files{packs: []uint64{lost.Id, book.outcome.Pack}})
+	return nil
+}
+
+func numbersIn(pack *schema.Pack) map[contract.Hash]uint32 {
+	numbers := map[contract.Hash]uint32{}
+	for place := range placesIn(pack) {
+		numbers[place.Hash()] = place.number
+	}
+	return numbers
+}
+
+// moveUsers adds a pack, which must have all that the use's jobs and blobs need of theirs.
+func (book *fileBook) moveUsers(use PackUse, to *schema.Pack) error {
+	if err := book.addPack(use.Analyst, &schema.Pack{Object: to.Object, Table: to.Table, Upload: book.pack(use.Pack).Upload}); err != nil {
+		return err
+	}
+	added, numbers := book.pack(book.outcome.Pack), numbersIn(to)
+	for hash := range use.Blobs {
+		book.moveBlob(book.blobs[hash], use, func(hash contract.Hash) Place { return Place{pack: added, number: numbers[hash]} })
+	}
+	for _, id := range slices.Sorted(maps.Keys(use.Jobs)) {
+		order := book.Job(id).record.Order
+		order.Packs = slices.DeleteFunc(slices.Concat(order.Packs, []uint64{added.Id}), func(id uint64) bool { return id == use.Pack })
+		book.saveJob(book.Job(id))
+	}
+	return nil
+}
+
+func (book *fileBook) moveBlob(blob *schema.Blob, from PackUse, to func(contract.Hash) Place) {
+	var moved []*schema.Extent
+	for _, extent := range blob.Extents {
+		if extent.Pack != from.Pack {
+			moved = append(moved, extent)
 			continue
 		}
-		var moved []*schema.Extent
-		for _, extent := range blob.Extents {
-			if extent.Pack != from.Pack {
-				moved = append(moved, extent)
-				continue
-			}
-			for _, place := range from.Places[extent.First:][:extent.Count] {
-				moved = AppendToExtents(moved, to(place.Hash()))
-			}
+		for _, place := range from.Places[extent.First:][:extent.Count] {
+			moved = AppendToExtents(moved, to(place.Hash()))
 		}
-		blob.Extents = moved
-		book.save(nameKey(blobKind, blob.Hash), blob)
 	}
+	blob.Extents = moved
+	book.save(nameKey(blobKind, blob.Hash), blob)
 }

@@ -51,3 +51,27 @@ func TestATrimMovesAPacksUsersUnlessTheyHaveChanged(t *testing.T) {
 		t.Errorf("a job that counted on the old pack got %v", err)
 	}
 }
+
+func TestARescueMovesOnlyTheUsersThatItMends(t *testing.T) {
+	r := newPackRig(t)
+	lost := r.add("ann", 1, "abcde")
+	if err := errors.Join(r.submit("ann", 1, lost), r.submit("ann", 2, lost)); err != nil {
+		t.Fatal(err)
+	}
+	addFile := func(letters string) contract.Hash {
+		hash := contract.HashOf([]byte(letters))
+		r.must("ann", &schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{
+			Hash: hash[:], Size: 2, Extents: []*schema.Extent{{Pack: lost, First: uint32(letters[0] - 'a'), Count: 2}},
+		}}})
+		return hash
+	}
+	cut, whole := addFile("ab"), addFile("cd")
+	found := r.must("", &schema.Command{Op: &schema.Command_Rescue{Rescue: &schema.Rescue{Pack: lost, Found: packOf(0, "acd"), Jobs: []uint64{2, 7}}}}).Pack
+	got := slices.Concat(r.Job(1).Order().Packs, r.Job(2).Order().Packs, []uint64{r.Blob(cut).Extents[0].Pack, r.Blob(whole).Extents[0].Pack})
+	if want := []uint64{lost, found, lost, found}; !slices.Equal(got, want) {
+		t.Errorf("the jobs and files list %v, want %v", got, want)
+	}
+	r.remove(1)
+	r.sweep(2 * (maxIdleSweeps + 1))
+	r.wantHeld("ann", "acdk")
+}
