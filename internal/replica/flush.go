@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -63,7 +64,7 @@ func (r *runner) flush() {
 			n.do(func() {
 				n.flushing = false
 				if held && err == nil && n.raft != nil && store.number == n.state.Store {
-					n.compact(index, unknown != nil || usage.AvailBytes > spareBytes)
+					n.compact(index, n.cfg.Sizes.keepOn(usage, unknown), unknown != nil || usage.AvailBytes > spareBytes)
 				}
 			})
 			return err
@@ -71,9 +72,18 @@ func (r *runner) flush() {
 	})
 }
 
+// keepOn is less than Keep on a small disk that runs short, where the log alone would take more than the reserve.
+func (s Sizes) keepOn(usage vfs.DiskUsage, unknown error) int {
+	const freeShare, diskShare = 4, 32
+	if unknown != nil {
+		return s.Keep
+	}
+	return int(min(uint64(s.Keep), max(uint64(s.Segment), usage.AvailBytes/freeShare, usage.TotalBytes/diskShare)))
+}
+
 // compact drops flushed entries, but for those that a member may soon need.
-func (n *Node) compact(flushed uint64, roomy bool) {
-	index := min(flushed, n.log.IndexKeeping(n.cfg.Sizes.Keep))
+func (n *Node) compact(flushed uint64, keep int, roomy bool) {
+	index := min(flushed, n.log.IndexKeeping(keep))
 	if n.leads() && roomy {
 		oldest := n.log.IndexKeeping(n.cfg.Sizes.Hold)
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
