@@ -92,6 +92,7 @@ type rooms struct {
 	Storage
 	overQuota      map[string]bool
 	due, quotasDue time.Duration
+	unflushed      unflushed
 }
 
 func (r *reign) reviewRoom(now time.Duration) {

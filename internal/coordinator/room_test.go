@@ -29,11 +29,11 @@ func TestAnEmptySeatDoesNotLetOneFullDiskStopThePool(t *testing.T) {
 	}
 }
 
-// A learningRig has one voter, whose disk is full, and a learner with room.
+// A learningRig has one voter, whose disk is full, and two learners with room.
 type learningRig struct{ crowdedRig }
 
 func (learningRig) Status() replica.Status {
-	return replica.Status{Members: []replica.Member{{ID: 1, Name: "c2", Address: "2", Voter: true}, {ID: 2, Name: "c3", Address: "3"}}}
+	return replica.Status{Members: []replica.Member{{ID: 1, Name: "c2", Address: "2", Voter: true}, {ID: 2, Name: "c1", Address: "1"}, {ID: 3, Name: "c3", Address: "3"}}}
 }
 
 func TestALearnersRoomDoesNotHideThatTheVotersAreFull(t *testing.T) {

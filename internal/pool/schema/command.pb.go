@@ -48,6 +48,7 @@ type Command struct {
 	//	*Command_AddPack
 	//	*Command_Trim
 	//	*Command_Rescue
+	//	*Command_Booking
 	//	*Command_Submit
 	//	*Command_Configure
 	//	*Command_Cancel
@@ -278,6 +279,15 @@ func (x *Command) GetRescue() *Rescue {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Rescue); ok {
 			return x.Rescue
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBooking() *Booking {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Booking); ok {
+			return x.Booking
 		}
 	}
 	return nil
@@ -608,6 +618,10 @@ type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,170,opt,name=rescue,proto3,oneof"`
 }
 
+type Command_Booking struct {
+	Booking *Booking `protobuf:"bytes,171,opt,name=booking,proto3,oneof"`
+}
+
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,12,opt,name=submit,proto3,oneof"`
 }
@@ -766,6 +780,8 @@ func (*Command_AddPack) isCommand_Op() {}
 func (*Command_Trim) isCommand_Op() {}
 
 func (*Command_Rescue) isCommand_Op() {}
+
+func (*Command_Booking) isCommand_Op() {}
 
 func (*Command_Submit) isCommand_Op() {}
 
@@ -2672,11 +2688,64 @@ func (x *Rescue) GetJobs() []uint64 {
 	return nil
 }
 
+// Replaces the concat_bytes of a running job's order with what its shards have shown.
+type Booking struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	ConcatBytes   float64                `protobuf:"fixed64,2,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Booking) Reset() {
+	*x = Booking{}
+	mi := &file_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Booking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Booking) ProtoMessage() {}
+
+func (x *Booking) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Booking.ProtoReflect.Descriptor instead.
+func (*Booking) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Booking) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Booking) GetConcatBytes() float64 {
+	if x != nil {
+		return x.ConcatBytes
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc6\x0f\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfd\x0f\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2697,7 +2766,8 @@ const file_command_proto_rawDesc = "" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
 	"\badd_pack\x18< \x01(\v2\x15.tidepool.schema.PackH\x00R\aaddPack\x12+\n" +
 	"\x04trim\x18x \x01(\v2\x15.tidepool.schema.TrimH\x00R\x04trim\x122\n" +
-	"\x06rescue\x18\xaa\x01 \x01(\v2\x17.tidepool.schema.RescueH\x00R\x06rescue\x121\n" +
+	"\x06rescue\x18\xaa\x01 \x01(\v2\x17.tidepool.schema.RescueH\x00R\x06rescue\x125\n" +
+	"\abooking\x18\xab\x01 \x01(\v2\x18.tidepool.schema.BookingH\x00R\abooking\x121\n" +
 	"\x06submit\x18\f \x01(\v2\x17.tidepool.schema.SubmitH\x00R\x06submit\x12:\n" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
@@ -2870,7 +2940,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06Rescue\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12+\n" +
 	"\x05found\x18\x02 \x01(\v2\x15.tidepool.schema.PackR\x05found\x12\x12\n" +
-	"\x04jobs\x18\x03 \x03(\x06R\x04jobsB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x04jobs\x18\x03 \x03(\x06R\x04jobs\">\n" +
+	"\aBooking\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12!\n" +
+	"\fconcat_bytes\x18\x02 \x01(\x01R\vconcatBytesB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2884,7 +2957,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Origin)(nil),      // 1: tidepool.schema.Origin
@@ -2914,17 +2987,18 @@ var file_command_proto_goTypes = []any{
 	(*Found)(nil),       // 25: tidepool.schema.Found
 	(*Trim)(nil),        // 26: tidepool.schema.Trim
 	(*Rescue)(nil),      // 27: tidepool.schema.Rescue
-	(*KeeperFault)(nil), // 28: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 29: tidepool.schema.Blob
-	(*Pack)(nil),        // 30: tidepool.schema.Pack
-	(*Account)(nil),     // 31: tidepool.schema.Account
-	(*Invitation)(nil),  // 32: tidepool.schema.Invitation
-	(*Failure)(nil),     // 33: tidepool.schema.Failure
-	(*Object)(nil),      // 34: tidepool.schema.Object
-	(*Subtree)(nil),     // 35: tidepool.schema.Subtree
-	(*Result)(nil),      // 36: tidepool.schema.Result
-	(*Order)(nil),       // 37: tidepool.schema.Order
-	(*Settings)(nil),    // 38: tidepool.schema.Settings
+	(*Booking)(nil),     // 28: tidepool.schema.Booking
+	(*KeeperFault)(nil), // 29: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 30: tidepool.schema.Blob
+	(*Pack)(nil),        // 31: tidepool.schema.Pack
+	(*Account)(nil),     // 32: tidepool.schema.Account
+	(*Invitation)(nil),  // 33: tidepool.schema.Invitation
+	(*Failure)(nil),     // 34: tidepool.schema.Failure
+	(*Object)(nil),      // 35: tidepool.schema.Object
+	(*Subtree)(nil),     // 36: tidepool.schema.Subtree
+	(*Result)(nil),      // 37: tidepool.schema.Result
+	(*Order)(nil),       // 38: tidepool.schema.Order
+	(*Settings)(nil),    // 39: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -2936,51 +3010,52 @@ var file_command_proto_depIdxs = []int32{
 	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	28, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	29, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	29, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	30, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	30, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	31, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
 	26, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
 	27, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	16, // 16: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	17, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	18, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	19, // 19: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	31, // 20: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	32, // 21: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	20, // 22: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	21, // 23: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	23, // 24: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	22, // 25: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	25, // 26: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	3,  // 27: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	33, // 28: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 29: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	34, // 30: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	34, // 31: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 32: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 33: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 34: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 35: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	35, // 36: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 37: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	35, // 38: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	36, // 39: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 40: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 41: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	33, // 42: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	37, // 43: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	38, // 44: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	38, // 45: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	31, // 46: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	30, // 47: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	30, // 48: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	28, // 16: tidepool.schema.Command.booking:type_name -> tidepool.schema.Booking
+	16, // 17: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	17, // 18: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	18, // 19: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	19, // 20: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	32, // 21: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	33, // 22: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	20, // 23: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	21, // 24: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	23, // 25: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	22, // 26: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	25, // 27: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	3,  // 28: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	34, // 29: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 30: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	35, // 31: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	35, // 32: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 33: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 34: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 35: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 36: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	36, // 37: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 38: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	36, // 39: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	37, // 40: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 41: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 42: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	34, // 43: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	38, // 44: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	39, // 45: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	39, // 46: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	32, // 47: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	31, // 48: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	31, // 49: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3006,6 +3081,7 @@ func file_command_proto_init() {
 		(*Command_AddPack)(nil),
 		(*Command_Trim)(nil),
 		(*Command_Rescue)(nil),
+		(*Command_Booking)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Cancel)(nil),
@@ -3042,7 +3118,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
