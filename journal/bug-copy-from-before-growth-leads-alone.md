@@ -8,7 +8,14 @@
 
 **Fix.** A copy waits while `members.toml` names a coordinator that its roster lacks, and says so. Without that note, a lone copy goes by `added.toml`, though [not as widely as at first](bug-moved-pool-waits-for-retired-hosts.md). A disk in doubt leaves the note alone. A copy that knows no peer waits 3 s for a call, and any lone coordinator 0.5 s. A folder that was put back in place counts as a copy too, by [its tally](bug-rsync-copy-keeps-its-vote.md).
 
-**What stays.** If the settings' folder is put back too, and no later coordinator calls in time, the host is in every byte a pool of one that was moved. Refusing that would stop every such move. But adding a coordinator is a change in the audit log, and [gateways and keepers now keep a receipt](bug-rollback-undoes-revocation.md) for it. So the copy halts before it serves anything through a gateway that saw the growth, and within a second of any such gateway or keeper reaching it. It leads on only while all of those are down or went back with it.
+Adding a coordinator is also a change in the audit log, and [gateways and keepers keep a receipt](bug-rollback-undoes-revocation.md) for it. So a copy that passes all this halts before it serves anything through a gateway that saw the growth, and within a second of any such gateway or keeper reaching it.
+
+**What stays, and why no fix is possible.** Take a pool of one coordinator, whose whole host is copied at time T, and two runs.
+
+1. The host is switched off at T, and the copy is started later.
+2. The pool grows and confirms writes. Then all that saw this are switched off or put back, and the copy is started.
+
+The copy has the same bytes in both runs, and hears the same. Even its files' inodes and times are the original's, if the copy is a snapshot of the machine. So the first run is also every plain restart of a pool of one, which must serve. Any program that does so serves in the second run too. No step of the growth can prevent it, since the copy was taken before.
 
 **Cost.** A pool of one starts 0.5 s later, or 3 s after a move. One that is moved without its note, while later hosts are planned and silent, waits until `added.toml` is deleted, and says so.
 

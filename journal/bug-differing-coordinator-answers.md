@@ -14,7 +14,7 @@ The first half is mended for the answer that matters most. A leader with a plant
 
 **A wider fix that was tried.** Each read of a job logged a digest with that job's record in it, and waited until a majority had the same. That also caught the planted flip. But a `status` took 9.4 ms where it had taken 2.6, and 36 ms for 10 with twenty readers (one run, 2,000 agents, three cores). Every read became a synced write and a digest under each coordinator's lock, so polling would use up the space that a full disk keeps for `job delete`. And it does not close the bug: a list cannot be in one digest, and the answer is built after it, by one server alone. It was dropped.
 
-**What stays.** Any other field, such as a job's progress or its dispute, can be wrong until a sample shows it. Only a client that asked two coordinators could rule that out, since the last step of any answer is one server's.
+**What stays, and why no server can mend it.** Any other field, such as a job's progress or its dispute, can be wrong until a sample shows it. Whatever the coordinators check, one server then builds the answer and encrypts it. A bit that flips there after the last check reaches the client, so each further check only narrows the gap. Closing it takes a client that compares the answers of two coordinators for the same entry of the log. Followers serve no reads, and a browser or `curl` would compare nothing. The pool promises to survive crashes and lost disks, and a coordinator that computes wrongly is neither.
 
 **Cost.** One faulty coordinator and one that is down now stop analysts' requests. Showing a sealed job checks one more signature.
 

@@ -12,7 +12,20 @@ Clearing `founder` in `add-host` was rejected: a pool that gets a host before it
 
 One case passes all three: the founder and one gateway are set up afresh, from a copy of the folder that is older than `add-host`, while the later coordinators are down. The other gateways refused that second pool, but it went on confirming writes through the fresh one. Now [gateways and keepers keep a receipt](bug-rollback-undoes-revocation.md), and show it also to a leader that they refuse. So any one of them halts the second pool, as a client's receipt does.
 
-**What stays.** If none of them is up, no fix is possible. The founder and the gateway then start from the very files of the pool's first start, and hear the same: each other. A program that founds a pool in the one case does so in the other. Only the date differs, and a founding that expires would refuse a pool that is set up a while after `init`, yet allow a second one until then. A one-time step by the operator would tell the two apart, and break every set-up that follows the released guide. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on it.
+**What stays, and why the program cannot mend it.** If none of them is up, compare two runs.
+
+1. The founder and a gateway are set up from the `pool` folder, for the first time.
+2. They are set up from the same folder again, while all that has met the first pool is down.
+
+Both start from the same bytes, and hear only each other. The guide promises a pool in the first run, so any program founds one in the second. The difference must come from outside, and three sources were weighed.
+
+| Source | Why it fails |
+|---|---|
+| The date | A founding that expires refuses a pool that is set up a while after `init`, yet allows a second one until then. |
+| A mark in the `pool` folder | `add-host` writes one. This run uses a copy from before that. |
+| A command that founds | The operator who repeats the set-up repeats that command too, and every set-up by the released guide would stop. |
+
+The second pool is empty, so it knows no analyst's token, and gives no wrong answer about a job. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on this case.
 
 **Cost.** A pool whose data folders are all emptied now waits, and says which file to delete. A coordinator that is planned before the first start must be up for it. The ledger has one new field.
 

@@ -4,12 +4,12 @@
 
 **How it showed.** The manual said that most of the newer disks were enough. With two of three the pool waited, and once the third was emptied nothing said what to do. Nothing was lost.
 
-**Cause.** That sentence came with [a fix](bug-newer-disks-are-wiped-in-turn.md) of the same round, had been tried only with all the disks, and was wrong. Folders that were put back are copies, and copies resume only if every voter shows that it has nothing newer.
+**Cause.** Folders that were put back are copies, and copies resumed only if every voter showed that it had nothing newer. An empty disk cannot show that.
 
-**Fix.** The behaviour stays, so the tester's script still fails. Two copies and an empty disk look the same as two old copies and the loss of the one disk that was current, and the pool must wait then. The manual now says to restore from a newer folder unless all are at hand, and so does a coordinator that hears all voters and too few sound disks.
+**A fix that failed.** An empty disk counted as a copy. The tester's script passed. But two old copies beside the emptied current disk resumed as well, without a confirmed write. The folders alone cannot tell the two cases apart.
 
-Letting an empty disk count as a copy was then tried. The tester's script passed. But two old copies beside the emptied current disk resumed as well, without a confirmed write, so the change was dropped. In both cases the coordinators hold copies that agree, and know of nothing later. Gateways' receipts cannot decide it, since they do not cover votes.
+**Fix.** The hosts can. When a folder goes back in time, [the tally](bug-rsync-copy-keeps-its-vote.md) now keeps the counts that it had reached, and it notes whether the pool is halted. A folder that comes back with exactly those counts lacks nothing of its own history, and a majority of such folders has all of its confirmed writes. If the copies ended in a halt, the empty disk held nothing that putting back all three would have kept. So that majority resumes, once every other voter is up and empty.
 
-**Cost.** None.
+**Cost.** The tally has 41 more bytes. If the tallies went back too, the pool still waits, and says to restore from the newest folder, which loses nothing.
 
-**Test.** `TestOldMajorityWaits`, in `internal/replica`, checks the advice, and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost` fails with the dropped change. `bugs/most-newer-disks-do-not-resume.py` fails on what stays.
+**Test.** `TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted` and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost`, in `internal/replica`. The tester's script is in `bugs/fixed/`.

@@ -18,7 +18,14 @@ That left a whole host that goes back: the revoked token worked until that opera
 
 Three rules keep this from stopping a sound pool. Only the pool can sign a receipt, and one of a retired key does not count here. A receipt of a later epoch is ignored, since it may come from a restore drill. A halted pool gives none out, so the newer disks can be put back. A leader that does not answer the gateway within 3 s is followed anyway.
 
-**What stays.** If every gateway and keeper that saw the change is down, or went back too, no running server holds a byte that differs from those of a pool which was merely switched off at the earlier time. That pool must resume with a bare majority, so no rule can stop the one and not the other. Votes and seals are not in the audit log, so their loss shows only by an analyst's receipt.
+**What stays, and why no fix is possible.** Take coordinators A, B and C, and two runs.
+
+1. All are switched off at time T. Later B and C start.
+2. At T, C is switched off, and B's whole host is copied. A and B confirm a write, and are switched off with every gateway and keeper that saw it. B's host is put back. B and C start.
+
+B and C have the same bytes in both runs, and so has every node that they can reach. So any program does the same in both. In the first it must serve, since the pool promises to go on with a majority. In the second it then lacks the write. Waiting for A would only turn each crash of one coordinator at a restart into an outage. Clocks do not help, since both runs can have the same times. Nor does a bucket, which a pool need not have.
+
+The second run has two faulty coordinators of three, which is more than the pool promises to survive. It ends as soon as any evidence comes back: A, a gateway or keeper, or a client's receipt each halt the pool. Votes and seals are not in the audit log, so only A or an analyst's receipt shows their loss.
 
 **Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files. A gateway makes one request more before it follows a new leader, and two a second while nothing changes. A pool that is started on earlier copies halts at once.
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -88,6 +89,9 @@ type Core struct {
 	presumed bool   // as in [replica.Roster]
 	why      string // it waits, as gateways were last told
 	ticks    int
+
+	// halted is the ledger's, for any goroutine to read.
+	halted atomic.Bool
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -176,6 +180,7 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 		command = &schema.Command{Op: &schema.Command_Note{}}
 	}
 	c.followObjects(outcome)
+	c.halted.Store(c.ledger.Pool().Halted != "")
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)
 	}

@@ -69,9 +69,10 @@ func (n *Node) bootLog() (damage, err error) {
 		return fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
 	}
 
+	behind := n.checkTally()
 	if n.state.Group == 0 && (n.state.ID == 0 || found.Copied) {
 		n.state.ID = n.newID() // the original of a blank copy may have voted since
-	} else if found.Copied || n.state.Group != 0 && n.behindTally() {
+	} else if found.Copied || behind {
 		n.state.Doubt = max(n.state.Doubt, doubtCopied)
 	}
 	n.state.Boots++
@@ -81,6 +82,9 @@ func (n *Node) bootLog() (damage, err error) {
 		return nil, err
 	}
 	n.keepTally(n.state)
+	if n.returned { // so that the next boot knows it too
+		n.writeTally(leftAt, tallyOf(n.state))
+	}
 	return nil, nil
 }
 

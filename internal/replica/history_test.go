@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -147,5 +148,65 @@ func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
 		if order := a.compare(b.since(a)); order == 0 || cmp.Compare(order, 0) != -b.compare(a.since(b)) {
 			t.Fatalf("%v and %v have forked, and compare as %d and %d", a, b, order, b.compare(a.since(b)))
 		}
+	}
+}
+
+// All go back to copies. Then two of the three later folders are put back, and the third is emptied.
+func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name          string
+		halted, whole bool
+	}{{"resume", true, true}, {"the copies went on", false, true}, {"they are not the last", true, false}} {
+		t.Run(c.name, func(t *testing.T) {
+			g := newGroup(t, 3, nil)
+			g.openTallies()
+			run := func() (putBack []func()) {
+				g.start(g.members...)
+				g.write(3, 100)
+				g.converge()
+				for _, m := range g.members {
+					g.eventually("it has tallied any halt", func() (halted bool) {
+						m.host().node.readTally(haltedAt, &halted)
+						return halted == (m.cfg.Halted != nil)
+					})
+				}
+				g.stop(g.members...)
+				for _, m := range g.members {
+					putBack = append(putBack, copyOf(t, m))
+				}
+				return putBack
+			}
+			earlier, atFirst := run(), maps.Clone(g.acknowledged)
+			newer, confirmed := run(), maps.Clone(g.acknowledged)
+			if !c.whole {
+				run()
+			}
+			for i, m := range g.members {
+				if earlier[i](); c.halted {
+					m.cfg.Halted = func() bool { return true }
+				}
+			}
+			g.acknowledged = atFirst
+			run()
+
+			newer[0]()
+			newer[1]()
+			must(t, os.RemoveAll(g.members[2].cfg.Dir))
+			for _, m := range g.members {
+				m.cfg.Halted = nil
+			}
+			g.start(g.members[0]) // a start too soon does no harm
+			g.stop(g.members[0])
+			g.start(g.members...)
+			if g.acknowledged = confirmed; c.halted && c.whole {
+				g.converge()
+				return
+			}
+			g.says(g.members[0], "restore the pool from the newest data folder")
+			if time.Sleep(time.Second); g.leaderNow() != nil {
+				t.Error("they go on without a confirmed write")
+			}
+		})
 	}
 }

@@ -68,6 +68,8 @@ type Node struct {
 	vetted         bool   // peers have had their chance to find it old
 	moving         bool   // it is being prepared for a group, so recovery waits
 	fromCopies     bool   // as in [Status]
+	returned       bool   // as in checkTally
+	talliedHalt    bool
 	openStores     map[uint64]bool
 	fingerprints   []Fingerprint // the machine's latest, oldest first
 	differences    int           // times since boot that its state was not the majority's
@@ -158,6 +160,7 @@ func (n *Node) Tick() {
 		if n.raft == nil {
 			return
 		}
+		n.tallyHalt()
 		n.tickStore()
 		n.tickLag()
 		if n.leads() {

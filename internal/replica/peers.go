@@ -121,7 +121,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	m.Hello.History = n.history().since(p.hello.History)
-	m.Hello.FromCopies = n.fromCopies
+	m.Hello.FromCopies, m.Hello.Returned = n.fromCopies, n.returned
 	n.describeLinks(m.Hello, p)
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen

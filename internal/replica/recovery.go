@@ -186,11 +186,12 @@ func (n *Node) absentVoters() (names []string) {
 
 // movedTogether tells a pool whose folders were moved from one that was partly
 // restored: every voter is here, none is known to be old, and too many are
-// copies for the rest ever to elect a leader.
+// copies for the rest ever to elect a leader. An empty disk may have been the only current one, unless most of the others have returned.
 func (n *Node) movedTogether() bool {
+	mostReturned := n.newest.majority(n.hasReturned)
 	for _, s := range n.newest.Seats {
 		p := n.peerNamed(s.Name)
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) {
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !(mostReturned && n.present(p) && p.hello.Standing == Blank) {
 			return false
 		}
 	}
@@ -198,6 +199,14 @@ func (n *Node) movedTogether() bool {
 		return false
 	}
 	return n.newest.holds(n.state.ID) && !n.newest.majority(n.isFit)
+}
+
+func (n *Node) hasReturned(s Seat) bool {
+	if s.Name == n.cfg.Name {
+		return n.returned && s.Voter == n.state.ID
+	}
+	p := n.peerNamed(s.Name)
+	return n.present(p) && p.hello.Returned && s.Voter == p.stamp.ID
 }
 
 func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }

@@ -18,20 +18,61 @@ type TallyFile interface {
 // A tally is stored as little-endian u64, in the order of its fields.
 type tally struct{ Group, AdmittedAt, ID, Boots, Writes uint64 }
 
-// behindTally reports that the member has come further than the state that its log has now.
-func (n *Node) behindTally() bool {
-	var t tally
-	if n.cfg.Tally == nil || binary.Read(io.NewSectionReader(n.cfg.Tally, 0, int64(binary.Size(t))), binary.LittleEndian, &t) != nil {
+func tallyOf(s state) tally { return tally{s.Group, s.AdmittedAt, s.ID, s.Boots, s.Writes} }
+
+// The file's parts start at these offsets. One that is missing reads as zeros.
+const (
+	latestAt = 0
+	// leftAt has how far the member had come when its folder last went back in time.
+	leftAt = 40
+	// haltedAt has one byte, which says whether the machine was halted when it last ran.
+	haltedAt = 80
+)
+
+func (n *Node) readTally(offset int64, part any) {
+	if n.cfg.Tally != nil {
+		_ = binary.Read(io.NewSectionReader(n.cfg.Tally, offset, int64(binary.Size(part))), binary.LittleEndian, part)
+	}
+}
+
+func (n *Node) writeTally(offset int64, part any) {
+	if n.cfg.Tally != nil {
+		// A full disk under the settings is no reason to stop, and leaves a count that is too low.
+		_, _ = n.cfg.Tally.WriteAt(appendWords(nil, part), offset)
+	}
+}
+
+// checkTally reports that the member has come further than the state that its log has now.
+//
+// It also finds out whether this is the very folder that an earlier copy once replaced, and whether that copy ended in a halt.
+// Such a folder has returned: it lacks nothing of its own history, and the other one is dead.
+func (n *Node) checkTally() (behind bool) {
+	var latest, left tally
+	n.readTally(latestAt, &latest)
+	n.readTally(leftAt, &left)
+	n.readTally(haltedAt, &n.talliedHalt)
+	s := n.state
+	if s.Group == 0 || latest.Group != s.Group {
 		return false
 	}
-	s := n.state
-	return t.Group == s.Group && (t.AdmittedAt > s.AdmittedAt || t.ID == s.ID && (t.Boots > s.Boots || t.Writes > s.Writes))
+	behind = latest.AdmittedAt > s.AdmittedAt || latest.ID == s.ID && (latest.Boots > s.Boots || latest.Writes > s.Writes)
+	if n.returned = n.talliedHalt && left == tallyOf(s); behind && !n.returned {
+		n.writeTally(leftAt, latest)
+	}
+	return behind
 }
 
 // keepTally takes a state that is durable, before any peer hears of it.
 func (n *Node) keepTally(s state) {
-	if n.cfg.Tally != nil && s.Group != 0 {
-		// A full disk under the settings is no reason to stop, and leaves a count that is too low.
-		_, _ = n.cfg.Tally.WriteAt(appendWords(nil, tally{s.Group, s.AdmittedAt, s.ID, s.Boots, s.Writes}), 0)
+	if s.Group != 0 {
+		n.writeTally(latestAt, tallyOf(s))
+	}
+}
+
+// tallyHalt is for a member that is in Raft.
+func (n *Node) tallyHalt() {
+	if halted := n.cfg.Halted != nil && n.cfg.Halted(); halted != n.talliedHalt {
+		n.talliedHalt = halted
+		n.addChore(func() error { n.writeTally(haltedAt, halted); return nil })
 	}
 }
