@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -34,6 +35,7 @@ func Restore(config *Config, from string, options RestoreOptions) error {
 		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
 	member := config.replica(nil)
+	member.RestFolder = objects.FolderName
 	if err := replica.BeginRestore(member); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,7 +38,7 @@ func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 	})
 }
 
-func TestAFailedRestoreTakesBackOnlyItsOwnObjects(t *testing.T) {
+func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -49,15 +50,24 @@ func TestAFailedRestoreTakesBackOnlyItsOwnObjects(t *testing.T) {
 	cut, folder := whole+".cut", filepath.Join(p.config("c1").Data, "objects")
 	saved := must(os.ReadFile(whole))
 	p.check(os.WriteFile(cut, saved[:len(saved)-1], 0o600))
-	if err := p.restore("c1", cut); err == nil || len(must(os.ReadDir(folder))) > 0 {
-		t.Fatalf("%v, and it has left %v", err, must(os.ReadDir(folder)))
+	count := func() int { return len(must(filepath.Glob(filepath.Join(folder, "*")))) }
+	if err := p.restore("c1", cut); err == nil || count() > 0 {
+		t.Fatalf("%v, and it has left %d objects", err, count())
+	}
+	plant := func() string {
+		stray := filepath.Join(folder, "stray")
+		p.check(errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(stray, nil, 0o600)))
+		return stray
+	}
+	killed := plant()
+	p.check(p.restore("c1", whole))
+	if _, err := os.Stat(killed); err == nil || count() == 0 {
+		t.Errorf("after one that was killed there are %d objects, and its own gives %v", count(), err)
 	}
 
-	p.check(p.restore("c1", whole))
-	p.check(os.Rename(folder, whole+".objects"))
 	p.empty("c1")
-	p.check(os.CopyFS(folder, os.DirFS(whole+".objects")))
-	if err := p.restore("c1", cut); err == nil || len(must(os.ReadDir(folder))) == 0 {
-		t.Fatalf("%v, and it has deleted what was there before", err)
+	plant()
+	if err := p.restore("c1", cut); err == nil || count() == 0 {
+		t.Fatalf("%v, and it has deleted what no restore wrote", err)
 	}
 }

@@ -50,6 +50,8 @@ type Config struct {
 	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
+	// RestFolder is where in Dir that data goes, if anywhere. A restore that does not finish leaves none of it.
+	RestFolder string
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.
 	Patience time.Duration
 	// Sizes are for tests, which want to see much happen with little data.

@@ -123,10 +123,15 @@ func (c Config) beginRestore() (lock io.Closer, err error) {
 
 func (c Config) checkBlank() error {
 	_, found, err := c.openLog()
-	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil {
+	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil || c.hasRest() {
 		return c.errNotEmpty()
 	}
 	return err
+}
+
+func (c Config) hasRest() bool {
+	files, _ := c.FS.List(c.FS.PathJoin(c.Dir, c.RestFolder))
+	return c.RestFolder != "" && len(files) > 0
 }
 
 func (c Config) restore(backup io.Reader, entries [][]byte) error {
@@ -199,6 +204,9 @@ func (c Config) clearUnfinishedRestore() error {
 	stores, err := c.storeNumbers()
 	for _, number := range stores {
 		err = errors.Join(err, c.FS.RemoveAll(c.storeDir(number)))
+	}
+	if c.hasRest() {
+		err = errors.Join(err, c.FS.RemoveAll(c.FS.PathJoin(c.Dir, c.RestFolder)))
 	}
 	return errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir))
 }

@@ -52,37 +52,11 @@ func restoreObjects(ctx context.Context, config coordinator.Config, all func(tak
 	if err != nil {
 		return err
 	}
+	var shelf objects.Shelf = folder
 	if bucket != nil {
-		return all(func(name objects.Name, data []byte) error { return bucket.Write(ctx, name, data) })
+		shelf = bucket
 	}
-	names, err := folder.List(ctx)
-	if err != nil {
-		return err
-	}
-	earlier := map[objects.Name]bool{}
-	for _, name := range names {
-		earlier[name] = true
-	}
-	// Those are not written again, which could fail for the room that they take themselves.
-	err = all(func(name objects.Name, data []byte) error {
-		if earlier[name] {
-			if _, damage := objects.ReadChecked(ctx, folder, name); damage == nil {
-				return nil
-			}
-		}
-		return folder.Write(ctx, name, data)
-	})
-	if err == nil {
-		return nil
-	}
-	// What it has written would take the room of the next try.
-	names, unlisted := folder.List(ctx)
-	for _, name := range names {
-		if !earlier[name] {
-			err = errors.Join(err, folder.Delete(ctx, name))
-		}
-	}
-	return errors.Join(err, unlisted)
+	return all(func(name objects.Name, data []byte) error { return shelf.Write(ctx, name, data) })
 }
 
 func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
