@@ -191,7 +191,8 @@ func (n *Node) movedTogether() bool {
 	mostReturned := n.newest.majority(n.hasReturned)
 	for _, s := range n.newest.Seats {
 		p := n.peerNamed(s.Name)
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !(mostReturned && n.present(p) && p.hello.Standing == Blank) {
+		emptied := mostReturned && n.present(p) && p.hello.Standing == Blank
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !emptied {
 			return false
 		}
 	}
