@@ -38,38 +38,63 @@ func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Durati
 		}
 	}
 	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
-	job, err := runOnPool(cmd, pool, file)
+	notePath, _ := replay.DefaultRecordPath(export.Seal.Contract, "pool") // writing to it shows any fault
+	id, err := startOnPool(cmd, pool, file, notePath)
 	if err != nil {
 		return client.Job{}, err
 	}
-	return job, compareWithPool(cmd, pool, export, job.ID)
+	job, err := waitForJob(cmd, pool, id, "shards")
+	if err != nil {
+		return job, fmt.Errorf("%w (job %s goes on: run the same command again to wait for it)", err, id)
+	} else if job.Err() != nil {
+		return job, job.Err()
+	}
+	if err = compareWithPool(cmd, pool, export, id); err == nil || errors.As(err, new(*replay.Mismatch)) {
+		_ = os.Remove(notePath) // so that the next replay is a new one
+	}
+	return job, err
 }
 
 // groupOfSealedJob keeps a confidential job from being shown to every volunteer. An export does not name its group, but its pool may still know.
 func groupOfSealedJob(ctx context.Context, pool *client.Client, export *bundle.Export) (string, error) {
 	job, err := pool.Status(ctx, export.Seal.Job)
-	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Status == http.StatusNotFound {
+	if isNotFound(err) {
 		return "", errors.New("this pool does not show you the sealed job, so its inputs may be confidential: " +
 			"say who may read them, with --group NAME or --everyone")
 	}
 	return job.Group, err
 }
 
-func runOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job) (client.Job, error) {
+// startOnPool returns the id of the replay's job. The file at notePath keeps it, so that a stopped replay goes on with that job.
+func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, notePath string) (id string, err error) {
+	if noted, _ := os.ReadFile(notePath); len(noted) > 0 {
+		job, err := pool.Status(cmd.Context(), string(noted))
+		if err != nil && !isNotFound(err) {
+			return "", err
+		}
+		if err == nil && job.ContractHash == file.Contract.Hash() && job.Group == file.Group && job.Err() == nil && job.Dispute == nil {
+			cmd.PrintErrf("going on with job %s\n", job.ID)
+			return job.ID, nil
+		}
+	}
 	job, err := submitJob(cmd, pool, file, client.SubmitOptions{Labels: []string{"replay"}})
 	if err != nil {
-		return job, err
+		return "", err
 	}
 	if job.ContractHash != file.Contract.Hash() {
 		_, _ = pool.Cancel(cmd.Context(), job.ID)
-		return job, errors.New("the pool admits this kernel differently, so it cannot run this contract: replay without --pool")
+		return "", errors.New("the pool admits this kernel differently, so it cannot run this contract: replay without --pool")
+	}
+	if err := os.WriteFile(notePath, []byte(job.ID), 0o600); err != nil {
+		cmd.PrintErrf("warning: this replay cannot be resumed: %v\n", err)
 	}
 	cmd.PrintErrf("submitted job %s\n", job.ID)
-	id := job.ID
-	if job, err = waitForJob(cmd, pool, id, "shards"); err != nil {
-		return job, fmt.Errorf("%w (job %s goes on: export it later, and compare the two files with `tidepool inspect`)", err, id)
-	}
-	return job, job.Err()
+	return job.ID, nil
+}
+
+func isNotFound(err error) bool {
+	refused, ok := errors.AsType[*client.Error](err)
+	return ok && refused.Status == http.StatusNotFound
 }
 
 func compareWithPool(cmd *cobra.Command, pool *client.Client, export *bundle.Export, id string) error {

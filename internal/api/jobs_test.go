@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -137,6 +139,29 @@ func TestProvisionalOutputsAreThoseOfTheFirstShards(t *testing.T) {
 	want := fmt.Sprintf("output,row,column,value\nsums,0,0,%v\nsums,0,1,%v\n", job.Outputs["sums"].Int(0, 0), job.Outputs["sums"].Int(0, 1))
 	if got := string(must(os.ReadFile(filepath.Join(dir, "sums.CSV")))); got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAStoppedReplayOnAPoolGoesOnWithItsJob(t *testing.T) {
+	p, export := startPool(t, smallPool(0)), filepath.Join(t.TempDir(), "local.zip")
+	p.analyst.run("run", writeJob(t, kernels.Job{Shards: 4, Seed: export}), "-o", export) // no other run shares its note in the cache folder
+	replay := []string{"replay", export, "--pool", "--everyone"}
+	stopped := exec.CommandContext(t.Context(), pooltest.Program(t, "tidepool"), replay...)
+	stopped.Env = append(os.Environ(), client.ConfigVariable+"="+p.analyst.path)
+	printed := bufio.NewScanner(must(stopped.StderrPipe()))
+	must(0, stopped.Start())
+	for printed.Scan() && !strings.Contains(printed.Text(), "submitted job") {
+		t.Log(printed.Text())
+	}
+	must(0, stopped.Process.Kill())
+	_ = stopped.Wait()
+
+	p.join(fleet.Profile{Agents: 3}, "")
+	for _, want := range []int{1, 2} { // one that has had its verdict is run anew
+		contains(t, p.analyst.run(replay...), "MATCH")
+		if jobs := must(p.analyst.Jobs(t.Context(), client.JobFilter{})).Jobs; len(jobs) != want {
+			t.Fatalf("the pool has %d jobs, want %d", len(jobs), want)
+		}
 	}
 }
 
