@@ -69,6 +69,8 @@ func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
 	}
 	if check, stands := p.checkSeal(export); stands || check.State != client.SealDisputed || check.Dispute == nil {
 		t.Errorf("once disputed and deleted: %+v", check)
+	} else if check.Dispute.Source == base.ID {
+		t.Error("the check names a job that its caller may not see")
 	}
 	contains(t, p.operator.run("audit-log"), "disputed job "+base.ID, "disputed job "+extension.ID)
 	contains(t, p.operator.run("doctor"), extension.ID+" of analyst was disputed, and is deleted")

@@ -18,6 +18,9 @@ import (
 // noncePattern keeps a caller from having the pool sign text of their own.
 var noncePattern = regexp.MustCompile(`^[0-9A-Za-z]{0,64}$`)
 
+// unnamedSource stands for the id of a source, since the holder of a result hash has no right to other jobs.
+const unnamedSource = "(not named here)"
+
 // serveSealCheck is the one endpoint outside the gate, since a regulator has no account.
 // The result hash is the credential: without it, a job looks like one that never existed.
 func (s *server) serveSealCheck(w http.ResponseWriter, r *http.Request) {
@@ -55,6 +58,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		case j == nil || !bytes.Equal(j.Result().GetHash(), hash[:]):
 		case j.Dispute() != nil:
 			check.State, check.Dispute = client.SealDisputed, viewDispute(l, j, j.Order().Analyst)
+			if check.Dispute.Source != "" {
+				check.Dispute.Source = unnamedSource
+			}
 		case j.Deleted():
 			check.State = client.SealDeleted
 		default:
