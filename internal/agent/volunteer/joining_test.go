@@ -147,6 +147,20 @@ func TestAFailedJoinLeavesAMemberItsGateways(t *testing.T) {
 	}
 }
 
+func TestAMemberKeepsItsOfficesCacheUntilAnotherIsNamed(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	home := Home(t.TempDir())
+	for _, step := range []struct{ named, want string }{{"http://first", "http://first"}, {"", "http://first"}, {"http://second", "http://second"}} {
+		invite := fakeGateway(t, identity, welcome)
+		invite.Cache = step.named
+		must(home.Join(t.Context(), invite, sameTerms))
+		if cache := must(home.membership()).Cache; cache != step.want {
+			t.Errorf("after an invitation with %q its cache is %q", step.named, cache)
+		}
+	}
+}
+
 func TestAnInvitationFromAcrossNewKeysIsThePoolsOwn(t *testing.T) {
 	t.Parallel()
 	authority, identity := newGatewayIdentity()

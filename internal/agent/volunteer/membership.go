@@ -131,7 +131,8 @@ func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 	case !samePool:
 		return m, false, fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
 	}
-	m.Gateways, m.Cache, m.Invitation = invite.Gateways, invite.Cache, invite.Secret
+	// A group's invitation knows nothing of the machine's office.
+	m.Gateways, m.Cache, m.Invitation = invite.Gateways, cmp.Or(invite.Cache, m.Cache), invite.Secret
 	return m, fresh, h.saveJSON(membershipFile, m)
 }
 
