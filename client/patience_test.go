@@ -72,6 +72,16 @@ func TestAPoolHalfASecondAwayAnswers(t *testing.T) {
 	}
 }
 
+// As through a reverse proxy that waits a second for each of two frozen gateways.
+func TestAChangeUsesAConnectionThatOpensLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := farAway(510*time.Millisecond).client("proxy").Change(t.Context(), "1", Change{}); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 // farAway opens a connection in four round trips, even if its request has given up. Another request may then take it.
 func farAway(roundTrip time.Duration) play {
 	var idle sync.Map

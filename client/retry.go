@@ -65,7 +65,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 				pause(ctx)
 			}
 		}
-		if ctx.Err() != nil || !e.mayGoOn(time.Since(started)) {
+		took := time.Since(started)
+		if errors.Is(got.err, errSilent) && !got.uncertain {
+			took = 0 // its connection is still being made, and the next attempt may get it
+		}
+		if ctx.Err() != nil || !e.mayGoOn(took) {
 			return e.giveUp(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrUnavailable, e.failure)))
 		}
 	}
