@@ -87,7 +87,7 @@ func numbered(count int, text string) string {
 }
 
 func TestOneFunctionMayNameVeryManyGlobalsOrSegments(t *testing.T) {
-	const count, callOf = 66_000, "(table.set (i32.const 0) (global.get %s)) (call_indirect (result i64) (i32.const 0))"
+	const count, callOf = 66_000, "(table.set 0 (i32.const 0) (global.get %s)) (call_indirect (result i64) (i32.const 0))"
 	for name, c := range map[string]struct {
 		fields, code string
 		want         uint64
