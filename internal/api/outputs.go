@@ -88,7 +88,7 @@ func (s *server) getExport(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "job %s is %s, and only a sealed job can be exported", job.view.ID, job.view.State)
 	case job.view.Dispute != nil && c.parameter("disputed") != "true":
 		// The seal was signed before the dispute, so the file itself would look sound.
-		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, add --disputed", job.view.ID, job.view.Dispute)
+		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, run `tidepool export %[1]s --disputed`", job.view.ID, job.view.Dispute)
 	}
 	if err := s.awaitOutputs(c, job); err != nil {
 		return nil, err

@@ -169,7 +169,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		return err
 	}
 	flood.blank = !slices.ContainsFunc(slices.Concat(depths, cells), func(v float64) bool { return !math.IsNaN(v) })
-	if err := cmp.Or(l.checkZeroLevels(depths, cells), l.checkSign(depths, cells)); err != nil {
+	if err := cmp.Or(l.checkZeroLevels(depths, cells), l.checkSign(depths, cells), l.checkMapMarkers(slices.Concat(depths, cells))); err != nil {
 		return err
 	}
 	for row, value := range depths {
@@ -197,6 +197,29 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		}
 	}
 	return l.checkHoles(r, flood)
+}
+
+// checkMapMarkers refuses a marker that would count as deep water. A depth or a level that is real is about as common as those just beside it.
+func (l *loader) checkMapMarkers(metres []float64) error {
+	const few, farCommoner, beside = 8, 10, 0.05
+	for _, marker := range markers {
+		var at, near, others int
+		for _, value := range metres {
+			switch value /= l.elevation.SI; {
+			case float32(value) == float32(marker):
+				at++
+			case math.Abs(value-marker) <= beside*marker:
+				near++
+			case !math.IsNaN(value):
+				others++
+			}
+		}
+		if stillWater := l.holdsLevels() && others == 0; marker > 0 && at > max(few, farCommoner*near) && !stillWater {
+			return fmt.Errorf("many of its cells are exactly %v, and hardly any near that; if it is the marker for dry or missing cells, declare it, "+
+				"and if it is water, add a little to it", marker)
+		}
+	}
+	return nil
 }
 
 // checkSign refuses a map that counts its depths downward. A level less the ground is negative too, but only where it is dry.

@@ -140,8 +140,8 @@ func (l *loader) replaceMaps(f scenarioFile, s *Scenario) (err error) {
 	switch {
 	case s.Maps == nil && f.Maps != nil:
 		return errors.New("it has maps, but the study has no [maps]")
-	case s.Maps != nil && (f.Terrain != "" || f.Levees != nil || f.FlowFactor != nil):
-		return errors.New("terrain, levee and flow_factor need the solver; give the scenario maps of its own instead")
+	case s.Maps != nil && (f.Terrain != "" || f.Levees != nil || f.Culverts != nil || f.FlowFactor != nil):
+		return errors.New("terrain, levee, culvert and flow_factor need the solver; give the scenario maps of its own instead")
 	case f.Maps == nil:
 		return nil
 	}

@@ -44,6 +44,7 @@ func TestRefusalsOfMaps(t *testing.T) {
 		"maps of levels need the ground":         setting("level", `file = "terrain.asc"`, "").Replace("buildings.csv", "ground_m", "unread"),
 		`building "100" at (900000, 650) is far`: brook.Mapped("depth").Replace("buildings.csv", "100,350", "100,900000"),
 		"give the scenario maps of its own":      brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nflow_factor = 2"),
+		"culvert and flow_factor need":           brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nculvert = [{ ends = [[150, 650], [350, 650]], diameter = 1 }]"),
 		"its maps start at 50 years":             brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {50 = 'a', 100 = '100.asc'}").Append("a", brook.Mapped("depth")["10.asc"]),
 		"its maps end at 50 years":               brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = '10.asc', 50 = 'a'}").Append("a", brook.Mapped("depth")["10.asc"]),
 		"the study has no [maps]":                brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = 'a'}"),
@@ -198,6 +199,27 @@ func TestZerosInAMapOfLevelsFloodNoPolder(t *testing.T) {
 		t.Errorf("water that passes the datum is %v m deep", depth)
 	}
 	expectRefusal(t, polder("-2", func(int, int) float64 { return noData }), "no map has any water")
+}
+
+func TestAnUndeclaredMarkerFloodsNoDryLand(t *testing.T) {
+	withDry := func(unit string, dry float64) brook.Site {
+		site := brook.Mapped("depth")
+		depth := func(column, row int) float64 {
+			if column > 9 {
+				return dry
+			}
+			return float64(90 + column + row)
+		}
+		site["study.toml"] = "seed = 1\nyears = 10\nbuildings = { file = 'buildings.csv', height_unit = 'm', curves = 'curves.csv' }\n" +
+			"maps = { holds = 'depth', unit = '" + unit + "', files = { 10 = '10.asc', 100 = '100.asc' } }"
+		site["10.asc"], site["100.asc"] = asciiGrid(4, depth), asciiGrid(4, depth)
+		site["buildings.csv"] = "id,x,y,occtype,found_ht,val_struct,val_cont\n1,62,42,HOME,0,1000,0\n"
+		return site
+	}
+	for dry, unit := range map[float64]string{32767: "mm", 9999: "mm", 999: "cm", 255: "cm"} {
+		expectRefusal(t, withDry(unit, dry), fmt.Sprint("many of its cells are exactly ", dry))
+	}
+	load(t, withDry("cm", 0)) // ten of its cells have 99
 }
 
 func TestPointsAreNotMovedByAGuessedSystem(t *testing.T) {

@@ -1,0 +1,13 @@
+# An undeclared marker in a flood map flooded all dry land
+
+**Found by** a tester of flood studies. 0.4.0 has it too.
+
+**How it showed.** Maps in millimetres had 32767 in their dry cells, and no tag that said so. A town lost $312,128 a year where it should lose $23,069.
+
+**Cause.** A map's only check was a limit of 50 m, which a marker passes in a small unit.
+
+**Fix.** A map is refused if one of the usual markers is far commoner in it than all the values near it. The terrain's check looks for a cliff instead, which 255 cm is not.
+
+**Cost.** That refusal.
+
+**Test.** `TestAnUndeclaredMarkerFloodsNoDryLand` failed without the fix. The tester's script passes.
