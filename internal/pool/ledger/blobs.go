@@ -154,8 +154,10 @@ func (j *Job) blobsInUse() []contract.Hash {
 	return append(j.sources(), j.reports()...)
 }
 
-func (j *Job) reports() (hashes []contract.Hash) {
-	for _, report := range [][]byte{j.record.Settings.GetReport(), j.record.Settings.GetPrivateReport()} {
+func (j *Job) reports() []contract.Hash { return reportsIn(j.record.Settings) }
+
+func reportsIn(settings *schema.Settings) (hashes []contract.Hash) {
+	for _, report := range [][]byte{settings.GetReport(), settings.GetPrivateReport()} {
 		if isHash(report) {
 			hashes = append(hashes, contract.Hash(report))
 		}

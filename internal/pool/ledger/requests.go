@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -51,6 +52,7 @@ func (l *Ledger) carryOutOnce(command *schema.Command) error {
 		return ErrRefusedBefore
 	} else if earlier != nil {
 		l.outcome.Job, l.outcome.Repeated = earlier.Job, true
+		l.forgetUploadsOfRepeat(command, l.Job(earlier.Job))
 		return nil
 	}
 	err := l.carryOut(command)
@@ -58,6 +60,20 @@ func (l *Ledger) carryOutOnce(command *schema.Command) error {
 		l.rememberRequest(&schema.Request{Key: bytes.Clone(origin.Request), Index: l.index, Time: l.time, Refused: origin.Refused, Job: l.outcome.Job})
 	}
 	return err
+}
+
+// forgetUploadsOfRepeat keeps the files that were sent once more with a repeated request from waiting for their job, and so outliving it.
+func (l *Ledger) forgetUploadsOfRepeat(command *schema.Command, made *Job) {
+	j, uploads := made, []contract.Hash(nil)
+	if change := command.GetConfigure(); change != nil {
+		j, uploads = l.Job(change.Job), reportsIn(change.Settings)
+	} else if command.GetSubmit() != nil && j != nil && j.contract != nil {
+		uploads = j.sources()
+	}
+	if j != nil {
+		l.noteArrived(j, uploads)
+		l.unused.blobs = append(l.unused.blobs, uploads...)
+	}
 }
 
 func (book *requestBook) rememberRequest(request *schema.Request) {

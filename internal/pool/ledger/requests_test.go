@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -35,5 +36,30 @@ func TestACommandIsRefusedIfItsTokenWasReplacedOnItsWayToTheLog(t *testing.T) {
 	got := r.apply("olga", &schema.Command{Origin: &schema.Origin{TokenHash: former[:]}, Op: &schema.Command_HeartbeatMs{HeartbeatMs: 50}})
 	if !errors.Is(got.Err, ErrRevoked) || r.pool.HeartbeatMs != 0 {
 		t.Errorf("got %v", got.Err)
+	}
+}
+
+func TestAReportThatWasSentTwiceGoesWithItsJob(t *testing.T) {
+	for _, order := range []string{"attach attach delete", "attach delete attach"} {
+		r, report := newPackRig(t), contract.HashOf([]byte("r"))
+		if err := r.submit("ann", 1); err != nil {
+			t.Fatal(err)
+		}
+		for step := range strings.FieldsSeq(order) {
+			if step == "delete" {
+				r.must("ann", &schema.Command{Op: &schema.Command_Cancel{Cancel: 1}})
+				r.must("ann", &schema.Command{Op: &schema.Command_Delete{Delete: 1}})
+				continue
+			}
+			r.must("ann", &schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{
+				Hash: report[:], Size: 1, Extents: []*schema.Extent{{Pack: r.add("ann", 7, "r"), Count: 1}},
+			}}})
+			r.must("ann", &schema.Command{Origin: &schema.Origin{Request: []byte("id")}, Op: &schema.Command_Configure{Configure: &schema.Configure{
+				Job: 1, Fields: []string{"report"}, Settings: &schema.Settings{Report: report[:]},
+			}}})
+		}
+		if r.Blob(report) != nil || r.StoredBytes()["ann"] > 0 {
+			t.Errorf("after %s, %d bytes are left", order, r.StoredBytes()["ann"])
+		}
 	}
 }
