@@ -8,7 +8,7 @@
 
 **Fix.** The operator now says which, and the survey of addresses is deleted.
 
-- A drill's nodes have `drill = true`. Its coordinators' certificates then have another role, and every TLS handshake between a drill and the pool fails, also with nodes of 0.4.0. A drill gives and heeds no receipts, which had halted the real pool. Its data folders are marked, so that the pool's settings cannot start them.
+- A drill's nodes have `drill = true`. Its coordinators' certificates then have another role, and every TLS handshake between a drill and the pool fails, also with nodes of 0.4.0. A drill gives and heeds no receipts, which had halted the real pool. Its data folders are marked, so that the pool's settings cannot start them, nor its settings the pool's.
 - A real restore that leaves out any of the pool's coordinators needs `--replace-pool`.
 - A restore with neither is refused, unless it lists every coordinator of the backup and of the host's `members.toml`. So 0.4.0's restore in place works as before, and its drill stops with both remedies. The backup and the host may both be old, so the roster records that no word was given. Any coordinator, gateway or keeper that knows of a further coordinator then refuses it.
 

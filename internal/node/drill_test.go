@@ -131,8 +131,11 @@ func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
 	p.awaitReady("c1", "c2", "c3", "g1")
 	backup := p.backUp()
 	p.stop("c1", "c2", "c3")
-	p.empty("c1", "c2", "c3")
 	p.setDrill(true, "c1", "c3")
+	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "the pool's data") {
+		t.Errorf("the pool's data with a drill's settings: %v", err)
+	}
+	p.empty("c1", "c2", "c3")
 	p.check(p.restore("c1", backup))
 	p.start("c2", "c1", "c3")
 	p.awaitReady("c1", "c3")

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
@@ -47,6 +49,12 @@ const storePrefix = "store-"
 
 func (c Config) storeDir(number uint64) string {
 	return c.FS.PathJoin(c.Dir, fmt.Sprintf("%s%016x", storePrefix, number))
+}
+
+// HasStore reports whether a folder holds any of a group's state.
+func HasStore(dir string) bool {
+	stores, _ := Config{FS: vfs.Default, Dir: dir}.storeNumbers()
+	return len(stores) > 0
 }
 
 func (c Config) storeNumbers() ([]uint64, error) {
