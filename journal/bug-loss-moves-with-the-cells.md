@@ -13,10 +13,16 @@
 | 13.3 ft | 0.817 | 10.75 | 20.44 | 34.93 |
 | 10 ft | 0.819 | 10.77 | 20.44 | 34.93 |
 
-**Fix.** None is needed. Each study gives this error as `cell_size_error`, which is 10% at Muncie, against about 5% of the average. A flood that has only just left its banks can be further off, as the 3-year one is by 18%.
+No grid is free of that, so each study states it. But the first `cell_size_error` only eased the friction on the same cells, and did not see what a channel's corners cost.
+The tester of that change found a winding river, two or three cells wide, whose study stated 3.3% while its loss fell by 29% on cells a third of the size.
 
-This shows nothing of cells over 50 m, which keep more friction at a step on purpose, to agree with SFINCS. The study's estimate includes that.
+**Fix.** The study solves three floods on cells that are really cut into four. Each stands for a third of the average loss, so they lie where the damage is.
+Behind a levee a flood does the same damage on any cells, and only the chance of topping moves. So the study also finds which of its own floods holds as much water as the split one, and takes the larger of the two changes.
+The table shows an error that halves with the cells or faster, so that factor is applied twice. The winding river now states 42%, and Muncie 20%.
 
-**Test.** `TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives`. It replaces a test that asked for under 2% between 80 and 40 ft, which Muncie still misses.
+**Still so.** It is an estimate, and no bound. A study with a sub-grid or over 1.5 million cells states none and says so, since three split floods would take longer than all its others, or over 1 GiB.
+Breaches stay shut in those floods. The split cells also showed [a flood that never ended](bug-flood-never-ends.md).
 
-**Open again.** The tester of that change judged its test weaker than the one that it replaced, and found a case against it (`cell-size-error-is-no-bound`). On a winding river two or three cells wide, the study states an error of 3.3%, and the loss falls 29% on cells a third of the size. By reading, the estimate hardly sees what a channel's corners cost. A pilot on really split cells has not been tried. `bugs/loss-moves-with-the-cells.py` is expected to fail.
+**Cost.** The time of 24 floods in place of 4, where fast mode has about 90, and four times one flood's memory.
+
+**Test.** `TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver`, `TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives`, and `bugs/fixed/loss-moves-with-the-cells.py`.

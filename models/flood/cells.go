@@ -3,13 +3,11 @@ package flood
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
@@ -18,8 +16,8 @@ import (
 // Cells is the size of the solver's cells, and what that does to the answer.
 type Cells struct {
 	Subgrid subgrid.Choice `json:"subgrid"`
-	// SplitError estimates the most by which the baseline's average annual loss would move, as a share of it, if the
-	// terrain's own cells were split into far smaller ones. It is nil if the floods that would show that do no damage.
+	// SplitError estimates the most by which the baseline's average annual loss would move, as a share of it, if the terrain's
+	// own cells were split into far smaller ones. It is nil if the terrain is too large to measure that, or has a sub-grid.
 	SplitError *float64 `json:"cell_size_error,omitempty"`
 }
 
@@ -87,7 +85,7 @@ type pilotJobs struct {
 }
 
 func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
-	job, err := p.solvePilots(ctx, p.prefix+label, site, pilots, nil)
+	job, err := p.solvePilots(ctx, p.prefix+label, site, pilots)
 	if err != nil {
 		return nil, err
 	}
@@ -101,42 +99,11 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	return depths, nil
 }
 
-// solvePilots runs a pilot job on the baseline's peaks. It gives each flood's depths at the site's plots or, with a portfolio, its loss.
-func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots, portfolio []byte) (*Job, error) {
+// solvePilots runs a pilot job on the baseline's peaks. It gives each flood's depths at the site's plots.
+func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (*Job, error) {
 	file := jobFile{Args: []string{sim.Probe}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
 	}}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&p.study.Scenarios[0].Peaks), sim.PilotsInput: sim.Encode(&pilots)}
-	if portfolio != nil {
-		file.Args, inputs[sim.BuildingsInput] = []string{sim.Price}, portfolio
-		file.Outputs = map[string]output{sim.LossOutput: {Type: contract.F64, Length: 1, Reduce: contract.Concat}}
-	}
 	return p.writeAndRun(ctx, label, file, inputs)
-}
-
-// splitFloods stand for all years, each for a share of them.
-var splitFloods = []struct{ period, share float64 }{{5, 0.3}, {50, 0.05}}
-
-// estimateSplit prices a few floods as they are and as on split cells. To halve them really would take eight times as long.
-func (p planner) estimateSplit(ctx context.Context, plan *Plan) error {
-	baseline := &p.study.Scenarios[0]
-	var pilots sim.Pilots
-	for _, flood := range splitFloods {
-		pilot := sim.Pilot{Reference: sim.Reference{Period: flood.period}, Tuning: baseline.Site.River.Settings.Tuning}
-		pilots = append(pilots, pilot, sim.Pilot{Reference: pilot.Reference, Tuning: hydro.Tuning{Turning: pilot.Turning, Rougher: pilot.Rougher, Split: true}})
-	}
-	job, err := p.solvePilots(ctx, "split", &baseline.Site, pilots, sim.Encode(&baseline.Portfolio))
-	if err != nil {
-		return err
-	}
-	var whole, split float64
-	for i, flood := range splitFloods {
-		losses := job.Result.Outputs[sim.LossOutput]
-		whole, split = whole+float64(flood.share*losses.Float(2*i, 0)), split+float64(flood.share*losses.Float(2*i+1, 0))
-	}
-	plan.Trials = append(plan.Trials, job)
-	if whole > 0 {
-		plan.Cells.SplitError = new(math.Abs(split/whole - 1))
-	}
-	return nil
 }

@@ -1,17 +1,11 @@
 package flood
 
 import (
-	"bytes"
-	"errors"
 	"math"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
@@ -151,55 +145,5 @@ func TestOneFloodIsThatOfTheStudysMap(t *testing.T) {
 		if math.Abs(one.Depths.At(cell)-depths.At(cell)) > 0.002 {
 			t.Fatalf("cell %d is %.4f m deep, and %.4f m on the map", cell, one.Depths.At(cell), depths.At(cell))
 		}
-	}
-}
-
-// splitMuncie returns Muncie with each cell cut into parts × parts, which leaves its ground as it was.
-func splitMuncie(t *testing.T, parts int) *study.Study {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "terrain.asc")
-	err := muncie.Write(dir)
-	text, readErr := os.ReadFile(path)
-	whole, parseErr := grid.Parse(path, text)
-	if err = errors.Join(err, readErr, parseErr); err != nil {
-		t.Fatal(err)
-	}
-	frame, split := whole.Frame, new(bytes.Buffer)
-	frame.Columns, frame.Rows, frame.CellSize = parts*frame.Columns, parts*frame.Rows, frame.CellSize/float64(parts)
-	height := func(cell int) float64 {
-		return whole.Values[cell/frame.Columns/parts*whole.Columns+cell%frame.Columns/parts]
-	}
-	err = errors.Join(grid.Field{Frame: frame, At: height}.Write(split), os.WriteFile(path, split.Bytes(), 0o644))
-	s, loadErr := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Uncertainty = false })
-	if err = errors.Join(err, loadErr); err != nil {
-		t.Fatal(err)
-	}
-	return s
-}
-
-func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testing.T) {
-	t.Parallel()
-	loss := func(parts int) (average float64) {
-		s, pilots := splitMuncie(t, parts), sim.Pilots{}
-		floods := []struct{ period, share float64 }{{3, 0.3}, {10, 0.14}, {30, 0.06}}
-		for _, flood := range floods {
-			pilots = append(pilots, sim.Pilot{Reference: sim.Reference{Period: flood.period}})
-		}
-		job, err := planner{s, t.TempDir(), Local{}}.solvePilots(t.Context(), "split", &s.Scenarios[0].Site, pilots, sim.Encode(&s.Scenarios[0].Portfolio))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for i, flood := range floods {
-			average += flood.share * job.Result.Outputs[sim.LossOutput].Float(i, 0)
-		}
-		return average
-	}
-	plan := &Plan{Cells: new(Cells)}
-	if err := (planner{splitMuncie(t, 1), t.TempDir(), Local{}}).estimateSplit(t.Context(), plan); err != nil {
-		t.Fatal(err)
-	}
-	whole, halves, thirds := loss(1), loss(2), loss(3)
-	if stated := *plan.Cells.SplitError; !(math.Abs(thirds/halves-1) < 0.01 && math.Abs(thirds/whole-1) < min(stated, 0.06)) {
-		t.Errorf("the loss is %.0f with an error of %.3f, %.0f on cells of half the size, and %.0f on a third", whole/cents, stated, halves/cents, thirds/cents)
 	}
 }

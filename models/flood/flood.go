@@ -8,6 +8,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,9 +101,6 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) error {
 	scenarios := p.study.Scenarios
 	group, ctx := errgroup.WithContext(ctx)
-	if plan.Cells != nil && runYears {
-		group.Go(func() error { return p.estimateSplit(ctx, plan) })
-	}
 	group.Go(func() (err error) {
 		plan.Records, err = p.doubtRecords(ctx)
 		return err
@@ -135,6 +133,14 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 				needed.Go(func() (err error) { jobs.Rare, err = p.solveRare(ctx, scenario); return err })
 			}
 			return needed.Wait()
+		})
+	}
+	if plan.Cells != nil && runYears {
+		group.Go(func() error {
+			if err := prepare[0](); err != nil {
+				return err
+			}
+			return p.measureSplit(ctx, plan)
 		})
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare[0]) })
@@ -206,8 +212,11 @@ func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) ([]*
 // adaptFloods adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
 func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs []*Job) ([]*Job, error) {
 	ladder, factor := &p.study.Ladder, scenario.Peaks.Factor
-	if p.study.Mode == sim.Full || factor.Min == 1 && factor.Max == 1 {
+	if p.study.Mode == sim.Full { // its few floods cannot place a levee's top, and its years are checked
 		return jobs, nil
+	}
+	if factor.Min == 1 && factor.Max == 1 {
+		return jobs, checkLaterLosses(p.study, scenario, jobs)
 	}
 	var flows []float64
 	if factor.Min < 1 {
@@ -223,7 +232,7 @@ func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs
 		}
 		jobs = slices.Concat(jobs, beyond)
 	}
-	return jobs, checkLadder(p.study, scenario, jobs)
+	return jobs, cmp.Or(checkLadder(p.study, scenario, jobs), checkLaterLosses(p.study, scenario, jobs))
 }
 
 // runYears runs a years job, and checks any floods that it solved.

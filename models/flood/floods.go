@@ -13,6 +13,7 @@ import (
 // A solved is one flood of a flows job.
 type solved struct {
 	depths []float64 // the flow, then each building's
+	later  []float64 // each building's, had the flood gone on
 	tiles  []float64
 	wet    []byte  // a row of sim.WetOutput
 	chance float64 // of a year passing its size
@@ -27,7 +28,10 @@ func floodsOf(jobs []*Job) (floods []solved) {
 		wet, _ := outputs[sim.WetOutput].File() // only a sum can pass 64 bits
 		rowBytes := contract.ValueBytes * outputs[sim.WetOutput].Length()
 		for row := range outputs[sim.DepthsOutput].Rows() {
-			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), wet[row*rowBytes:][:rowBytes], outputs[sim.ChanceOutput].Float(row, 0)})
+			floods = append(floods, solved{
+				outputs[sim.DepthsOutput].Floats(row), outputs[sim.LaterOutput].Floats(row), outputs[sim.TilesOutput].Floats(row),
+				wet[row*rowBytes:][:rowBytes], outputs[sim.ChanceOutput].Float(row, 0),
+			})
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })

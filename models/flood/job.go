@@ -65,6 +65,7 @@ type output struct {
 func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
 	outputs := map[string]output{
 		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+		sim.LaterOutput:   {Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat},
 		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat},
 		sim.ReachedOutput: reachedOutput,
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
@@ -150,11 +151,15 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 }
 
 // memoryLimit is the default, or a multiple of it for a large site or other large inputs, which grow as they are read.
-func memoryLimit(site *sim.Site, inputs map[string][]byte) uint64 {
+func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
 	const growth, bytesPerPlot, runtimeBytes = 6, 256, 64 << 20
 	need := uint64(runtimeBytes)
-	if site != nil {
-		need += site.River.Terrain.FloodBytes(len(site.River.Settings.Roughness) > 0) + bytesPerPlot*uint64(len(site.Plots))
+	if site := file.site; site != nil {
+		flood := site.River.Terrain.FloodBytes(len(site.River.Settings.Roughness) > 0) + bytesPerPlot*uint64(len(site.Plots))
+		if file.Args[0] == sim.Split {
+			flood *= 4
+		}
+		need += flood
 	}
 	for name, data := range inputs {
 		if need += uint64(len(data)); name != sim.MarksInput { // which is read in place
@@ -168,7 +173,7 @@ func memoryLimit(site *sim.Site, inputs map[string][]byte) uint64 {
 func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string][]byte) (*Job, error) {
 	file.Name, file.PoolUse = fmt.Sprintf("%.*s: %s", maxNameRunes, s.Name, label), s.Pool
 	file.Kernel, file.Inputs = "flood.wasm", map[string]string{}
-	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(file.site, inputs)>>10)
+	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(file, inputs)>>10)
 	files := map[string][]byte{file.Kernel: Kernel}
 	if file.site != nil {
 		inputs = maps.Clone(inputs)
@@ -203,7 +208,7 @@ func (j *Job) CheckRows() error {
 		if output.Name == sim.YearLossOutput {
 			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
 			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
+		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Split}, c.Args[0]) {
 			continue
 		}
 		if rows := j.Result.Outputs[output.Name].Rows(); uint64(rows) != want {

@@ -50,7 +50,10 @@ func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) 
 }
 
 func floodsBeforeYears(s *study.Study) uint64 {
-	floods, counted := 2*len(splitFloods), map[contract.Hash]bool{}
+	floods, counted := 0, map[contract.Hash]bool{}
+	if canSplit(&s.Scenarios[0].Site.River) {
+		floods = splitFloods * splitCost
+	}
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws

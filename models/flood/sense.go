@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -56,70 +55,89 @@ func readBalances(jobs ...*Job) (floods []sizedBalance) {
 	return floods
 }
 
-const costlyFloods = "floods that do the damage"
-
 const leakRemedy = "to rounding, in too many short steps; use larger cells, or a higher hydraulics.alpha"
 
 // checkLadder refuses floods that have lost water, or that were read while the water was still rising.
-// A rare flood may be doing so, as when it has just topped a levee; the results show those. Those that do most of the damage may not.
+// A rare flood may be doing so, as when it has just topped a levee; the results show those.
 func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
-	floods, gauge, factor := readBalances(jobs...), &s.Ladder.Gauge, scenario.Peaks.Factor
-	slices.SortStableFunc(floods, func(a, b sizedBalance) int { return cmp.Compare(a.size, b.size) })
-	unit := gauge.Unit * (factor.Min + factor.Mode + factor.Max) / 3
-	fitted, common, unrest, worst, worstPart := gauge.Fitted(), sim.WettestYears, 0.0, 0, 0.0
-	solved := floodsOf(jobs)
-	costly, costliest, costliestPart, lastChance, lastHarm := sim.WeightedSum{}, 0, 0.0, 1.0, 0.0
+	floods, common, unrest, worst, worstPart := sortedBalances(jobs), sim.WettestYears, 0.0, 0, 0.0
+	chanceOf := chances(s, scenario)
 	for i, flood := range floods {
 		if math.Abs(flood.Lost()) > sim.MostLost {
 			return fmt.Errorf("%s: the flood of %.6g %s has lost %.2g%% of its water %s", scenario.Name, flood.size/s.Flow.SI, s.Flow.Name, 100*flood.Lost(), leakRemedy)
 		}
 		// The years between two floods count half toward the filling of each. But one pond
 		// may rise fast in a narrow range of sizes, so they count as rising only as far as both are.
-		rare, last := min(fitted.Exceedance(flood.size/unit), common), floods[max(i-1, 0)]
+		rare, last := min(chanceOf(flood.size), common), floods[max(i-1, 0)]
 		between := hydro.Balance{Filling: (math.Abs(flood.Filling) + math.Abs(last.Filling)) / 2, Rising: min(flood.Rising, last.Rising)}
 		part := sim.Excess(between) * (common - rare) / sim.WettestYears
 		if unrest += part; part > worstPart {
 			worst, worstPart = i, part
 		}
 		common = rare
-		chance, harm, before := fitted.Exceedance(flood.size/unit), harmOf(solved[i], &scenario.Portfolio), costly.Sum
-		if costly.Add(between, float64((lastChance-chance)*(lastHarm+harm))); costly.Sum-before > costliestPart {
-			costliest, costliestPart = i, costly.Sum-before
-		}
-		lastChance, lastHarm = chance, harm
 	}
-	which := "floods"
 	if unrest <= 1 {
-		if costly.Mean() <= 1 || s.Mode == sim.Full { // its few floods cannot place a levee's top, and its years are checked
-			return nil
-		}
-		which, worst = costlyFloods, costliest
+		return nil
 	}
-	fullest := sim.FullestCell(solved[worst].tiles, s.Frame.Columns, s.Frame.Rows)
-	return unsettled(s, scenario, which, floods[worst], "stands deepest near "+s.Place(fullest))
+	return unsettled(s, scenario, anyFloods, floods[worst], deepestIn(s, floodsOf(jobs)[worst]))
 }
 
-// harmOf is roughly in proportion to a flood's loss: each building's value times the water over its floor.
-func harmOf(flood solved, portfolio *damage.Portfolio) (harm float64) {
-	for i, b := range portfolio.Buildings {
-		if depth := flood.depths[1+i]; depth > 0 {
-			harm += float64((b.Structure + b.Contents) * max(depth-b.Floor, 0))
+// checkLaterLosses refuses fast mode's floods if they would do much more damage by going on.
+func checkLaterLosses(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
+	floods, average, worst, worstPart := floodsOf(jobs), sim.Losses{}, 0, 0.0
+	chanceOf := chances(s, scenario)
+	for i, share := range sharesOfYears(floods, func(flood solved) float64 { return chanceOf(flood.flow()) }) {
+		loss := sim.Losses{AtEnd: roughLoss(floods[i].depths[1:], &scenario.Portfolio), Later: roughLoss(floods[i].later, &scenario.Portfolio)}
+		average.Add(loss, share)
+		if part := share * (loss.Later - loss.AtEnd); part > worstPart {
+			worst, worstPart = i, part
 		}
 	}
-	return harm
+	if missed, tooMuch := average.Missed(0); tooMuch {
+		return unsettled(s, scenario, costlyFloods(missed), sortedBalances(jobs)[worst], deepestIn(s, floods[worst]))
+	}
+	return nil
+}
+
+func sortedBalances(jobs []*Job) []sizedBalance {
+	floods := readBalances(jobs...)
+	slices.SortStableFunc(floods, func(a, b sizedBalance) int { return cmp.Compare(a.size, b.size) })
+	return floods
+}
+
+// chances returns the function that gives the chance of a scenario's year passing a size, with its mean factor.
+func chances(s *study.Study, scenario *study.Scenario) func(size float64) float64 {
+	fitted, factor := s.Ladder.Gauge.Fitted(), scenario.Peaks.Factor
+	unit := s.Ladder.Gauge.Unit * (factor.Min + factor.Mode + factor.Max) / 3
+	return func(size float64) float64 { return fitted.Exceedance(size / unit) }
+}
+
+func deepestIn(s *study.Study, flood solved) string {
+	return "stands deepest near " + s.Place(sim.FullestCell(flood.tiles, s.Frame.Columns, s.Frame.Rows))
+}
+
+const (
+	tooLow         = " have not settled, so the losses would be too low"
+	anyFloods      = "floods" + tooLow
+	breachedFloods = "floods in which a reach fails" + tooLow
+)
+
+func costlyFloods(missed float64) string {
+	return fmt.Sprintf("floods that do the damage%s, by %.0f%% or more", tooLow, math.Floor(100*missed))
 }
 
 // checkYears does the same for the floods that a years job has solved, which have all that a year draws.
 func checkYears(s *study.Study, scenario *study.Scenario, job *Job) error {
-	unrest, which := sim.ReadUnrest(job.Result.Outputs[sim.UnrestOutput].Floats(0)), "floods"
+	unrest, which := sim.ReadUnrest(job.Result.Outputs[sim.UnrestOutput].Floats(0)), anyFloods
+	missed, tooMuch := unrest.Losses.Missed(math.Sqrt(unrest.Scatter))
 	switch {
 	case unrest.Leaky > 0:
 		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)
 	case slices.ContainsFunc(unrest.Breached, func(reach sim.WeightedSum) bool { return reach.Mean() > 1 }):
-		which = "floods in which a reach fails"
+		which = breachedFloods
 	case unrest.Wettest.Mean() > 1:
-	case unrest.Costly.Mean() > 1:
-		which = costlyFloods
+	case tooMuch:
+		which = costlyFloods(missed)
 	default:
 		return nil
 	}
@@ -145,6 +163,6 @@ func unsettled(s *study.Study, scenario *study.Scenario, which string, flood siz
 		sign, where = "a breach is still opening", fmt.Sprintf("has yet to cut %.2f m deeper", flood.Opening)
 		remedy += ", or lower breach_hours"
 	}
-	return fmt.Errorf("%s: the %s have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water %s; %s",
+	return fmt.Errorf("%s: the %s: after %.3g hours of the flood of %.5g %s, %s, and the water %s; %s",
 		scenario.Name, which, flood.Seconds/3600, flood.size/s.Flow.SI, s.Flow.Name, sign, where, remedy)
 }

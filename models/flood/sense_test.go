@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -125,5 +126,48 @@ hydraulics = { duration_hours = 4 }
 		t.Errorf("the town loses %v", results.Scenarios[0].AverageAnnualLoss)
 	} else if !strings.Contains(err.Error(), "floods that do the damage have not settled") {
 		t.Error(err)
+	}
+}
+
+func TestAPolderThatHasYetToReachItsHouseStopsTheStudy(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ gap, hours float64 }{{10, 4}, {10.3, 12}} {
+		site := madeUp(12, 16, 100, func(x, y float64) float64 {
+			switch {
+			case y > 100 && y < 300:
+				return 6 - x/5000
+			case y > 1500:
+				return 9.9
+			case y > 400:
+				return 5
+			case y > 300 && x > 500 && x < 600:
+				return c.gap
+			}
+			return 16
+		}, "house,550,1550,RES,0,1000000,0\n", `years = 200
+inflow = { edge = "west", from = 100, to = 300 }
+outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0002 }]
+flows = { unit = "m3/s", log_mean = 2.7, log_sd = 0.12, log_skew = 0, sizes = 12 }
+`)
+		for _, mode := range []string{"fast", "full"} {
+			results, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Mode, f.Hydraulics.DurationHours = mode, &c.hours }), t.TempDir(), Local{})
+			if err == nil {
+				t.Errorf("%+v, in %s mode: the house loses %v", c, mode, results.Scenarios[0].AverageAnnualLoss)
+			} else if !strings.Contains(err.Error(), "floods that do the damage have not settled") {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestOneYearThatHasJustToppedALeveeStopsNoStudy(t *testing.T) {
+	for _, c := range []struct {
+		years, each float64
+		want        bool
+	}{{1, 8, false}, {2, 6, false}, {16, 0.5, true}, {1, 60, true}} {
+		loss := sim.Losses{AtEnd: 100 - c.years*c.each, Later: 100}
+		if _, tooMuch := loss.Missed(c.each * math.Sqrt(c.years)); tooMuch != c.want {
+			t.Errorf("%v years that each leave out %v%% are too much: %v", c.years, c.each, tooMuch)
+		}
 	}
 }

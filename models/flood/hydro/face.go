@@ -12,8 +12,6 @@ const (
 
 	// On cells larger than evenCell, the relief of a step fades. See journal/flood-weirs-and-steps.md.
 	evenCell = 50
-	// splitRelief is more than a half, since smaller cells also let water round the corners of a staircase.
-	splitRelief = 0.8
 )
 
 // Face is the ground between a cell and the next one along an axis.
@@ -42,7 +40,7 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	if near >= Wall || far >= Wall {
 		return f, false
 	}
-	f = Face{Rise: far - near, Manning2: settings.manning2(cell, cell+down*t.Columns+right), Relief: settings.relief(t.CellSize)}
+	f = Face{Rise: far - near, Manning2: settings.manning2(cell, cell+down*t.Columns+right), Relief: relief(t.CellSize)}
 	if far > near {
 		row, column = row+down, column+right
 	}
@@ -67,10 +65,7 @@ func (s *Settings) manning2(near, far int) float64 {
 }
 
 // relief returns that of a face which is on no crest.
-func (s *Settings) relief(cellSize float64) float64 {
-	if s.Split {
-		return splitRelief
-	}
+func relief(cellSize float64) float64 {
 	even := min(evenCell/cellSize, 1)
 	return even * even / 2
 }

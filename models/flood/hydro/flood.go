@@ -14,6 +14,10 @@ const (
 	// A polder may be filling with a far smaller share of a large river. So no part of the
 	// land may be rising by more than this either, in metres an hour.
 	settledRise = 0.005
+	// SettlingHours is how long a flood is given to settle, unless its study says.
+	SettlingHours = 96
+	// leastRunOn is the seconds that a flood is given beyond its end, however late that is.
+	leastRunOn = 12 * 3600
 
 	// After so many seconds, a steady flood's waves may be slowed to this share of those in its deepest
 	// water. Until then, its first wave may be running up a bank. See journal/flood-slow-waves.md.
@@ -68,7 +72,6 @@ type Flood struct {
 	land    float64 // the area that rain falls on, once some is about to
 	bands   []band
 	bores   bores
-	rises   []float64 // at each gauge, in metres an hour
 
 	structures structures
 }
@@ -93,14 +96,25 @@ func (r *River) Flood(size float64) *Flood {
 	f.Entered = f.atStart
 	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
 	f.runUntil(r.Seconds)
-	for r.Steady && !f.Settled() && f.Seconds < r.MostSeconds {
-		f.runUntil(min(f.Seconds+settlingSeconds, r.MostSeconds))
-	}
 	if r.Steady {
+		f.settle(r.MostSeconds)
 		f.keepFastest(s.reached.list())
 	}
 	f.Stored = f.volume()
 	return f
+}
+
+// RunOn goes on with a flood that ended before it had settled, to show how much deeper its water would have come.
+// No more rain falls. All else that is wanted of the flood must be read first.
+func (f *Flood) RunOn() {
+	f.river.Rain = nil
+	f.settle(max(SettlingHours*3600, f.Seconds+leastRunOn))
+}
+
+func (f *Flood) settle(most float64) {
+	for !f.Settled() && f.Seconds < most {
+		f.runUntil(min(f.Seconds+settlingSeconds, most))
+	}
 }
 
 func (f *Flood) volume() (cubicMetres float64) {
@@ -184,6 +198,9 @@ func (f *Flood) advance(end float64) {
 		}
 		done += count
 		f.watch(f.Seconds + float64(done)*s.dt)
+	}
+	if steps == 0 { // no wave was measured, and a step that forgot the last one would be outrun by it for ever
+		s.fastest = float32(f.pace.wave)
 	}
 	if !(s.fastest < runaway) {
 		panic("the solver is unstable on this terrain; halve hydraulics.alpha")

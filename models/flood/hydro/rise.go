@@ -18,13 +18,6 @@ func (t *Terrain) tileSize() (columns, rows int) {
 	return max((t.Columns+gaugedTiles-1)/gaugedTiles, leastTile), max((t.Rows+gaugedTiles-1)/gaugedTiles, leastTile)
 }
 
-// RisingNear returns how fast the water in a cell's tile was still rising, in metres an hour.
-func (f *Flood) RisingNear(cell int) float64 {
-	t := &f.river.Terrain
-	width, height := t.tileSize()
-	return max(f.rises[cell/t.Columns/height*((t.Columns+width-1)/width)+cell%t.Columns/width], 0)
-}
-
 // readGauges returns the mean depth in each tile, and the depth at each end of a breach or a culvert, which may fill less land than a tile.
 func (f *Flood) readGauges() (gauges []gauge) {
 	t := &f.river.Terrain
@@ -61,10 +54,9 @@ func (s *solver) stillWells(l *link) {
 
 // measureRise compares the gauges with their readings of some seconds ago.
 func (f *Flood) measureRise(before []gauge, seconds float64) {
-	f.Rising, f.RisingAt, f.rises = 0, 0, f.rises[:0]
+	f.Rising, f.RisingAt = 0, 0
 	for i, now := range f.readGauges() {
-		rise := (now.depth - before[i].depth) * 3600 / seconds
-		if f.rises = append(f.rises, rise); rise > f.Rising {
+		if rise := (now.depth - before[i].depth) * 3600 / seconds; rise > f.Rising {
 			f.Rising, f.RisingAt = rise, now.cell
 		}
 	}

@@ -70,8 +70,6 @@ type Tuning struct {
 	// Turning is how far friction takes the speed along a face from the wet faces around it, and not from all four.
 	// A channel that is narrower than a Subgrid's cells turns a right angle in each, and has two of the four dry.
 	Turning float64
-	// Split stands in for far smaller cells on the same ground, to show what the size of the terrain's own costs.
-	Split bool
 }
 
 // solver is the state of one flood. It starts dry, with closed edges.
@@ -159,7 +157,7 @@ func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
 // newSolver returns a dry terrain.
 func newSolver(terrain Terrain, settings Settings) *solver {
 	s := &solver{terrain: terrain, settings: settings, dry: float32(settings.DryDepth)}
-	s.stride, s.relief = terrain.stride(), float32(settings.relief(terrain.CellSize/terrain.parts()))
+	s.stride, s.relief = terrain.stride(), float32(relief(terrain.CellSize/terrain.parts()))
 	size := terrain.places()
 	if size > manyPlaces {
 		runtime.GC() // or the last flood's planes would stay beside these

@@ -19,8 +19,10 @@ func main() {
 		solveRung(number(args[1]))
 	case len(args) == 1 && args[0] == sim.Probe:
 		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
-	case len(args) == 1 && args[0] == sim.Price:
-		kernel.WriteF64(sim.LossOutput, solvePilot().MeanLoss(read[damage.Portfolio](sim.BuildingsInput)))
+	case len(args) == 1 && args[0] == sim.Split:
+		depths, tiles := sim.SolveSplit(*read[sim.Site](sim.SiteInput), read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard())))
+		kernel.WriteF64(sim.DepthsOutput, depths...)
+		kernel.WriteF64(sim.TilesOutput, tiles...)
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -35,7 +37,7 @@ func main() {
 	case len(args) == 3 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, price, grid, maps MODE FIRST, rare, record, fast YEARS, full YEARS COUNTERS")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, grid, maps MODE FIRST, rare, record, fast YEARS, full YEARS COUNTERS")
 	}
 }
 
@@ -53,6 +55,7 @@ func solveRung(first uint64) {
 	kernel.WriteI64(sim.WetOutput, wet...)
 	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)
+	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
 }
 
 func solveEvent() {

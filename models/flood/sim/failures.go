@@ -15,23 +15,20 @@ type outcome struct {
 	size     float64
 	breaches []hydro.Failure
 	depths   []float64 // at the buildings
-	later    []float64 // the same, if they went on rising for risingHours
+	later    []float64 // the same, had the flood gone on
 	codes    []Code    // of the cells
 }
 
-func outcomeOf(f Flood) outcome {
+func outcomeOf(f Flood, runOn bool) outcome {
 	codes := make([]Code, len(f.site.River.Terrain.Bed))
 	for cell := range codes {
 		codes[cell] = f.code(cell)
 	}
-	depths := f.Depths()[1:]
-	later := slices.Clone(depths)
-	for i, depth := range depths {
-		if depth > 0 {
-			later[i] += risingHours * f.RisingNear(f.site.Plots[i].Cell)
-		}
+	o := outcome{Balance: f.Balance, size: f.Size, breaches: slices.Clone(f.Breaches), depths: f.Depths()[1:], codes: codes}
+	if runOn {
+		o.later = f.LaterDepths()
 	}
-	return outcome{f.Balance, f.Size, f.Breaches, depths, later, codes}
+	return o
 }
 
 // A failure is a year's flood in which some reach gives way, and the chance that it stands for.
@@ -46,13 +43,13 @@ type failure struct {
 // A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
 // which the levees hold gives each reach's exact chance of failing. Each failure is drawn on condition that its reach is
 // the strongest to fail, so the mean of the losses, weighted by those chances, has no bias and little of that luck.
-func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (held outcome, failures iter.Seq[failure]) {
-	y := leveedYear{site: h.site, event: h.event(d), own: make([]float64, len(h.site.Draws.Reaches))}
+func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw, runOn bool) (held outcome, failures iter.Seq[failure]) {
+	y := leveedYear{site: h.site, event: h.event(d), own: make([]float64, len(h.site.Draws.Reaches)), runOn: runOn}
 	for reach := range y.own {
 		y.own[reach] = source.Uniform(year, chance.Strength, uint64(reach))
 	}
 	y.other = func(reach int) float64 { return source.Uniform(year, chance.OtherStrength, uint64(reach)) }
-	held = outcomeOf(h.site.SolveEvent(y.event))
+	held = outcomeOf(h.site.SolveEvent(y.event), runOn)
 	return held, func(yield func(failure) bool) {
 		if len(y.own) > 0 {
 			y.follow(failure{held, 1, true}, slices.Repeat([]float64{undrawn}, len(y.own)), yield)
@@ -66,6 +63,7 @@ type leveedYear struct {
 	event Event
 	own   []float64
 	other func(reach int) float64
+	runOn bool
 }
 
 // follow divides a flood's chance between itself and the failures of the reaches that it is the first to load.
@@ -106,7 +104,7 @@ func (y *leveedYear) solve(drawn []float64) outcome {
 			event.Strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
 		}
 	}
-	return outcomeOf(y.site.SolveEvent(event))
+	return outcomeOf(y.site.SolveEvent(event), y.runOn)
 }
 
 // undrawn stands for the draw of a reach that no flood has loaded yet, and that holds until one does.

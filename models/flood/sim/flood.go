@@ -72,6 +72,12 @@ func (f Flood) Depths() []float64 {
 	return row
 }
 
+// LaterDepths runs the flood on until it has settled, and returns a row of LaterOutput. All else must be read first.
+func (f Flood) LaterDepths() []float64 {
+	f.RunOn()
+	return f.Depths()[1:]
+}
+
 // Extent returns a row of WetOutput and one of TilesOutput.
 func (f Flood) Extent() (wet []int64, tiles []float64) {
 	t := &f.site.River.Terrain

@@ -185,7 +185,6 @@ func (c *codec) river(r *hydro.River) {
 
 func (c *codec) tuning(t *hydro.Tuning) {
 	c.floats(&t.Rougher, &t.Turning)
-	c.bool(&t.Split)
 }
 
 func (c *codec) series(s *hydro.Series) {

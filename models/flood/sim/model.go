@@ -6,7 +6,7 @@
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
 // inputs and the same seed. A maps job solves the [References], and a rare job
-// floods that its years may have missed. Probe and price jobs solve [Pilots]. A record job says how far to
+// floods that its years may have missed. A probe job solves [Pilots], and a split job floods on smaller cells. A record job says how far to
 // trust a gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
@@ -28,7 +28,7 @@ const (
 	Maps   = "maps"
 	Rare   = "rare"
 	Probe  = "probe"
-	Price  = "price"
+	Split  = "split"
 	Fast   = "fast"
 	Full   = "full"
 )
@@ -36,20 +36,21 @@ const (
 // The kernel's inputs.
 const (
 	SiteInput      = "site"      // Site, for all but Record and Fast
-	LadderInput    = "ladder"    // Ladder, for Flows
-	PilotsInput    = "pilots"    // Pilots, for Probe and Price
+	LadderInput    = "ladder"    // Ladder, for Flows and Split
+	PilotsInput    = "pilots"    // Pilots, for Probe
 	EventInput     = "event"     // Event, for Grid
-	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Rare and Price
+	PeaksInput     = "peaks"     // Peaks, for all but Flows, Split and Grid
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full and Rare
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
 	MarksInput     = "marks"     // for Full: see Marks
 )
 
 // The kernel's outputs.
 const (
-	DepthsOutput  = "depths"  // Flows and Probe: the flow, then the water above each building's ground
+	DepthsOutput  = "depths"  // Flows, Split and Probe: the flow, then the water above each building's ground
+	LaterOutput   = "later"   // Flows: that water again, once the flood has been run on until it settled
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
-	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
+	TilesOutput   = "tiles"   // Flows and Split: the cubic metres in each tile of the grid, north row first
 	ChanceOutput  = "chance"  // Flows: that of a year passing the flood's size, by the ladder's gauge
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
 	ReachedOutput = "reached" // Flows, Maps and Grid, if rain falls on a sub-grid: a bit for each cell that is wet without it
@@ -58,7 +59,6 @@ const (
 	HistoryOutput = "history" // Grid: see hydro.Record
 	PassageOutput = "passage" // Grid: see Flood.Passages
 
-	LossOutput = "loss" // Price: cents
 	MapOutput  = "map"  // Maps: each cell's Code, four in a word, the first lowest
 	RareOutput = "rare" // Rare, and the first shard of Fast: the chance that a rare year stands for, and its cents
 

@@ -76,7 +76,7 @@ func (h *Hazard) SolveRare(shard int, portfolio *damage.Portfolio) []float64 {
 			d.places[i] = spread.place(radicalInverse(shard+1, bases[companions+i]))
 		}
 	}
-	held, failures := h.solveYear(chance.Source{}, uint64(shard), &d)
+	held, failures := h.solveYear(chance.Source{}, uint64(shard), &d, false)
 	ifHeld := meanLoss(held.depths, portfolio)
 	cents := ifHeld
 	for failed := range failures {
@@ -94,11 +94,7 @@ func radicalInverse(number, base int) (place float64) {
 	return place
 }
 
-// MeanLoss returns the cents that a flood costs, over some draws of each building's damage.
-func (f Flood) MeanLoss(portfolio *damage.Portfolio) float64 {
-	return meanLoss(f.Depths()[1:], portfolio)
-}
-
+// meanLoss returns the cents that a flood costs, over some draws of each building's damage.
 func meanLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
 	years := make([]uint64, pricings)
 	for i := range years {

@@ -49,23 +49,27 @@ func (s *Solved) Simulate(first, count uint64) {
 	peaks := s.source.Peaks()
 	for year := first; year < first+count; year++ {
 		d := s.hazard.draw(s.source, year, chance.Normal(peaks.Chance(year)))
-		held, failures := s.hazard.solveYear(s.source, year, &d)
+		held, failures := s.hazard.solveYear(s.source, year, &d, true)
 		s.pricer.SetYears([]uint64{year})
 		ifHeld := s.price(held.depths)
 		own, losses, expected := held, ifHeld, slices.Clone(ifHeld)
 		s.Floods++
-		s.Unrest.addHeld(&d, held, total(s.price(held.later)))
+		heldLoss := Losses{float64(total(ifHeld)), float64(total(s.price(held.later)))}
+		yearLoss := heldLoss
+		s.Unrest.addHeld(&d, held)
 		for failed := range failures {
 			s.Floods++
 			ifFailed := s.price(failed.depths)
 			s.blame(held, failed.outcome, addFailure(expected, ifHeld, ifFailed, failed.chance))
 			s.Unrest.addFailure(failed)
+			yearLoss.Add(Losses{float64(total(ifFailed)) - heldLoss.AtEnd, float64(total(s.price(failed.later))) - heldLoss.Later}, failed.chance)
 			if failed.own {
 				own, losses = failed.outcome, ifFailed
 			} else {
 				s.Balances = append(s.Balances, balanceRow(failed.size, failed.Balance)...)
 			}
 		}
+		s.Unrest.addYear(yearLoss)
 		for building, cents := range losses {
 			s.BuildingLoss[building] += expected[building]
 			s.BuildingYears[building] += min(cents, 1)

@@ -16,8 +16,9 @@ const (
 	// The floods of those years may on average be filling by mostFilling, and rising somewhere by mostRising, in metres
 	// an hour. At Muncie a filling of 0.6% leaves the loss 2% low, and one of 3.5% leaves it 14% low.
 	mostFilling, mostRising = 0.02, 0.05
-	// A flood that was cut short may not have reached the floors. So it counts by the damage of so many more hours of its rise.
-	risingHours = 12
+	// mostMissed is the share of the average loss that may come only after the floods have ended.
+	// One year that has just topped a levee can make that much, so full mode allows its standard error too, but never over mostMissedByLuck.
+	mostMissed, mostMissedByLuck = 0.05, 0.5
 )
 
 // Excess returns how fast a flood was still changing, in times what a study's may on average.
@@ -26,14 +27,33 @@ func Excess(b hydro.Balance) float64 {
 }
 
 // Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled.
-// The floods that do the damage, and those through each breach, are judged apart, since they may be few.
+// The floods through each breach are judged apart, since they may be few.
 type Unrest struct {
-	// Wettest is of the years in which any peak is among the WettestYears, and Costly of all by their later loss, both with their levees holding.
-	Wettest, Costly WeightedSum
+	// Wettest is of the years in which any peak is among the WettestYears, with their levees holding.
+	Wettest WeightedSum
+	// Losses is of all years, and Scatter the sum of the squares of what each adds by going on.
+	Losses  Losses
+	Scatter float64
 	// Breached is, for each reach, of the floods in which it fails.
 	Breached []WeightedSum
 	// Leaky counts the floods that lost or gained more than MostLost.
 	Leaky float64
+}
+
+// Losses is what floods cost at their ends, and what they would if they went on until they had settled.
+// No rate of rising can stand in for that: a polder may fill for days before its water comes to a house.
+type Losses struct{ AtEnd, Later float64 }
+
+// Add counts a flood.
+func (l *Losses) Add(flood Losses, weight float64) {
+	l.AtEnd, l.Later = l.AtEnd+float64(weight*flood.AtEnd), l.Later+float64(weight*flood.Later)
+}
+
+// Missed returns the share of the later loss that the floods' ends leave out, and whether that is too much.
+// It takes the standard error of the loss that they leave out.
+func (l Losses) Missed(doubt float64) (share float64, tooMuch bool) {
+	share = 1 - l.AtEnd/l.Later
+	return share, l.Later > 0 && share > min(mostMissed+doubt/l.Later, mostMissedByLuck)
 }
 
 // WeightedSum is of [Excess], over some floods.
@@ -52,11 +72,10 @@ func (w *WeightedSum) Add(flood hydro.Balance, weight float64) {
 	w.Sum, w.Weight = w.Sum+float64(weight*Excess(flood)), w.Weight+weight
 }
 
-func (u *Unrest) addHeld(d *draw, held outcome, cents int64) {
+func (u *Unrest) addHeld(d *draw, held outcome) {
 	if chance.NormalAbove(slices.Max(d.scores[:])) < WettestYears {
 		u.Wettest.Add(held.Balance, 1)
 	}
-	u.Costly.Add(held.Balance, float64(cents))
 	u.countLeak(held.Balance)
 }
 
@@ -69,6 +88,11 @@ func (u *Unrest) addFailure(failed failure) {
 	u.countLeak(failed.Balance)
 }
 
+func (u *Unrest) addYear(year Losses) {
+	u.Losses.Add(year, 1)
+	u.Scatter += (year.Later - year.AtEnd) * (year.Later - year.AtEnd)
+}
+
 func (u *Unrest) countLeak(flood hydro.Balance) {
 	if math.Abs(flood.Lost()) > MostLost {
 		u.Leaky++
@@ -76,12 +100,12 @@ func (u *Unrest) countLeak(flood hydro.Balance) {
 }
 
 // UnrestLength returns that of UnrestOutput.
-func UnrestLength(reaches int) int { return 5 + 2*reaches }
+func UnrestLength(reaches int) int { return 6 + 2*reaches }
 
 // Row returns the output.
 func (u *Unrest) Row() []float64 {
-	row := []float64{u.Leaky}
-	for _, w := range append([]WeightedSum{u.Wettest, u.Costly}, u.Breached...) {
+	row := []float64{u.Leaky, u.Losses.AtEnd, u.Losses.Later, u.Scatter}
+	for _, w := range append([]WeightedSum{u.Wettest}, u.Breached...) {
 		row = append(row, w.Sum, w.Weight)
 	}
 	return row
@@ -90,8 +114,8 @@ func (u *Unrest) Row() []float64 {
 // ReadUnrest undoes Row.
 func ReadUnrest(row []float64) Unrest {
 	var sums []WeightedSum
-	for pair := range slices.Chunk(row[1:], 2) {
+	for pair := range slices.Chunk(row[4:], 2) {
 		sums = append(sums, WeightedSum{pair[0], pair[1]})
 	}
-	return Unrest{sums[0], sums[1], sums[2:], row[0]}
+	return Unrest{sums[0], Losses{row[1], row[2]}, row[3], sums[1:], row[0]}
 }

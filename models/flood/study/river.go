@@ -15,7 +15,7 @@ import (
 const (
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
 	// as it takes to settle. The limit ends a flood that never does.
-	usualHours, longestFillingHours = 12, 96
+	usualHours, longestFillingHours = 12, hydro.SettlingHours
 	// Manning's n lies between glass and dense forest.
 	smoothest, roughest = 0.005, 1
 	// usualDryDepth is 0.003 ft.

@@ -14,8 +14,8 @@ import (
 const (
 	// MostSize bounds a Layout's.
 	MostSize = 64
-	// pilotBytes is the memory that a pilot flood's cells may take.
-	pilotBytes = 832 << 20
+	// PilotBytes is the memory that a pilot flood's cells may take.
+	PilotBytes = 832 << 20
 )
 
 // Choice is the size of a study's cells, in those of its terrain, and what pilot floods found of their error.
@@ -67,7 +67,7 @@ type Solver func(ctx context.Context, label string, site *sim.Site, pilots sim.P
 // Fit tunes cells of a size to a few floods on the finest cells, and finds the error that is left. It looks at no building.
 func Fit(ctx context.Context, site sim.Site, size int, solve Solver) (Choice, error) {
 	choice := Untuned(size)
-	if size <= Smallest(&site.River, pilotBytes) {
+	if size <= Smallest(&site.River, PilotBytes) {
 		return choice, nil
 	}
 	turned, rougher := choice.Tuning, choice.Tuning
@@ -104,7 +104,7 @@ type trial struct {
 
 func newTrial(site sim.Site, size int, solve Solver) trial {
 	site.Plots = probes(&site.River.Terrain)
-	finest := Smallest(&site.River, pilotBytes)
+	finest := Smallest(&site.River, PilotBytes)
 	return trial{&site, new(New(&site.River, finest).Site(site)), new(New(&site.River, size).Site(site)), finest, size, solve}
 }
 

@@ -1,0 +1,127 @@
+package flood
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/muncie"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// splitMuncie returns Muncie with each cell cut into parts × parts, which leaves its ground as it was.
+func splitMuncie(t *testing.T, parts int) *study.Study {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "terrain.asc")
+	err := muncie.Write(dir)
+	text, readErr := os.ReadFile(path)
+	whole, parseErr := grid.Parse(path, text)
+	if err = errors.Join(err, readErr, parseErr); err != nil {
+		t.Fatal(err)
+	}
+	frame, split := whole.Frame, new(bytes.Buffer)
+	frame.Columns, frame.Rows, frame.CellSize = parts*frame.Columns, parts*frame.Rows, frame.CellSize/float64(parts)
+	height := func(cell int) float64 {
+		return whole.Values[cell/frame.Columns/parts*whole.Columns+cell%frame.Columns/parts]
+	}
+	err = errors.Join(grid.Field{Frame: frame, At: height}.Write(split), os.WriteFile(path, split.Bytes(), 0o644))
+	s, loadErr := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Uncertainty, f.Flows.Sizes = false, 8 })
+	if err = errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testing.T) {
+	t.Parallel()
+	loss := func(parts int) (average float64) {
+		s, shares, flows := splitMuncie(t, parts), []float64{0.3, 0.14, 0.06}, []float64(nil)
+		for _, period := range []float64{3, 10, 30} {
+			size, _ := s.SizeOfPeriod(period)
+			flows = append(flows, size)
+		}
+		jobs, err := planner{s, t.TempDir(), Local{}}.solveFlows(t.Context(), "flows", &s.Scenarios[0].Site, flows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, flood := range floodsOf(jobs) {
+			average += shares[i] * roughLoss(flood.depths[1:], &s.Scenarios[0].Portfolio)
+		}
+		return average
+	}
+	p := planner{splitMuncie(t, 1), t.TempDir(), Local{}}
+	flows, err := p.solveFloods(t.Context(), &p.study.Scenarios[0])
+	plan := &Plan{Cells: new(Cells), Scenarios: []ScenarioJobs{{Flows: flows}}}
+	if err != nil || p.measureSplit(t.Context(), plan) != nil {
+		t.Fatal("the error was not measured", err)
+	}
+	whole, halves, thirds := loss(1), loss(2), loss(3)
+	if stated := *plan.Cells.SplitError; !(math.Abs(thirds/halves-1) < 0.01 && math.Abs(thirds/whole-1) < min(stated, 0.06)) {
+		t.Errorf("the loss is %.0f with an error of %.3f, %.0f on cells of half the size, and %.0f on a third", whole/cents, stated, halves/cents, thirds/cents)
+	}
+}
+
+// windingRiver has the same ground, of cells of 30 m, however many parts each is cut into.
+func windingRiver(parts int, levee float64) brook.Site {
+	var houses string
+	for x := 135; x < 500; x += 90 {
+		houses += fmt.Sprintf("s%[1]d,%[1]d,45,RES,0,200000,0\nn%[1]d,%[1]d,405,RES,0,200000,0\n", x)
+	}
+	return madeUp(20*parts, 15*parts, 30/float64(parts), func(x, y float64) float64 {
+		x, y = math.Floor(x/30)*30+15, math.Floor(y/30)*30+15
+		switch off := math.Abs(y - 225 - 90*math.Sin(2*math.Pi*x/600)); {
+		case off < 33:
+			return 8 - x/1000
+		case off < 80:
+			return 10 + levee - x/1000
+		}
+		return 10 - x/1000 + math.Abs(y-225)/1000
+	}, houses, `years = 20000
+uncertainty = false
+flows = { unit = "m3/s", log_mean = 2.1, log_sd = 0.2, log_skew = 0, sizes = 8, extra_sizes = 8 }
+inflow = { edge = "west", from = 210, to = 270 }
+outflow = [{ edge = "east", from = 0, to = 450, slope = 0.001 }]
+`)
+}
+
+func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
+	t.Parallel()
+	for _, levee := range []float64{0, 0.8} {
+		whole, thirds := run(t, load(t, windingRiver(1, levee), nil), t.TempDir(), nil), load(t, windingRiver(3, levee), nil)
+		plan, err := Prepare(t.Context(), thirds, t.TempDir(), Local{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		average := total(priceLadder(floodsOf(plan.Scenarios[0].Flows), &thirds.Scenarios[0].Portfolio).parts(1)) / cents
+		moved, stated := math.Abs(average/whole.Scenarios[0].AverageAnnualLoss-1), *whole.Cells.SplitError
+		if !(moved > 0.1 && moved < stated && stated < 2.5*moved) {
+			t.Errorf("with a levee of %v m, the loss moves by %.3f, and the study says %.3f", levee, moved, stated)
+		}
+	}
+}
+
+func TestAnErrorThatWasNotMeasuredIsNotGiven(t *testing.T) {
+	t.Parallel()
+	s := load(t, brook.Fine(2), func(f *study.File) { f.Hydraulics.Subgrid, f.Years = new(2), 1000 })
+	if stated := run(t, s, t.TempDir(), nil).Cells.SplitError; stated != nil {
+		t.Errorf("a study on a sub-grid gives %v", *stated)
+	}
+}
+
+// The third of these takes no step in one survey, just as its first wave speeds up.
+func TestAFloodGoesOnAfterASurveyWithNoStep(t *testing.T) {
+	t.Parallel()
+	s := load(t, brook.Leveed(), nil)
+	for rung := range s.Ladder.Rungs {
+		if _, tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Ladder.Size(rung)); total(tiles) == 0 {
+			t.Errorf("flood %d has no water", rung)
+		}
+	}
+}
