@@ -32,7 +32,9 @@ func splitMuncie(t *testing.T, parts int) *study.Study {
 		return whole.Values[cell/frame.Columns/parts*whole.Columns+cell%frame.Columns/parts]
 	}
 	err = errors.Join(grid.Field{Frame: frame, At: height}.Write(split), os.WriteFile(path, split.Bytes(), 0o644))
-	s, loadErr := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Uncertainty, f.Flows.Sizes = false, 8 })
+	s, loadErr := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) {
+		f.Uncertainty, f.Flows.Sizes, f.Hydraulics.DurationHours = false, 8, new(12.0)
+	})
 	if err = errors.Join(err, loadErr); err != nil {
 		t.Fatal(err)
 	}

@@ -22,14 +22,14 @@ import (
 
 const foot, cfs = 0.3048, 0.028316846592
 
-// central is the study with its central curves.
+// central is the study with its central curves, and floods of one length for every solver.
 func central(t testing.TB) (*study.Study, *study.Scenario) {
 	t.Helper()
 	dir := t.TempDir()
 	if err := muncie.Write(dir); err != nil {
 		t.Fatal(err)
 	}
-	s, err := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Uncertainty = false })
+	s, err := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Uncertainty, f.Hydraulics.DurationHours = false, new(12.0) })
 	if err != nil {
 		t.Fatal(err)
 	}

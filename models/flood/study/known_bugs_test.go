@@ -28,7 +28,6 @@ func muncieLoss(t *testing.T, height func(g *grid.Grid, cell int) float64) float
 		t.Fatal(err)
 	}
 	edit("buildings.csv", func(text []byte) []byte { return bytes.Replace(text, []byte("ground_ft"), []byte("unread"), 1) })
-	edit(muncie.StudyFile, func(text []byte) []byte { return bytes.Replace(text, []byte("duration_hours ="), []byte("#"), 1) })
 	edit("terrain.asc", func(text []byte) []byte {
 		var changed bytes.Buffer
 		g, _ := grid.Parse("", text)
