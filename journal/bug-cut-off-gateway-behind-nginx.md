@@ -6,10 +6,10 @@
 
 **Cause.** nginx moves on only after an error or 503. Such a gateway accepts the WebSocket and refuses inside it, and answers downloads with 401 or 404.
 
-A gateway that reached only followers never counted as cut off, so it kept its agents even without nginx. And it held each command for 1.5 s before it refused, so behind a balancer that picks at random some commands ran out of time.
+A gateway that reached only followers never counted as cut off, so it kept its agents even without nginx. And it held each command for 1.5 s before it refused, so behind a balancer that picks at random a fifth of the commands ran out of time.
 
-**Fix.** A gateway is cut off once it has heard no leader for 30 s. It then sends its agents away, and answers new ones and commands with 503 at once. Whenever it has no leader, it answers 503 for a file or an agent that it does not know.
+**Fix.** A gateway is cut off once it has heard no leader for 30 s. It then sends its agents away, and answers new ones with 503. After 5 s it refuses commands at once. Whenever it has no leader, it answers 503 for a file or an agent that it does not know.
 
 **Cost.** If a whole pool has no leader for 30 s, its agents lose their connections too. They work on, and are back within 16 s of a new leader.
 
-**Test.** `TestAGatewayThatIsCutOffAnswers503UntilItHasALeader`, `TestAGatewayThatIsCutOffLetsItsAgentsGo` and `bugs/fixed/cut-off-gateway-behind-nginx.py`.
+**Test.** `TestAGatewayThatIsCutOffAnswers503UntilItHasALeader`, `TestAGatewayThatIsCutOffLetsItsAgentsGo`, `TestAGatewayThatHasLongHadNoLeaderKeepsNoRequestWaiting` and `bugs/fixed/cut-off-gateway-behind-nginx.py`.

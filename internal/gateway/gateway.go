@@ -171,9 +171,10 @@ const cutOffReason = "this gateway reaches no leading coordinator"
 
 // isCutOff reports whether the gateway has had no leader for long. It cannot tell whether others have one:
 // the coordinators that it does reach may be cut off with it.
-func (g *Gateway) isCutOff() bool {
-	return uptime()-time.Duration(g.led.Load()) > g.config.CutOffAfter
-}
+func (g *Gateway) isCutOff() bool { return g.leaderless() > g.config.CutOffAfter }
+
+// leaderless returns the time since the gateway last heard a leader, or else since it started.
+func (g *Gateway) leaderless() time.Duration { return uptime() - time.Duration(g.led.Load()) }
 
 // sendAgentsAway lets agents look for a gateway that is not cut off.
 func (g *Gateway) sendAgentsAway() {

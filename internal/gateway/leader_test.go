@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
@@ -106,6 +108,20 @@ func TestAGatewayThatIsCutOffAnswers503UntilItHasALeader(t *testing.T) {
 	}
 	l.lead(1)
 	r.join(l)
+}
+
+func TestAGatewayThatHasLongHadNoLeaderKeepsNoRequestWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := must(gateway.New(gateway.Config{Identity: must(must(pki.NewAuthority()).NewIdentity(pki.Gateway, "g1")), Dir: t.TempDir()}))
+		for _, waits := range []bool{true, false} {
+			got, began := httptest.NewRecorder(), time.Now()
+			g.Handler().ServeHTTP(got, httptest.NewRequest(http.MethodGet, "/api/v1/me", nil))
+			if took := time.Since(began); got.Code != http.StatusServiceUnavailable || waits != (took > 0) {
+				t.Errorf("got %d after %v", got.Code, took)
+			}
+			time.Sleep(4 * time.Second)
+		}
+	})
 }
 
 func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 const (
 	// leaderPatience outlasts an election, and refuses before a client gives up on the gateway.
 	leaderPatience = 1500 * time.Millisecond
+	// After longestFailOver with no leader, no request waits. Behind a load balancer, its caller needs that time to come upon another gateway.
+	longestFailOver = 5 * time.Second
 	// quietPoll is how often a waiting request looks at its leader's silence.
 	quietPoll = 200 * time.Millisecond
 )
@@ -57,11 +59,8 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer g.requests.leave(e)
-	patience, cancel := context.WithTimeout(r.Context(), leaderPatience)
+	patience, cancel := context.WithTimeout(r.Context(), min(leaderPatience, longestFailOver-g.leaderless()))
 	defer cancel()
-	if g.isCutOff() { // behind a load balancer, the caller needs its time to come upon another gateway
-		cancel()
-	}
 	ld := g.awaitLeader(patience)
 	if ld == nil {
 		g.refuseRequest(e, false, g.whyNoLeader())
