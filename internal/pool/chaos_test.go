@@ -91,6 +91,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 		}
 		c.follower.apply(command.CloneVT())
 	}
+	c.reload() // or it could not search its archives
 	c.lead()
 	c.join(3 + c.random.IntN(8))
 	c.dispatcher.Start(c.now)

@@ -42,9 +42,6 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
 		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
 	}
-	if got := play(t, "rule RecheckBlocks 2\n"+wrongThenRight+found, false); !strings.Contains(got, "disputed") {
-		t.Error("a wrong result stands, since newer jobs have taken the room for its votes")
-	}
 }
 
 func TestKnownBug_memory_grows_with_jobs(t *testing.T) {

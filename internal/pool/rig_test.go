@@ -42,8 +42,8 @@ type rig struct {
 	onApply func(*schema.Command)
 }
 
-// The first bytes of two kinds of the ledger's keys.
-const jobKind, pageKind = 'j', 'p'
+// The first bytes of three kinds of the ledger's keys.
+const jobKind, pageKind, archiveKind = 'j', 'p', 'h'
 
 var testKernel = contract.HashOf([]byte("kernel"))
 
@@ -224,19 +224,21 @@ func (r *rig) connection(verb string, id ledger.WorkerID) {
 
 // answer uses the worker's latest ticket for the span, whether or not that lease has ended.
 func (r *rig) answer(id ledger.WorkerID, span reduce.Block, value string, times int) {
-	answer := answerOf(value)
-	if value == "times-out" {
-		answer.Abstains, answer.Failure = true, &schema.Failure{Shard: &span.Start, Text: []byte("the shard ran out of time")}
-	}
-	for _, lease := range r.issued[id] {
+	for _, lease := range slices.Backward(r.issued[id]) {
 		if lease.Span == span {
-			answer.Lease = lease
+			r.answerLease(id, lease, value, times)
+			return
 		}
 	}
-	if answer.Lease.Ticket == nil {
-		r.t.Fatalf("%s was never leased %v, only %v", r.ledger.Worker(id).Name(), span, r.issued[id])
+	r.t.Fatalf("%s was never leased %v, only %v", r.ledger.Worker(id).Name(), span, r.issued[id])
+}
+
+func (r *rig) answerLease(id ledger.WorkerID, lease dispatch.Lease, value string, times int) {
+	answer := answerOf(value)
+	if answer.Lease = lease; value == "times-out" {
+		answer.Abstains, answer.Failure = true, &schema.Failure{Shard: &lease.Span.Start, Text: []byte("the shard ran out of time")}
 	}
-	r.letGo(id, answer.Lease.Job, span)
+	r.letGo(id, lease.Job, lease.Span)
 	var votes []*schema.Vote
 	for range times {
 		if v := r.dispatcher.Answer(r.now, id, answer); v != nil {

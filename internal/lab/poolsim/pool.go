@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -52,6 +54,10 @@ func newFullPool(s *sim) *fullPool {
 	f.agents[0].sleeper = f.agents[0].lies == 0 && s.chance(0.8)
 	for number := range 1 + s.rand.IntN(3) {
 		f.analysts = append(f.analysts, newAnalyst(f, number))
+	}
+	// Half of the time sealed jobs are archived at once, unless so little room would cost a screened one its votes.
+	if len(f.agents)%2 == 0 && !slices.ContainsFunc(f.analysts, func(a *analyst) bool { return a.assurance == schema.Assurance_ASSURANCE_SCREENING }) {
+		f.rules.RecheckBlocks = 1
 	}
 	s.every(pick(w, 200*time.Millisecond, 2*time.Second), f.strike)
 	return f

@@ -60,6 +60,11 @@ func (q *backlog) startsBefore(shard uint64) bool {
 // readLedger finds the job's uncut shards, and puts its open blocks in the backlog.
 func (w *work) readLedger() {
 	w.uncut = newUncut(w.contract.Shards, w.job.Page(0).Span().Size())
+	addUncut := func(start, end uint64) {
+		if !w.job.Sealed() { // or else those blocks are in its archive
+			w.uncut.add(gap{start, end})
+		}
+	}
 	for number := range w.job.Pages() {
 		p := w.job.Page(number)
 		if p.Settled() {
@@ -67,13 +72,13 @@ func (w *work) readLedger() {
 		}
 		next := p.Span().Start
 		for b := range p.Blocks() {
-			w.uncut.add(gap{next, b.Span().Start})
+			addUncut(next, b.Span().Start)
 			next = b.Span().End()
 			if !b.Settled() {
 				w.backlog.add(b.Span())
 			}
 		}
-		w.uncut.add(gap{next, p.Span().End()})
+		addUncut(next, p.Span().End())
 	}
 }
 

@@ -73,6 +73,7 @@ type Dispatcher struct {
 	fairShare
 	habits
 
+	recalling    recalling
 	recountAsked bool
 	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
 	searchFunds  float64  // seconds of work
@@ -127,6 +128,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	d.now = now.Seconds()
 	d.referee.Observe(command, outcome)
 	d.observeRecount(command, outcome)
+	d.recalling.observe(command.GetRecall(), outcome.Err)
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
@@ -169,6 +171,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.lastTick = d.now
 	d.pace.pass(elapsed)
 	d.askForRecount()
+	d.searchArchives()
 	d.fundSearches(elapsed)
 	d.sweep()
 	d.moveUpLines()

@@ -37,6 +37,8 @@ type Answer struct {
 	Batch              uint64
 	Offset, Length     uint32
 	Unlogged, Promised bool
+	// Abridged says that only the first fingerprintBytes of Hash are known.
+	Abridged bool
 }
 
 // GetHash returns nil for a failure, and for no answer.
@@ -91,6 +93,7 @@ func blockFrom(r *schema.PageBlock) *block {
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
+			Abridged: a.Abridged,
 		})
 	}
 	for _, v := range r.Votes {
@@ -112,6 +115,7 @@ func (b *block) fill(r *schema.PageBlock) {
 		a := &b.Answers[i]
 		*extend(&r.Answers) = schema.PageAnswer{
 			Failure: a.Failure, Object: a.Object, Hash: a.GetHash(), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
+			Abridged: a.Abridged,
 		}
 	}
 	for _, v := range b.Votes {

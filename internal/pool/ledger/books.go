@@ -59,6 +59,9 @@ func (l *Ledger) checkJob(j *Job) error {
 			}
 		}
 	}
+	if j.record.Archived { // the shards that have no block are both
+		settled, accepted = j.contract.Shards-accepted+settled, j.contract.Shards
+	}
 	if waived != j.waived || waived > j.Unsettled() {
 		return fmt.Errorf("job %d counts %d waived of %d unsettled, but has %d", j.ID(), j.waived, j.Unsettled(), waived)
 	}

@@ -92,15 +92,13 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 		store.Set(numberKey(jobKind, j.record.Serial), marshal(j.record))
 		j.unsaved = false
 	}
+	for _, j := range l.unsaved.forgotten { // first, since some of its blocks may have been recalled since
+		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
+	}
 	pages, wholes := l.unsaved.pages, make([][]byte, len(l.unsaved.pages))
 	for i, p := range pages {
-		if !p.job.record.VotesDropped {
-			wholes[i] = p.checkpoint(store)
-		}
+		wholes[i] = p.checkpoint(store)
 		p.unsaved, p.job.idle = false, false
-	}
-	for _, j := range l.unsaved.forgotten {
-		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
 	}
 	l.unsaved = unsaved{records: map[string]record{}}
 	return func() {

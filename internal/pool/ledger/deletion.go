@@ -13,7 +13,7 @@ import (
 // went with the base, a voter who is caught later would no longer get the blocks run
 // again, and the extension could never be disputed. So a base loses its result and
 // settings at once, and counts as deleted for everyone outside, but stays sealed
-// inside the ledger until no job rests on it or its votes are dropped for their age.
+// inside the ledger until no job rests on it.
 func (l *Ledger) delete(j *Job) error {
 	if j.Running() {
 		return refuse("job %s is running: cancel it first", JobName(j.ID()))
@@ -78,7 +78,9 @@ func (l *Ledger) migrateDeletions() {
 	l.loosenListed()
 }
 
-func (j *Job) hasVotes() bool { return j.Sealed() && !j.record.VotesDropped }
+func (j *Job) hasVotes() bool {
+	return j.Sealed() && (!j.record.VotesDropped || j.record.Archived && j.Dispute() == nil)
+}
 
 // upholders returns the ids of the sources of all jobs that may have a result. It is right for those of some jobs that have votes.
 func (book *jobBook) upholders(among []*Job) map[uint64]bool {
@@ -105,6 +107,9 @@ func (book *jobBook) upholders(among []*Job) map[uint64]bool {
 func (book *jobBook) bury(j *Job) {
 	if book.RulesVersion() >= 4 && j.contract != nil {
 		book.unused.add(filesOf(j))
+	}
+	if j.record.ArchiveParts > 0 {
+		book.store.DeletePrefix(numberKey(archiveKind, j.Serial()))
 	}
 	was := j.record
 	j.contract = nil

@@ -158,7 +158,7 @@ func (book *jobBook) weighIfSealed(j *Job) {
 	if j.Sealed() {
 		j.recheckBlocks = j.blocks + j.Pages()
 		book.recheckBlocks += j.recheckBlocks
-		if j.small() {
+		if j.small() && (!j.record.Archived || !slices.Contains(book.resident, j)) { // one that comes back may be listed still
 			book.resident = append(book.resident, j)
 		}
 	}
@@ -172,6 +172,7 @@ func (book *jobBook) dropVotes(j *Job) {
 	j.firstPages, j.readBack = nil, nil
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)
+	book.unsaved.pages = slices.DeleteFunc(book.unsaved.pages, func(p *page) bool { return p.job == j })
 	book.unsaved.forgotten = append(book.unsaved.forgotten, j)
 	book.announce(j)
 }

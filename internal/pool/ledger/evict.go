@@ -14,7 +14,8 @@ import (
 // maxEvictedShards keeps the reading of one job to some tens of milliseconds.
 const maxEvictedShards = 1 << 16
 
-func (j *Job) small() bool { return j.contract.Shards <= maxEvictedShards }
+// small is true of an archived job too, which has only the blocks that were recalled.
+func (j *Job) small() bool { return j.contract.Shards <= maxEvictedShards || j.record.Archived }
 
 func (c *clerk) evictable(j *Job) bool { return j.Sealed() && j.small() && c.RulesVersion() >= 3 }
 

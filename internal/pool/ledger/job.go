@@ -91,6 +91,9 @@ func newJob(r *schema.Job) (*Job, error) {
 		return nil, err
 	}
 	j.pageLevel = reduce.KeptLevel(j.contract, j.contract.Shards)
+	if r.Archived {
+		j.settled = j.contract.Shards
+	}
 	return j, nil
 }
 
@@ -174,7 +177,7 @@ func (j *Job) ValueBytes() uint64 { return j.record.ValueBytes }
 // ValueShards returns how many shards those values cover.
 func (j *Job) ValueShards() uint64 { return j.record.ValueShards }
 
-// VotesDropped reports whether the job's votes are forgotten, so that it can no longer be rechecked.
+// VotesDropped reports whether the job's votes are forgotten, so that it can be rechecked only from an archive.
 func (j *Job) VotesDropped() bool { return j.record.VotesDropped }
 
 // Snapshot returns a copy of the job's record, which the caller may keep.

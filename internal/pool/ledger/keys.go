@@ -24,6 +24,9 @@ const (
 	batchKind      = 'q' // job's serial, id
 	requestKind    = 'e' // log index
 
+	// What commands write, and only the leader's search reads.
+	archiveKind = 'h' // job's serial, part
+
 	// Bulk data, which commands write and the ledger never reads. A job's
 	// serial rises with time, so new values land at the end of the store.
 	chunkKind = 'c' // upload, offset

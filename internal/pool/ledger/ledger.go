@@ -282,6 +282,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.comeBack(WorkerID(op.ComeBack))
 	case *schema.Command_Vouch:
 		return l.vouch(op.Vouch)
+	case *schema.Command_Recall:
+		return l.recall(op.Recall)
 	case *schema.Command_Close:
 		if j := l.Job(op.Close.Job); j != nil && j.Sealed() && l.RulesVersion() >= 4 {
 			return l.closeVote(j, op.Close) // even if it is deleted, since others rest on it

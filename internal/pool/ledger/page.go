@@ -79,7 +79,7 @@ func (j *Job) lookup(span reduce.Block) (b *block, free bool) {
 	}
 	p := j.pageOf(span.Start)
 	b, free = p.search(span)
-	return b, free && span.Level <= p.span.Level
+	return b, free && span.Level <= p.span.Level && !j.record.Archived
 }
 
 // cut adds a block at a free span of a thawed page.
@@ -178,6 +178,9 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 	p.listed = listOf(blocks)
 	p.job.blocks += len(blocks)
 	for _, b := range blocks {
+		if p.job.record.Archived {
+			p.takeFromArchive(b)
+		}
 		p.count(b, +1)
 		for _, v := range b.Votes {
 			l.noteVote(p, v)

@@ -33,6 +33,9 @@ func (j *Job) peek(number int) *page {
 	for range number - whole {
 		span = reduce.Largest(span.End(), j.contract.Shards, j.pageLevel)
 	}
+	if j.record.Archived {
+		return &page{job: j, number: number, span: span, settled: span.Size(), folded: true}
+	}
 	return &page{job: j, number: number, span: span}
 }
 

@@ -49,7 +49,7 @@ func (book *voteBook) recount(j *Job, r *schema.Recount) {
 // recountSince has the pages with votes from a log index on counted again. If an earlier such pass is not over, one new pass
 // serves for both. A large fleet loses dozens of gambles in a job, and a pass for each would take far longer than the job.
 func (book *voteBook) recountSince(j *Job, index uint64) {
-	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised })
+	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised && !r.Archive })
 	if at < 0 {
 		book.recount(j, &schema.Recount{Since: index})
 		return
@@ -67,6 +67,10 @@ func (book *voteBook) goOnRecounting() {
 			j = book.open[at]
 		}
 		book.saveJob(j)
+		if j.archiving() {
+			book.advanceArchive(j, j.record.Recounts[0])
+			continue
+		}
 		if book.advanceRecount(j, j.record.Recounts[0]) {
 			j.record.Recounts = j.record.Recounts[1:]
 		}
@@ -126,8 +130,11 @@ func (book *voteBook) recountPage(r *schema.Recount, p *page) int {
 	return len(p.blocks())
 }
 
-// reviewVotesOf has every remembered block that the worker voted on counted again.
+// reviewVotesOf has every remembered block that the worker voted on counted again. The leader looks for those in archives.
 func (book *voteBook) reviewVotesOf(w *Worker) {
+	if book.RulesVersion() >= 4 {
+		book.pool.LastVoid = max(book.pool.LastVoid, w.voidThrough())
+	}
 	for _, j := range book.remembered {
 		if page, voted := w.firstPageIn(j); voted {
 			book.recount(j, &schema.Recount{Worker: uint32(w.id), Page: uint32(page)})

@@ -16,7 +16,7 @@ type Rules struct {
 	// right to vote again. It doubles with each further verdict.
 	ProbationShards uint64
 	// RecheckBlocks bounds the blocks of sealed jobs whose votes are remembered,
-	// at about 100 bytes each. The oldest jobs' votes go first. Screened and timed-out
+	// at about 100 bytes each. The oldest jobs are archived first. Screened and timed-out
 	// jobs keep as many again.
 	RecheckBlocks int
 	// RecountBudget, if set, replaces what one command may spend on counting blocks again.

@@ -121,25 +121,6 @@ func (book *valueBook) failDisputed() {
 	}
 }
 
-// forgetOldestSealed bounds the votes that are kept for sealed jobs. The oldest go first, but never those
-// of a job whose recheck is under way, or that a running job rests on. These have as much room again.
-func (book *jobBook) forgetOldestSealed() {
-	room := book.rules.RecheckBlocks
-	for at := 0; at < len(book.remembered) && book.recheckBlocks > room; {
-		switch j := book.remembered[at]; {
-		case !j.Sealed():
-			at++
-		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || book.Awaited(j)):
-			at, room = at+1, min(room+j.recheckBlocks, 2*book.rules.RecheckBlocks)
-		default:
-			book.dropVotes(j)
-			if j.Deleted() {
-				book.bury(j)
-			}
-		}
-	}
-}
-
 // migrateSources holds back, or fails, the running jobs that version 2 would have sealed whatever became of their bases.
 func (l *Ledger) migrateSources() {
 	for _, j := range l.open {

@@ -47,6 +47,9 @@ func SpanOf(v *schema.Vote) reduce.Block {
 // placeOf returns where the vote's answer is among the block's, or -1.
 func placeOf(b *block, v *schema.Vote) int {
 	return slices.IndexFunc(orUncut(b).Answers, func(a Answer) bool {
+		if a.Abridged {
+			return v.Failure == nil && bytes.HasPrefix(v.Hash, a.Hash[:fingerprintBytes])
+		}
 		if a.Failure == nil || v.Failure == nil {
 			return a.Failure == v.Failure && bytes.Equal(a.Hash[:], v.Hash)
 		}
@@ -100,6 +103,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	newRun = v.Awaited && (v.Probe || earlier == nil)
 	switch {
 	case v.Probe || w.record.Banned || orUncut(b).Inherited || b == nil && !free:
+	case j.record.Archived && !v.Awaited: // it may have been counted before the job's votes were dropped
 	case w.record.Probation > 0:
 		if known := book.knownAnswer(j, orUncut(b), w); v.Awaited && known >= 0 {
 			book.serveProbation(w, span, placeOf(b, v) == known)

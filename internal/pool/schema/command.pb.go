@@ -76,6 +76,7 @@ type Command struct {
 	//	*Command_RaiseRules
 	//	*Command_Compare
 	//	*Command_Recount
+	//	*Command_Recall
 	//	*Command_OldestAgent
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -536,6 +537,15 @@ func (x *Command) GetRecount() bool {
 	return false
 }
 
+func (x *Command) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOldestAgent() string {
 	if x != nil {
 		if x, ok := x.Op.(*Command_OldestAgent); ok {
@@ -744,6 +754,10 @@ type Command_Recount struct {
 	Recount bool `protobuf:"varint,43,opt,name=recount,proto3,oneof"`
 }
 
+type Command_Recall struct {
+	Recall *Recall `protobuf:"bytes,150,opt,name=recall,proto3,oneof"`
+}
+
 type Command_OldestAgent struct {
 	// The oldest version of agent that may take work. Empty is any.
 	OldestAgent string `protobuf:"bytes,80,opt,name=oldest_agent,json=oldestAgent,proto3,oneof"`
@@ -836,6 +850,8 @@ func (*Command_RaiseRules) isCommand_Op() {}
 func (*Command_Compare) isCommand_Op() {}
 
 func (*Command_Recount) isCommand_Op() {}
+
+func (*Command_Recall) isCommand_Op() {}
 
 func (*Command_OldestAgent) isCommand_Op() {}
 
@@ -2502,6 +2518,77 @@ func (x *Close) GetRerun() bool {
 	return false
 }
 
+// Has some blocks of an archived job checked again, since one of their backers was caught or banned.
+type Recall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// As in an ArchivePart, but each span is whole.
+	Spans        []uint64 `protobuf:"varint,2,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	Fingerprints []byte   `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// Set in their place after the job's last such blocks.
+	SearchedThrough uint64 `protobuf:"varint,4,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_command_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Recall) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Recall) GetSpans() []uint64 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Recall) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *Recall) GetSearchedThrough() uint64 {
+	if x != nil {
+		return x.SearchedThrough
+	}
+	return 0
+}
+
 // Starts a pool. It does nothing to one that has started.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2515,7 +2602,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2614,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2627,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2578,7 +2665,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2677,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2690,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -2639,7 +2726,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2738,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2751,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -2699,7 +2786,7 @@ type Booking struct {
 
 func (x *Booking) Reset() {
 	*x = Booking{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2798,7 @@ func (x *Booking) String() string {
 func (*Booking) ProtoMessage() {}
 
 func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2811,7 @@ func (x *Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booking.ProtoReflect.Descriptor instead.
 func (*Booking) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Booking) GetJob() uint64 {
@@ -2745,7 +2832,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfd\x0f\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb1\x10\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2796,7 +2883,8 @@ const file_command_proto_rawDesc = "" +
 	"\vraise_rules\x18) \x01(\rH\x00R\n" +
 	"raiseRules\x12\x1a\n" +
 	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
-	"\arecount\x18+ \x01(\bH\x00R\arecount\x12#\n" +
+	"\arecount\x18+ \x01(\bH\x00R\arecount\x122\n" +
+	"\x06recall\x18\x96\x01 \x01(\v2\x17.tidepool.schema.RecallH\x00R\x06recall\x12#\n" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgentB\x04\n" +
 	"\x02op\"[\n" +
 	"\x06Origin\x12\x1d\n" +
@@ -2928,7 +3016,12 @@ const file_command_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"k\n" +
+	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"\x7f\n" +
+	"\x06Recall\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
+	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
+	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -2957,7 +3050,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Origin)(nil),      // 1: tidepool.schema.Origin
@@ -2984,21 +3077,22 @@ var file_command_proto_goTypes = []any{
 	(*Leave)(nil),       // 22: tidepool.schema.Leave
 	(*Vouch)(nil),       // 23: tidepool.schema.Vouch
 	(*Close)(nil),       // 24: tidepool.schema.Close
-	(*Found)(nil),       // 25: tidepool.schema.Found
-	(*Trim)(nil),        // 26: tidepool.schema.Trim
-	(*Rescue)(nil),      // 27: tidepool.schema.Rescue
-	(*Booking)(nil),     // 28: tidepool.schema.Booking
-	(*KeeperFault)(nil), // 29: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 30: tidepool.schema.Blob
-	(*Pack)(nil),        // 31: tidepool.schema.Pack
-	(*Account)(nil),     // 32: tidepool.schema.Account
-	(*Invitation)(nil),  // 33: tidepool.schema.Invitation
-	(*Failure)(nil),     // 34: tidepool.schema.Failure
-	(*Object)(nil),      // 35: tidepool.schema.Object
-	(*Subtree)(nil),     // 36: tidepool.schema.Subtree
-	(*Result)(nil),      // 37: tidepool.schema.Result
-	(*Order)(nil),       // 38: tidepool.schema.Order
-	(*Settings)(nil),    // 39: tidepool.schema.Settings
+	(*Recall)(nil),      // 25: tidepool.schema.Recall
+	(*Found)(nil),       // 26: tidepool.schema.Found
+	(*Trim)(nil),        // 27: tidepool.schema.Trim
+	(*Rescue)(nil),      // 28: tidepool.schema.Rescue
+	(*Booking)(nil),     // 29: tidepool.schema.Booking
+	(*KeeperFault)(nil), // 30: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 31: tidepool.schema.Blob
+	(*Pack)(nil),        // 32: tidepool.schema.Pack
+	(*Account)(nil),     // 33: tidepool.schema.Account
+	(*Invitation)(nil),  // 34: tidepool.schema.Invitation
+	(*Failure)(nil),     // 35: tidepool.schema.Failure
+	(*Object)(nil),      // 36: tidepool.schema.Object
+	(*Subtree)(nil),     // 37: tidepool.schema.Subtree
+	(*Result)(nil),      // 38: tidepool.schema.Result
+	(*Order)(nil),       // 39: tidepool.schema.Order
+	(*Settings)(nil),    // 40: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -3010,52 +3104,53 @@ var file_command_proto_depIdxs = []int32{
 	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	29, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	30, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	30, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	31, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	26, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	27, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	28, // 16: tidepool.schema.Command.booking:type_name -> tidepool.schema.Booking
+	31, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	32, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	27, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	28, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	29, // 16: tidepool.schema.Command.booking:type_name -> tidepool.schema.Booking
 	16, // 17: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	17, // 18: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	18, // 19: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
 	19, // 20: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	32, // 21: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	33, // 22: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	33, // 21: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	34, // 22: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
 	20, // 23: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
 	21, // 24: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
 	23, // 25: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
 	22, // 26: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	25, // 27: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	3,  // 28: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	34, // 29: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 30: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	35, // 31: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	35, // 32: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 33: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 34: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 35: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 36: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	36, // 37: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 38: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	36, // 39: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	37, // 40: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 41: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 42: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	34, // 43: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	38, // 44: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	39, // 45: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	39, // 46: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	32, // 47: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	31, // 48: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	31, // 49: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	26, // 27: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	25, // 28: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	3,  // 29: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	35, // 30: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 31: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	36, // 32: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	36, // 33: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 34: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 35: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 36: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 37: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	37, // 38: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 39: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	37, // 40: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	38, // 41: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 42: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 43: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	35, // 44: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	39, // 45: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	40, // 46: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	40, // 47: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	33, // 48: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	32, // 49: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	32, // 50: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3109,6 +3204,7 @@ func file_command_proto_init() {
 		(*Command_RaiseRules)(nil),
 		(*Command_Compare)(nil),
 		(*Command_Recount)(nil),
+		(*Command_Recall)(nil),
 		(*Command_OldestAgent)(nil),
 	}
 	file_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -3118,7 +3214,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

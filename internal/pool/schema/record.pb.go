@@ -217,7 +217,9 @@ type Pool struct {
 	// The packs that have lost a user and are still listed, in order. They may hold chunks that nothing needs.
 	LoosePacks []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
 	// Every gateway that a leader has heard, by name.
-	Gateways      []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The log index of the last catch or ban, from version 4 on.
+	LastVoid      uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Pool) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *Pool) GetLastVoid() uint64 {
+	if x != nil {
+		return x.LastVoid
+	}
+	return 0
 }
 
 // A server has got a value wrong, and others have overruled it.
@@ -2135,8 +2144,13 @@ type Job struct {
 	// The size of the values stored for it, and the shards that they cover.
 	ValueBytes  uint64 `protobuf:"varint,16,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	ValueShards uint64 `protobuf:"varint,17,opt,name=value_shards,json=valueShards,proto3" json:"value_shards,omitempty"`
-	// Its votes have been dropped, so it can no longer be rechecked.
+	// Its votes have been dropped, so it can be rechecked only from its archive.
 	VotesDropped bool `protobuf:"varint,18,opt,name=votes_dropped,json=votesDropped,proto3" json:"votes_dropped,omitempty"`
+	// Its archive is whole. From then on it has only the blocks that were recalled, and none while votes_dropped is set.
+	Archived     bool   `protobuf:"varint,150,opt,name=archived,proto3" json:"archived,omitempty"`
+	ArchiveParts uint32 `protobuf:"varint,151,opt,name=archive_parts,json=archiveParts,proto3" json:"archive_parts,omitempty"`
+	// The blocks that rested on a worker who was caught or banned by this log index have been recalled.
+	SearchedThrough uint64 `protobuf:"varint,152,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
 	// Some of its values are objects, so it folds by merging, and drops what it has merged.
 	Bulky bool `protobuf:"varint,30,opt,name=bulky,proto3" json:"bulky,omitempty"`
 	// The part of value_bytes that never was in the log, or has been dropped from the store.
@@ -2326,6 +2340,27 @@ func (x *Job) GetVotesDropped() bool {
 	return false
 }
 
+func (x *Job) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
+func (x *Job) GetArchiveParts() uint32 {
+	if x != nil {
+		return x.ArchiveParts
+	}
+	return 0
+}
+
+func (x *Job) GetSearchedThrough() uint64 {
+	if x != nil {
+		return x.SearchedThrough
+	}
+	return 0
+}
+
 func (x *Job) GetBulky() bool {
 	if x != nil {
 		return x.Bulky
@@ -2431,7 +2466,7 @@ func (x *Job) GetValueSerial() uint64 {
 	return 0
 }
 
-// The blocks of a job that must be counted again, for one of three reasons.
+// The blocks of a job that must be counted again, for one of four reasons.
 type Recount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first page that is still to do.
@@ -2441,7 +2476,9 @@ type Recount struct {
 	// The job has a smaller risk budget for the votes from this log index on.
 	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// Screening is no longer enough.
-	Raised        bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
+	Raised bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
+	// Nothing is counted. The votes, as they stood at since, go into the job's archive.
+	Archive       bool `protobuf:"varint,5,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2504,6 +2541,86 @@ func (x *Recount) GetRaised() bool {
 	return false
 }
 
+func (x *Recount) GetArchive() bool {
+	if x != nil {
+		return x.Archive
+	}
+	return false
+}
+
+// Some blocks of a sealed job whose votes are dropped, in order.
+type ArchivePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index at which their backers' votes stood.
+	Since uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	// Each block's packed span, less that of the block before.
+	SpanSteps []uint64 `protobuf:"varint,2,rep,packed,name=span_steps,json=spanSteps,proto3" json:"span_steps,omitempty"`
+	// The first bytes of each sealed answer's hash.
+	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// Each block's backers, and then a zero.
+	Backers       []uint32 `protobuf:"varint,4,rep,packed,name=backers,proto3" json:"backers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePart) Reset() {
+	*x = ArchivePart{}
+	mi := &file_record_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePart) ProtoMessage() {}
+
+func (x *ArchivePart) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
+func (*ArchivePart) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ArchivePart) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ArchivePart) GetSpanSteps() []uint64 {
+	if x != nil {
+		return x.SpanSteps
+	}
+	return nil
+}
+
+func (x *ArchivePart) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *ArchivePart) GetBackers() []uint32 {
+	if x != nil {
+		return x.Backers
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the root's encoded value.
@@ -2517,7 +2634,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2646,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2659,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2577,7 +2694,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2706,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2719,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2635,7 +2752,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2764,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2777,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2710,7 +2827,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2839,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2852,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2824,7 +2941,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2953,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2966,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2898,16 +3015,18 @@ type PageAnswer struct {
 	// A voter keeps its value for the leader, so no other run is needed.
 	Promised bool `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
 	// Where its value is, if that is in a batch.
-	Batch         uint64 `protobuf:"fixed64,6,opt,name=batch,proto3" json:"batch,omitempty"`
-	Offset        uint32 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
+	Batch  uint64 `protobuf:"fixed64,6,opt,name=batch,proto3" json:"batch,omitempty"`
+	Offset uint32 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
+	// It was recalled from an archive, which has only the start of its hash.
+	Abridged      bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3038,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3051,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2991,6 +3110,13 @@ func (x *PageAnswer) GetLength() uint32 {
 	return 0
 }
 
+func (x *PageAnswer) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
+}
+
 type PageVote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -3019,7 +3145,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3157,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3170,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -3177,7 +3303,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3315,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3328,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3230,7 +3356,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xaf\x05\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xcd\x05\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3256,7 +3382,8 @@ const file_record_proto_rawDesc = "" +
 	"bannedKeys\x12\x1f\n" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
-	"\bgateways\x18y \x03(\tR\bgateways\"c\n" +
+	"\bgateways\x18y \x03(\tR\bgateways\x12\x1c\n" +
+	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
@@ -3411,7 +3538,8 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xa3\t\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x92\n" +
+	"\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3432,7 +3560,10 @@ const file_record_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x10 \x01(\x04R\n" +
 	"valueBytes\x12!\n" +
 	"\fvalue_shards\x18\x11 \x01(\x04R\vvalueShards\x12#\n" +
-	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x14\n" +
+	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x1b\n" +
+	"\barchived\x18\x96\x01 \x01(\bR\barchived\x12$\n" +
+	"\rarchive_parts\x18\x97\x01 \x01(\rR\farchiveParts\x12*\n" +
+	"\x10searched_through\x18\x98\x01 \x01(\x04R\x0fsearchedThrough\x12\x14\n" +
 	"\x05bulky\x18\x1e \x01(\bR\x05bulky\x12%\n" +
 	"\x0eunlogged_bytes\x18\x1f \x01(\x04R\runloggedBytes\x12\x1d\n" +
 	"\n" +
@@ -3451,12 +3582,19 @@ const file_record_proto_rawDesc = "" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
 	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\t\n" +
-	"\a_budget\"c\n" +
+	"\a_budget\"}\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
-	"\x06raised\x18\x04 \x01(\bR\x06raised\"D\n" +
+	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
+	"\aarchive\x18\x05 \x01(\bR\aarchive\"\x80\x01\n" +
+	"\vArchivePart\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
+	"\n" +
+	"span_steps\x18\x02 \x03(\x04R\tspanSteps\x12\"\n" +
+	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x18\n" +
+	"\abackers\x18\x04 \x03(\rR\abackers\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -3486,7 +3624,7 @@ const file_record_proto_rawDesc = "" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
 	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\x12\x16\n" +
-	"\x06waiver\x18\x05 \x01(\bR\x06waiver\"\x83\x02\n" +
+	"\x06waiver\x18\x05 \x01(\bR\x06waiver\"\x9f\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
@@ -3496,7 +3634,8 @@ const file_record_proto_rawDesc = "" +
 	"\bpromised\x18\x05 \x01(\bR\bpromised\x12\x14\n" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\b \x01(\rR\x06length\"\xbb\x03\n" +
+	"\x06length\x18\b \x01(\rR\x06length\x12\x1a\n" +
+	"\babridged\x18\t \x01(\bR\babridged\"\xbb\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -3550,7 +3689,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_record_proto_goTypes = []any{
 	(Role)(0),           // 0: tidepool.schema.Role
 	(Assurance)(0),      // 1: tidepool.schema.Assurance
@@ -3577,14 +3716,15 @@ var file_record_proto_goTypes = []any{
 	(*Columns)(nil),     // 22: tidepool.schema.Columns
 	(*Job)(nil),         // 23: tidepool.schema.Job
 	(*Recount)(nil),     // 24: tidepool.schema.Recount
-	(*Result)(nil),      // 25: tidepool.schema.Result
-	(*Failure)(nil),     // 26: tidepool.schema.Failure
-	(*Page)(nil),        // 27: tidepool.schema.Page
-	(*PageBlock)(nil),   // 28: tidepool.schema.PageBlock
-	(*Closing)(nil),     // 29: tidepool.schema.Closing
-	(*PageAnswer)(nil),  // 30: tidepool.schema.PageAnswer
-	(*PageVote)(nil),    // 31: tidepool.schema.PageVote
-	(*AuditEntry)(nil),  // 32: tidepool.schema.AuditEntry
+	(*ArchivePart)(nil), // 25: tidepool.schema.ArchivePart
+	(*Result)(nil),      // 26: tidepool.schema.Result
+	(*Failure)(nil),     // 27: tidepool.schema.Failure
+	(*Page)(nil),        // 28: tidepool.schema.Page
+	(*PageBlock)(nil),   // 29: tidepool.schema.PageBlock
+	(*Closing)(nil),     // 30: tidepool.schema.Closing
+	(*PageAnswer)(nil),  // 31: tidepool.schema.PageAnswer
+	(*PageVote)(nil),    // 32: tidepool.schema.PageVote
+	(*AuditEntry)(nil),  // 33: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	5,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -3601,15 +3741,15 @@ var file_record_proto_depIdxs = []int32{
 	20, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
 	21, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 13: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	25, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	26, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	26, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	27, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	12, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
 	24, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	28, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	30, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	31, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	29, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	26, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	29, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	31, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	32, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	30, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	27, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
 	16, // 23: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
@@ -3624,14 +3764,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[20].OneofWrappers = []any{}
-	file_record_proto_msgTypes[23].OneofWrappers = []any{}
+	file_record_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// Only the newest sealed jobs keep their votes. Of an older one the store keeps an archive: for each
+// block, who backed its answer, and the start of that answer's hash. It takes no memory, and a sixth of the disk.
+//
+// When a worker is caught or banned, the leader searches the archives, and has the blocks that it backed
+// recalled (recall.go). The job then has those blocks alone, without votes, and they are rechecked as any
+// others. Their new backers are later added to the archive.
+
+// fingerprintBytes of a hash are kept. To hide a lie, a liar would have to find a value that starts as the true one's hash does.
+const fingerprintBytes = 8
+
+// forgetOldestSealed bounds the votes that are kept for sealed jobs. The oldest go first, but never those
+// of a job whose recheck is under way, or that a running job rests on. These have as much room again.
+func (book *jobBook) forgetOldestSealed() {
+	excess, spare := book.recheckBlocks-book.rules.RecheckBlocks, book.rules.RecheckBlocks
+	for at := 0; at < len(book.remembered) && excess > 0; at++ {
+		j := book.remembered[at]
+		freed := j.recheckBlocks
+		switch {
+		case !j.Sealed() || j.archiving():
+		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || book.Awaited(j)):
+			freed = min(freed, spare)
+			spare -= freed
+		case book.RulesVersion() >= 4 && j.Dispute() == nil:
+			j.record.Recounts = []*schema.Recount{{Archive: true, Since: book.index}}
+			book.recounting = enlist(book.recounting, j)
+			book.saveJob(j)
+		default:
+			book.dropVotes(j)
+			if at--; j.Deleted() {
+				book.bury(j)
+			}
+		}
+		excess -= freed
+	}
+}
+
+// archiving reports whether the job's votes are being put in its archive. That goes in steps, as a recount does.
+func (j *Job) archiving() bool { return j.recounting() && j.record.Recounts[0].Archive }
+
+func (j *Job) archiveKey(part uint32) []byte {
+	return numberKey(archiveKind, j.record.Serial, uint64(part))
+}
+
+// advanceArchive stores one more part of the job's archive, and drops its votes after the last.
+func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
+	part, next := &schema.ArchivePart{Since: r.Since}, uint64(0)
+	for ; int(r.Page) < j.Pages() && book.recountBudget > 0; r.Page++ {
+		for _, b := range j.peek(int(r.Page)).blocks() {
+			if book.recountBudget--; !b.Inherited {
+				span := uint64(pack(spanOf(b)))
+				part.SpanSteps, next = append(part.SpanSteps, span-next), span
+				part.Fingerprints = append(part.Fingerprints, winnerOf(b).Hash[:fingerprintBytes]...)
+				part.Backers = append(book.appendBackers(part.Backers, j, b, r.Since), 0)
+			}
+		}
+	}
+	if len(part.SpanSteps) > 0 {
+		book.store.Set(j.archiveKey(j.record.ArchiveParts), marshal(part))
+		j.record.ArchiveParts++
+	}
+	if int(r.Page) < j.Pages() {
+		return
+	}
+	if !j.record.Archived {
+		j.record.Archived, j.record.SearchedThrough = true, r.Since
+	}
+	book.dropVotes(j) // the search finds again whatever a catch has reopened meanwhile
+}
+
+// appendBackers adds the workers that a block's answer rested on at a log index. In a job that asked for vouched votes, only those matter.
+func (book *workerBook) appendBackers(ids []uint32, j *Job, b *block, index uint64) []uint32 {
+	for _, v := range b.Votes {
+		w := book.voter(v)
+		if isRight(b, v) && (book.stands(v) || w.voidThrough() >= index) && (!j.record.Order.Vouched || v.Vouched || w.Vouched()) {
+			ids = append(ids, v.Worker)
+		}
+	}
+	return ids
+}
+
+// firstVoidAfter returns the log index of the worker's first catch or ban since another, or zero.
+func (w *Worker) firstVoidAfter(index uint64) (first uint64) {
+	if at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Index > index }); at >= 0 {
+		first = w.record.Verdicts[at].Index
+	}
+	if banned := w.record.BannedAt; banned > index && (first == 0 || banned < first) {
+		return banned
+	}
+	return first
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// One step of a search looks at about searchBudget blocks or jobs, which is about a millisecond. A read costs as much as readCost.
+const searchBudget, readCost = 8192, 256
+
+// An ArchiveSearch is how far a leader has come through the archives. The zero value has yet to begin.
+// It changes nothing but by the commands that it yields, so another leader may begin afresh.
+type ArchiveSearch struct {
+	// through is the last catch or ban that this round looks for.
+	through uint64
+	job     int // a place among all jobs
+	part    uint32
+	// found says that some of that job's blocks have been recalled.
+	found bool
+}
+
+// SearchArchives takes a search one step on. If it returns a recall, the search may go on from next only once that is applied.
+func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.Recall) {
+	if s.through == 0 || s.job == len(l.jobs) && s.through < l.pool.LastVoid {
+		s = ArchiveSearch{through: l.pool.LastVoid}
+	}
+	for budget := searchBudget; budget > 0 && s.through > 0 && s.job < len(l.jobs); budget-- {
+		j := l.jobs[s.job]
+		nextJob := ArchiveSearch{through: s.through, job: s.job + 1}
+		switch {
+		case j.archiving():
+			return s, nil
+		case !j.record.Archived || j.Dispute() != nil || j.record.SearchedThrough >= s.through:
+			s = nextJob
+		case s.part < j.record.ArchiveParts:
+			part := l.readArchive(j, s.part)
+			if part == nil {
+				return s, nil
+			}
+			if recall := l.suspectsIn(part, j, s.through); len(recall.Spans) > 0 {
+				if !l.hasRoomToRecall() {
+					return s, nil
+				}
+				s.part, s.found = s.part+1, true
+				return s, recall
+			}
+			s.part, budget = s.part+1, budget-readCost-len(part.SpanSteps)
+		case s.found:
+			return nextJob, &schema.Recall{Job: j.ID(), SearchedThrough: s.through}
+		default:
+			s = nextJob
+		}
+	}
+	return s, nil
+}
+
+// readArchive returns nil if the part has yet to reach the store.
+func (l *Ledger) readArchive(j *Job, number uint32) (part *schema.ArchivePart) {
+	if l.stored == nil {
+		return nil
+	}
+	err := loader(archiveKind, func(_ []byte, r *schema.ArchivePart) error {
+		part = r
+		return nil
+	}, j.Serial(), uint64(number))(l.stored)
+	l.unreadable = cmp.Or(l.unreadable, err)
+	return part
+}
+
+// suspectsIn returns the blocks with a backer whose vote has become void since the job was last searched, and by a log index.
+func (book *workerBook) suspectsIn(part *schema.ArchivePart, j *Job, through uint64) *schema.Recall {
+	isSuspect := func(id uint32) bool {
+		voidAt := book.Worker(WorkerID(id)).firstVoidAfter(part.Since)
+		return j.record.SearchedThrough < voidAt && voidAt <= through
+	}
+	recall, span, backers := &schema.Recall{Job: j.ID()}, uint64(0), part.Backers
+	for i, step := range part.SpanSteps {
+		span += step
+		end := slices.Index(backers, 0)
+		if slices.ContainsFunc(backers[:end], isSuspect) {
+			recall.Spans = append(recall.Spans, span)
+			recall.Fingerprints = append(recall.Fingerprints, part.Fingerprints[i*fingerprintBytes:][:fingerprintBytes]...)
+		}
+		backers = backers[end+1:]
+	}
+	return recall
+}
+
+// hasRoomToRecall keeps the ban of a large office from bringing the pool's whole past into memory at once.
+func (book *jobBook) hasRoomToRecall() bool {
+	blocks := 0
+	for _, j := range book.remembered {
+		if j.record.Archived && j.inDoubt() && j.Dispute() == nil {
+			blocks += j.recheckBlocks
+		}
+	}
+	return blocks < book.rules.RecheckBlocks
+}
+
+// recall gives an archived job some of its blocks back, with their sealed answers and no votes.
+func (l *Ledger) recall(recall *schema.Recall) error {
+	j := l.Job(recall.Job)
+	if j == nil || !j.record.Archived || j.archiving() || len(recall.Fingerprints) != len(recall.Spans)*fingerprintBytes {
+		return ErrStale
+	}
+	for i, packed := range recall.Spans {
+		span := packedSpan(packed).unpack()
+		if span.Validate(j.contract) != nil {
+			continue
+		}
+		l.rememberAgain(j)
+		p := j.pageOf(span.Start)
+		l.thaw(p)
+		if _, free := p.search(span); free {
+			b := p.cut(span)
+			b.Answers = append(b.Answers, Answer{Hash: hashFrom(recall.Fingerprints[i*fingerprintBytes:][:fingerprintBytes]), Abridged: true})
+			b.Winner, b.Accepted, b.Screened = 1, true, true
+			p.takeFromArchive(b)
+			p.count(b, +1)
+			j.recheckBlocks, l.recheckBlocks = j.recheckBlocks+1, l.recheckBlocks+1
+			l.toReview = append(l.toReview, BlockRef{j, span})
+		}
+	}
+	j.record.SearchedThrough = max(j.record.SearchedThrough, recall.SearchedThrough)
+	l.saveJob(j)
+	l.forgetOldestSealed()
+	return nil
+}
+
+func (book *jobBook) rememberAgain(j *Job) {
+	if j.record.VotesDropped {
+		j.record.VotesDropped, j.idle = false, false
+		j.blocks, j.settled, j.waived = 0, j.contract.Shards, 0
+		book.remembered = enlist(book.remembered, j)
+		book.weighIfSealed(j)
+	}
+}
+
+// takeFromArchive is for a block that joins a page of an archived job. Its other shards count as settled.
+func (p *page) takeFromArchive(b *block) {
+	p.settled -= spanOf(b).Size()
+	p.job.settled -= spanOf(b).Size()
+}
