@@ -33,8 +33,8 @@ type Client struct {
 	gatewayPin, coordinatorPin *pki.Follower
 	// gateway is the index of the gateway to try first.
 	gateway atomic.Int64
-	// remembered is set once the pool has sent [OnceHeader].
-	remembered atomic.Bool
+	// remembersSince is set once the pool has sent [OnceHeader].
+	remembersSince atomic.Pointer[time.Time]
 
 	receipts receipts
 }

@@ -189,15 +189,16 @@ func TestAChangeThatIsNotSafeToRepeatIsNotRepeated(t *testing.T) {
 
 func TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart(t *testing.T) {
 	t.Parallel()
-	for _, remembers := range []bool{true, false} {
+	for age, remembers := range map[string]bool{"": true, "3600000": true, "0": false, "never": false} {
 		ids := make(chan string, 100)
 		changes := inTurn(lostLeader, running)
 		config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPatch {
 				ids <- r.Header.Get(client.RequestHeader)
 				changes(w, r)
-			} else if remembers {
+			} else if age != "never" {
 				w.Header().Set(client.OnceHeader, "yes")
+				w.Header().Set(client.OnceAgeHeader, age)
 			}
 		})
 		_, err := must(client.New(config)).Change(t.Context(), "1", client.Change{Share: []string{"bob"}})

@@ -37,6 +37,9 @@ const RequestHeader = "Tidepool-Request"
 // OnceHeader is in the answers of a pool that heeds [RequestHeader].
 const OnceHeader = "Tidepool-Once"
 
+// OnceAgeHeader comes with it if the pool has been upgraded to that, and says how many milliseconds ago.
+const OnceAgeHeader = "Tidepool-Once-Age"
+
 var errCannotRepeat = errors.New("the pool cannot safely be asked twice until its coordinators are upgraded")
 
 var errSilent = errors.New("no answer in time")
@@ -88,10 +91,10 @@ type outcome struct {
 
 // attempt sends the effort's request to one gateway.
 func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
-	if e.uncertain && e.id != "" && !e.lasting && !c.remembered.Load() {
+	if e.uncertain && e.id != "" && !e.lasting && !c.remembers(e) {
 		if got := c.askLeader(ctx, gateway, e.silence()); !got.final {
 			return got
-		} else if !c.remembered.Load() {
+		} else if !c.remembers(e) {
 			return outcome{err: e.giveUp(fmt.Errorf("%w, and %w", e.failure, errCannotRepeat)), final: true}
 		}
 	}
@@ -113,6 +116,23 @@ func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome
 	}
 	// It may fill a slow link, and no question beside it would then be answered in time.
 	return c.exchange(ctx, gateway, e.request, bulkSilence)
+}
+
+func (c *Client) noteRemembering(header http.Header) {
+	if header.Get(OnceHeader) == "" {
+		return
+	}
+	var since time.Time
+	if age, err := time.ParseDuration(header.Get(OnceAgeHeader) + "ms"); err == nil {
+		since = time.Now().Add(-age)
+	}
+	c.remembersSince.Store(&since)
+}
+
+// remembers reports whether the pool has heeded ids since before the effort's first try.
+func (c *Client) remembers(e *effort) bool {
+	since := c.remembersSince.Load()
+	return since != nil && since.Before(e.began)
 }
 
 // askLeader makes the cheapest request that needs a gateway to reach the leader.
@@ -177,9 +197,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	}
 	defer response.Body.Close()
 	c.receipts.keep(lastChange, keptReceipt{text: response.Header.Get(ReceiptHeader)})
-	if response.Header.Get(OnceHeader) != "" {
-		c.remembered.Store(true)
-	}
+	c.noteRemembering(response.Header)
 	body := &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return refusal(response.StatusCode, body)

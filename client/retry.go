@@ -52,7 +52,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return c.do(ctx, r) // no earlier try has had or can have an effect
 		}
 		if got.final {
-			return e.settle(got.err, c.remembered.Load())
+			return e.settle(got.err, c.remembers(&e))
 		}
 		e.record(c.config.Gateways[gateway], got)
 		if got.busy { // the leader said so, and another gateway may be frozen

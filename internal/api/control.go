@@ -205,6 +205,16 @@ func checkLoss(j *ledger.Job) error {
 func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, error) {
 	terms, order := *job.contract, job.record.Order
 	terms.Shards, order.Key, order.Extends = shards, fmt.Sprintf("stop:%s:%d", job.view.ID, shards), 0
+	// The key of a deleted job is spent, so each rerun that was deleted gives the next one its key.
+	err := s.check(func(l *ledger.Ledger) error {
+		for j := l.JobByKey(order.Analyst, order.Key); j != nil && j.Deleted(); j = l.JobByKey(order.Analyst, order.Key) {
+			order.Key = fmt.Sprintf("stop:%s:%d:after:%s", job.view.ID, shards, ledger.JobName(j.ID()))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	settings := job.record.Settings
 	settings.Report, settings.PrivateReport = nil, nil
 	return s.submit(c, &terms, order, settings)

@@ -89,6 +89,9 @@ func (s *server) admit(c *call) error {
 	c.account = account
 	if c.remembered {
 		c.response.Header().Set(client.OnceHeader, "yes")
+		if since := s.node.RemembersSince(); since != nil {
+			c.response.Header().Set(client.OnceAgeHeader, fmt.Sprint(time.Since(*since).Milliseconds()))
+		}
 	}
 	if c.rights&operators == 0 && s.node.Replica().Doubted() {
 		return errDoubted

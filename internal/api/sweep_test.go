@@ -65,6 +65,18 @@ func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
 	}
 }
 
+func TestASealedJobCanBeCutAgainOnceItsShorterJobIsDeleted(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	long := p.analyst.finish(kernels.Job{Shards: 4})
+	for range 3 {
+		short := p.analyst.job("wait", p.analyst.job("stop", long.ID, "--shards", "2").ID)
+		if again := p.analyst.job("stop", long.ID, "--shards", "2"); again.ID != short.ID || short.Shards != 2 {
+			t.Fatalf("it made %+v, and a retry job %s", short, again.ID)
+		}
+		must(0, p.analyst.Delete(t.Context(), short.ID))
+	}
+}
+
 func TestAStoppedJobIsDisputedOnceItsVotersAreOutvoted(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")

@@ -92,6 +92,8 @@ type Core struct {
 
 	// halted is the ledger's, for any goroutine to read.
 	halted atomic.Bool
+	// remembersSince is when it applied the entry that has the ledger keep requests' keys, if it has.
+	remembersSince atomic.Pointer[time.Time]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -172,7 +174,11 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
 	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
+	forgetful := c.ledger.Founded() && !c.ledger.RemembersRequests()
 	outcome := c.ledger.Apply(index, command, store)
+	if forgetful && c.ledger.RemembersRequests() {
+		c.remembersSince.Store(new(c.config.Date()))
+	}
 	if err := c.ledger.Err(); err != nil {
 		return replica.NotUnderstood{Reason: err}
 	}

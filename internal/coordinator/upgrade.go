@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -66,3 +67,6 @@ func (c *Core) tellRefusals() {
 		tell()
 	}
 }
+
+// RemembersSince returns when an upgrade had the ledger start to keep requests' keys. It is nil if that was before this start.
+func (c *Coordinator) RemembersSince() *time.Time { return c.core.remembersSince.Load() }

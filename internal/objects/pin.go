@@ -71,7 +71,7 @@ func (s *Store) PinOnOthers(ctx context.Context) (intact func() bool, release fu
 	var agreed []context.Context
 	var holding atomic.Int64
 	for _, member := range s.Group().Members {
-		if member.Name == s.Name || s.Bucket != nil {
+		if member.Name == s.Name {
 			continue
 		}
 		answered, answer := context.WithTimeout(ctx, patience)

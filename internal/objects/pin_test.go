@@ -31,6 +31,23 @@ func TestABackupHasTheObjectsThatOnlyOthersHeld(t *testing.T) {
 	eventually(t, "they deleted both", func() bool { return !holders[1].has(name) && !holders[2].has(name) })
 }
 
+func TestABackupPinsTheDisksThatHaveYetToMoveToTheBucket(t *testing.T) {
+	holders, data := startHoldersOf(t, startMockBucket(t).config("pool"), nil, nil), []byte("depths")
+	leader, name, later := holders[0], NameOf(1, data), NameOf(100, data)
+	follow(holders[1:], Change{Added: []Name{name}})
+	for _, name := range []Name{name, later} {
+		must(0, holders[1].Put(t.Context(), name, data))
+	}
+	leader.Inventory.Follow(Change{Floor: 2})
+	pinned, release := leader.PinOnOthers(t.Context())
+	defer release()
+	follow(holders, Change{Dropped: []Name{name}, Floor: later.Stamp + 1})
+	eventually(t, "the others deleted the later one", func() bool { return !holders[1].has(later) && !holders[2].has(later) })
+	if !holders[1].has(name) || !pinned() {
+		t.Error("what only the disks had is gone")
+	}
+}
+
 func TestABackupCallsOnlyWantedObjectsLost(t *testing.T) {
 	holders, name := startHolders(t, 3, nil), NameOf(1, []byte("depths"))
 	var archive bytes.Buffer
