@@ -30,7 +30,7 @@ func (p Part) Of(subtrees []bundle.Subtree) (share []bundle.Subtree) {
 	return share
 }
 
-// Merge returns nil if the records at paths together matched every subtree.
+// Merge returns nil if the records at paths together matched every subtree, and no line of theirs differs.
 // It runs nothing, so it is only as sound as the machines that wrote them.
 func Merge(export *bundle.Export, paths []string) error {
 	var records []computed
@@ -45,11 +45,12 @@ func Merge(export *bundle.Export, paths []string) error {
 	for _, subtree := range export.Subtrees {
 		matched := false
 		for _, record := range records {
-			hash, found := record[subtree.Block]
-			if found && hash != subtree.Hash {
-				return &Mismatch{Subtree: subtree, Computed: hash}
+			for _, hash := range record[subtree.Block] {
+				if hash != subtree.Hash {
+					return &Mismatch{Subtree: subtree, Computed: hash}
+				}
+				matched = true
 			}
-			matched = matched || found
 		}
 		if !matched {
 			missing = append(missing, subtree)

@@ -39,7 +39,8 @@ type Record struct {
 	before computed
 }
 
-type computed map[reduce.Block]contract.Hash
+// computed has the hash of each time that a subtree was recomputed.
+type computed map[reduce.Block][]contract.Hash
 
 // DefaultRecordPath is in the user's cache, where a record cannot arrive along with an export.
 // Each engine and processor has its own, since a second one is a second opinion.
@@ -88,7 +89,10 @@ func header(contractHash contract.Hash) string { return recordMagic + contractHa
 
 // Left returns the subtrees that the record did not match when it was opened.
 func (r *Record) Left(subtrees []bundle.Subtree) []bundle.Subtree {
-	return slices.DeleteFunc(slices.Clone(subtrees), func(s bundle.Subtree) bool { return r.before[s.Block] == s.Hash })
+	return slices.DeleteFunc(slices.Clone(subtrees), func(s bundle.Subtree) bool {
+		hashes := r.before[s.Block]
+		return len(hashes) > 0 && hashes[len(hashes)-1] == s.Hash
+	})
 }
 
 func (r *Record) add(block reduce.Block, hash contract.Hash) error {
@@ -133,7 +137,7 @@ func parseRecord(text []byte, contractHash contract.Hash, engine string) (comput
 			continue
 		}
 		if hash, err := contract.ParseHash(digits); err == nil && (engine == anyEngine || by == engine) {
-			record[block] = hash
+			record[block] = append(record[block], hash)
 		}
 	}
 	return record, nil

@@ -186,6 +186,14 @@ func TestPartsMerge(t *testing.T) {
 	}
 }
 
+func TestALaterLineOfARecordHidesNoMismatch(t *testing.T) {
+	export, path := newJob(1, nil).Open(t), filepath.Join(t.TempDir(), "record")
+	for _, lines := range []string{"wasmtime-48 0 0 %[2]v\nwazero-1 0 0 %[3]v\n", "wazero-1 0 0 %[3]v\nwasmtime-48 0 0 %[2]v\n"} {
+		_ = os.WriteFile(path, fmt.Appendf(nil, "tidepool/1/replay %[1]v\n"+lines, export.Seal.Contract, export.Seal.Result, export.Subtrees[0].Hash), 0o600)
+		wantError(t, replay.Merge(export, []string{path}), "differs")
+	}
+}
+
 func FuzzRecord(f *testing.F) {
 	export := newJob(2, nil).Open(f)
 	f.Add(fmt.Sprintf("wasmtime-48 0 0 %v\nwasmtime-48 1 0 %v\n", export.Subtrees[0].Hash, export.Subtrees[1].Hash))
