@@ -11,3 +11,5 @@
 **Cost.** None. It still cannot pass such an export; `tidepool replay` can.
 
 **Test.** `replayer/test/submitted.test.js`, which fails without the fix.
+
+The same mistake remained for `kernel.wasm`, as a later tester saw in the code. That is compiled only once it has been shown to be what admission makes, so a failure is now no verdict either. The test is "an admitted kernel that Node cannot compile is not refused".

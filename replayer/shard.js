@@ -1,5 +1,5 @@
 // spec-sandbox.md: "The admitted module" and "Running a shard".
-import { Refusal, checking, demand } from "./bytes.js";
+import { checking, demand } from "./bytes.js";
 import { PAGE_BYTES } from "./contract.js";
 import { descriptorCalls, transferCalls } from "./files.js";
 import { folderCalls } from "./folders.js";
@@ -26,13 +26,13 @@ const UNSUPPORTED = `fd_allocate fd_fdstat_set_rights fd_filestat_set_times fd_r
   path_filestat_set_times path_link path_readlink path_remove_directory path_symlink proc_raise
   sock_accept sock_recv sock_send sock_shutdown`.split(/\s+/);
 
-/** @param {Uint8Array} kernel */
+/** Admission must have made the kernel, so a failure to compile it is a limit of Node's, and no verdict. @param {Uint8Array} kernel */
 export function compile(kernel) {
   let module;
   try {
     module = new WebAssembly.Module(new Uint8Array(kernel));
   } catch (error) {
-    throw error instanceof WebAssembly.CompileError ? new Refusal("kernel.wasm", error.message) : error;
+    throw new Error(`Node cannot compile kernel.wasm: ${/** @type {Error} */ (error).message}`);
   }
   checking("kernel.wasm", () => {
     for (const { module: from, kind } of WebAssembly.Module.imports(module)) {

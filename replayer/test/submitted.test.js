@@ -5,6 +5,7 @@ import { join } from "node:path";
 import test from "node:test";
 import { Refusal } from "../bytes.js";
 import { openExport } from "../export.js";
+import { compile } from "../shard.js";
 import { compileSubmitted } from "../submitted.js";
 import { lacking, repository, run, scratch } from "./product.js";
 
@@ -20,8 +21,12 @@ test("a kernel past a limit of Node's is not refused", { skip: await lacking("wa
   const text = `(module (memory 1) (func (export "_start") v128.const i64x2 0 0 ${"f64x2.sqrt ".repeat(260_000)} drop))`;
   const cwd = scratch(t, { "k.wat": text });
   await run("wat2wasm", ["k.wat"], { cwd });
-  const compile = () => compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536);
-  assert.throws(compile, (error) => !(error instanceof Refusal) && /Node cannot compile.*size/.test(String(error)));
+  const compileLarge = () => compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536);
+  assert.throws(compileLarge, (error) => !(error instanceof Refusal) && /Node cannot compile.*size/.test(String(error)));
+});
+
+test("an admitted kernel that Node cannot compile is not refused", () => {
+  assert.throws(() => compile(Buffer.from("\0asm\x02\0\0\0")), (error) => !(error instanceof Refusal) && /Node cannot compile/.test(String(error)));
 });
 
 test("an entry with a second name is refused", (t) => {
