@@ -26,6 +26,9 @@ func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
 	if err := os.WriteFile(export, exporttest.Unpack(t, frozen)[0].Data, 0o600); err != nil {
 		t.Fatal(err)
 	}
+	if out, err := exec.CommandContext(t.Context(), "tidepool", "check-seal", export).CombinedOutput(); err == nil || !strings.Contains(string(out), "is a flood study's export") {
+		t.Errorf("check-seal: %v\n%s", err, out)
+	}
 	for period, want := range map[string]string{
 		fmt.Sprintf("key = '%v'", exporttest.PoolKey):                               "by the key that you gave",
 		fmt.Sprintf("key = '%064x'", 1):                                             "none of the pool's 1 keys signed it",

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"archive/zip"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,9 @@ func (f *poolKeyFlag) register(cmd *cobra.Command) {
 // open is [bundle.Open] for an export that must be signed as the flags say, and hold the source of its kernel.
 func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 	export, err := bundle.Open(path, f.key)
-	if err != nil {
+	if err != nil && isStudyExport(path) {
+		return nil, fmt.Errorf("%s is a flood study's export, not one job's: give it to `tidepool flood verify`, or unpack it and give this command each file in jobs/", path)
+	} else if err != nil {
 		return nil, err
 	}
 	if err = f.checkHistory(path, export.Seal); err == nil {
@@ -43,6 +47,18 @@ func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 		return nil, err
 	}
 	return export, nil
+}
+
+func isStudyExport(path string) bool {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return false
+	}
+	defer archive.Close()
+	has := func(name string) bool {
+		return slices.ContainsFunc(archive.File, func(part *zip.File) bool { return part.Name == name })
+	}
+	return has("study.json") && !has("seal.txt")
 }
 
 // checkHistory applies --pool-keys to a seal in the file at path.
