@@ -27,7 +27,7 @@ The old check found none of them. Nothing sound was refused among 4,400 shifts o
 
 **Sound channels.** A tester found that straight ones were refused if their banks fall about three times as fast as their beds: 22 of 300 that I made up. So the unit must also explain a step better than an even slope does. None is then refused, and of 1,200 tiles on Muncie 1,146 are found, for 1,165. Asking twice as good a fit found only 928.
 
-**Still open** for a tile whose edges are blurred by resampling, or cross only level ground, and for many on cells as coarse as Charleston's. Such an edge is also a natural bank's.
+**Still open** for a tile whose edges cross only level ground, and for many that resampling has blurred or that lie on cells as coarse as Charleston's. Such an edge is also a natural bank's.
 
 **Blurred edges were tried**, by letting one or two cells lie between a seam's sides. The tiles lay at any angle on Muncie, with cells of 80 and 40 ft.
 
@@ -38,6 +38,9 @@ The old check found none of them. Nothing sound was refused among 4,400 shifts o
 | Up to two | 40 and 60 | 9 and 20 | 49 of 1,000 shifts of Muncie |
 
 Each misses about half and refuses some sound land, with no way past the refusal. So neither was kept.
+
+**The land beside a seam** [finds a third to a half of those](bug-tile-in-feet-on-even-slope.md) and refuses none of the sound terrains. It misses small tiles, such as the test's.
+On level ground no fix is possible: a tile that covers one side of the grid is, cell for cell, a terrace that is 3.3 times as high and as rough. A rule that found 99 of 100 such tiles refused 6% of made-up terraces.
 
 **Cost.** About 0.07 s for each million cells.
 

@@ -15,6 +15,8 @@ const (
 	leastSeamStep = 0.3
 	// A seam may be hidden for so many cells, where it crosses a bank or the datum.
 	longestSeamGap = 2
+	// Resampling may leave so many cells of any height between its sides.
+	widestBlur = 2
 )
 
 // A seam is a stretch of a line across the grid, where one side could be the other in another unit.
@@ -32,19 +34,28 @@ type seam struct {
 	slants       bool
 }
 
-// fitsUnit reports whether the unit explains the step far better than a step of one height would,
-// and better than one that grows evenly, as a channel's bank may.
+// spread returns the sum of the squares that a step of one height would leave.
+func (s seam) spread() float64 { return s.stepSquared - float64(s.step*s.step)/float64(s.cells) }
+
+// variesTogether reports whether the unit explains the step far better than a step of one height would.
+func (s seam) variesTogether() bool { return s.misfitSquared < s.spread()/4 }
+
+// fitsUnit reports whether it does that, and better than a step that grows evenly, as a channel's bank may.
 // Slanting lines are so many that some join the walls of two blocks, so there it must also beat a step of two heights.
 func (s seam) fitsUnit() bool {
 	cells := float64(s.cells)
-	spread := s.stepSquared - float64(s.step*s.step)/cells
+	spread := s.spread()
 	trend := s.farStep - float64(s.far*s.step)/cells
 	uneven := spread - float64(trend*trend)/(s.farSquared-float64(s.far*s.far)/cells)
-	return s.misfitSquared < min(spread/4, uneven) && (!s.slants || s.misfitSquared < spread-float64(s.jump*s.jump*cells/4))
+	return s.variesTogether() && s.misfitSquared < uneven && (!s.slants || s.misfitSquared < spread-float64(s.jump*s.jump*cells/4))
 }
 
 func (s surface) checkSeams() error {
-	for _, sweep := range []sweep{{s, s.Rows, s.Columns, s.Columns, 1}, {s, s.Columns, s.Rows, 1, s.Columns}} {
+	var sweeps []sweep
+	for blur := range 1 + widestBlur {
+		sweeps = append(sweeps, sweep{s, s.Rows, s.Columns, s.Columns, 1, blur}, sweep{s, s.Columns, s.Rows, 1, s.Columns, blur})
+	}
+	for _, sweep := range sweeps {
 		if first, last, found := sweep.findSeam(); found {
 			return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
 				"as if a tile were in metres and the next in feet; convert one of them", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
@@ -58,18 +69,25 @@ type sweep struct {
 	surface
 	lines, width    int
 	toLine, toPlace int // from a cell to the next
+	blur            int // cells between the sides
+}
+
+func (s surface) shortestSeam() int {
+	return max(shortestSeamCells, int(shortestSeamMetres/s.cellMetres))
 }
 
 func (s sweep) findSeam() (first, last int, found bool) {
-	shortest := max(shortestSeamCells, int(shortestSeamMetres/s.cellMetres))
 	// The edge before each place may have its small side before it or after it.
 	before, now := make([][2]seam, s.width), make([][2]seam, s.width)
 	for line := range s.lines {
-		for place := 2; place+1 < s.width; place++ {
+		for place := 2; place+s.blur+1 < s.width; place++ {
 			for side := range 2 {
-				cell := line*s.toLine + (place-1+side)*s.toPlace
+				cell := line*s.toLine + (place-1+side*(1+s.blur))*s.toPlace
 				step, misfit, fits := s.stepAt(cell, (1-2*side)*s.toPlace)
 				next := &now[place][side]
+				if !fits && next.cells+before[place-1][side].cells+before[place][side].cells+before[place+1][side].cells == 0 {
+					continue // as nearly everywhere
+				}
 				*next = longestInto(before, place, side, fits)
 				if next.gap++; !fits {
 					continue
@@ -78,7 +96,7 @@ func (s sweep) findSeam() (first, last int, found bool) {
 					*next = seam{first: cell, least: -1, most: 1}
 				}
 				next.add(step, misfit)
-				if next.cells >= shortest && next.fitsUnit() {
+				if s.blur == 0 && next.cells >= s.shortestSeam() && next.fitsUnit() || s.partsTwoUnits(next, line, place, side) {
 					return next.first, cell, true
 				}
 			}
@@ -119,10 +137,11 @@ func (s *seam) add(step, misfit float64) {
 	s.step, s.stepSquared, s.misfitSquared = s.step+step, s.stepSquared+float64(step*step), s.misfitSquared+float64(misfit*misfit)
 }
 
-// stepAt returns the step from a cell to the one at cell+across, and what is left of it in one unit.
-func (s surface) stepAt(cell, across int) (step, misfit float64, fits bool) {
-	small, large := s.Values[cell], s.Values[cell+across]
+// stepAt returns the step from a cell to the seam's other side, and what is left of it in one unit.
+func (s sweep) stepAt(cell, across int) (step, misfit float64, fits bool) {
+	other := cell + (1+s.blur)*across
+	small, large := s.Values[cell], s.Values[other]
 	step, misfit = math.Abs(large-small), math.Abs(large-small/foot.SI)
 	return step, misfit, s.unit.toSI(step) > leastSeamStep && misfit < step/3 &&
-		math.Abs(s.Values[cell-across]-small) < step/3 && math.Abs(s.Values[cell+2*across]-large) < step/2 // or it is a slope, or a thin wall
+		math.Abs(s.Values[cell-across]-small) < step/3 && math.Abs(s.Values[other+across]-large) < step/2 // or it is a slope, or a thin wall
 }

@@ -80,3 +80,43 @@ func TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam(t *testing.T) {
 		}
 	}
 }
+
+// plain returns land of 10 m cells that falls evenly and has noise, with a change on each row.
+func plain(random *rand.Rand, columns, rows int, change func(row int, height, noise float64) float64) surface {
+	g, level, fall := &grid.Grid{Frame: grid.Frame{Columns: columns, Rows: rows}}, 1+10*random.Float64(), 0.015+0.03*random.Float64()
+	for cell := range columns * rows {
+		g.Values = append(g.Values, change(cell/columns, level+fall*float64(cell%columns), 0.03*random.NormFloat64()))
+	}
+	return surface{g, metre, 10}
+}
+
+func TestATileOnAnEvenSlopeIsFoundThoughItsEdgeIsBlurred(t *testing.T) {
+	for seed := range uint64(60) {
+		blur, factor := float64(seed%3), []float64{0.3048, 1 / 0.3048}[seed%2]
+		land := plain(rand.New(rand.NewPCG(seed, 3)), 100, 40, func(row int, height, noise float64) float64 {
+			inside := min(max(float64(row-19)/(1+blur), 0), 1)
+			return (height + noise) * (1 - inside + inside*factor)
+		})
+		if land.checkSeams() == nil {
+			t.Errorf("seed %d: it passes", seed)
+		}
+	}
+}
+
+// Each has nearly the heights of a tile in metres.
+func TestAChannelOrATerraceOnAnEvenSlopeIsNoTile(t *testing.T) {
+	for seed := range uint64(20) {
+		for name, change := range map[string]func(int, float64, float64) float64{
+			"smooth channel": func(row int, height, noise float64) float64 {
+				return (height + noise) * map[bool]float64{true: 0.32, false: 1}[row > 15 && row < 20+int(seed)]
+			},
+			"rough terrace": func(row int, height, noise float64) float64 {
+				return height*map[bool]float64{true: 0.3048, false: 1}[row > 25] + noise
+			},
+		} {
+			if err := plain(rand.New(rand.NewPCG(seed, 4)), 100, 56, change).checkSeams(); err != nil {
+				t.Errorf("seed %d, %s: %v", seed, name, err)
+			}
+		}
+	}
+}
