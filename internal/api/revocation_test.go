@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,10 +16,13 @@ import (
 
 // begin sends a request through a tunnel, and returns once the answer's head has come.
 // A body is read only once the request has passed the gate.
-func (u user) begin(method, path string, body io.Reader) reply {
+func (u user) begin(method, path string, body io.Reader, headers ...string) reply {
 	config := u.Config()
 	request := must(http.NewRequestWithContext(u.t.Context(), method, "https://"+config.Gateways[0]+client.Prefix+path, body))
 	request.Header.Set("Authorization", "Bearer "+config.Token)
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
 	transport := pki.NewTunnelTransport(pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil), pki.Follow(pki.Pin(config.CAPin), nil))
 	if transport.ExpectContinueTimeout = 1 << 40; body != nil {
 		request.Header.Set("Expect", "100-continue")
@@ -76,6 +80,11 @@ func TestADownloadEndsWithTheRightToIt(t *testing.T) {
 		if n, err := io.Copy(io.Discard, got.Body); err == nil || got.StatusCode != http.StatusOK {
 			t.Errorf("%s got %s and %d bytes", name, got.Status, n)
 		}
+	}
+	got := p.analyst.begin(http.MethodGet, "/jobs/"+job+"/report?raw=true", nil, "Authorization", "", "Cookie", p.analyst.cookie())
+	p.analyst.send(http.MethodDelete, "/session", "")
+	if n, err := io.Copy(io.Discard, got.Body); err == nil || got.StatusCode != http.StatusOK {
+		t.Errorf("a session that has ended got %s and %d bytes", got.Status, n)
 	}
 }
 

@@ -69,3 +69,16 @@ func TestNoRevokedOrMadeUpGatewayKeepsTheOldKeysInForce(t *testing.T) {
 		return list, err
 	}))
 }
+
+func TestWhileKeysAreReplacedOnlyACertificateOfTheNewOnesIsRenewed(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	stolen := p.identity(pki.Gateway, "g1", 0)
+	must(node.ChangeKeys(p.dir, (*pki.Authority).Replace))
+	p.authority = must(pki.LoadAuthority(p.dir))
+	p.check(p.identity(pki.Gateway, "g1", 2*pki.Lifetime).Save(p.Folder("g1")))
+	p.start("c1", "g1")
+	p.awaitReady("g1")
+	if status, why := call(stolen.DialTLS(), "POST https://"+p.Coordinators[0].Address+"/renew"); status != http.StatusForbidden {
+		t.Errorf("the old key got %d %.100q", status, why)
+	}
+}
