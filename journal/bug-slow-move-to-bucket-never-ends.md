@@ -6,7 +6,7 @@
 
 **Cause.** Eight copies shared the link, and each had the time that it needs at 8 Mbit/s. They ran out of it together, and began again.
 
-**Fix.** A copy that runs out of time doubles that of the next ones, up to 64 times, until nothing is missing. A limit on silence would not do here: buffers take megabytes of an upload at once, and then hide its progress.
+**Fix.** A copy that runs out of time doubles that of the next ones, up to 64 times, [as all transfers now do](bug-slow-bucket-job-never-moves.md). A limit on silence would not do here: buffers take megabytes of an upload at once, and then hide its progress.
 
 **Cost.** The first tries on a slow link are wasted. After a long outage, one stuck copy may wait 20 minutes.
 

@@ -45,6 +45,7 @@ type Coordinator struct {
 	objects *objects.Store
 	peers   peer.Client
 	dock    keeper.Dock
+	pace    objects.Pace // of tasks
 	// running ends the transfers of chores.
 	running context.Context
 	logger  *slog.Logger
@@ -131,7 +132,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		})
 		for _, chore := range chores {
 			group.Go(func() error {
-				chore.Run(c.ask)
+				c.run(chore)
 				c.locked(func() { c.core.FinishChore(chore) })
 				return nil
 			})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -62,8 +63,18 @@ func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster
 // AddedKeepers returns the greetings of those that are up, by name.
 func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.added.up(time.Now()) }
 
-// ask is a [keeper.Ask].
-func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
+// run gives keepers more time from now on if no pair of them has had enough, as when many tasks share a slow link to the bucket.
+func (c *Coordinator) run(chore *Chore) {
+	usual := chore.task.Patience()
+	c.pace.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {
+		chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
+			return c.ask(name, objects.Stretch(ctx, usual), task)
+		})
+		return len(chore.verdict.Silent) > 0 && chore.verdict.Plans[0].Err() != nil
+	})
+}
+
+func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	var outcomes []keeper.Outcome
 	var err error
 	if shipments := task.Shipments(); len(shipments) > 0 {
@@ -78,7 +89,7 @@ func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outco
 		if name == c.objects.Name {
 			outcomes = c.keeper(c.running).Do(task)
 		} else {
-			outcomes, err = c.call(name, task)
+			outcomes, err = c.call(name, patience, task)
 		}
 	}()
 	return func() ([]keeper.Outcome, error) {
@@ -88,13 +99,13 @@ func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outco
 }
 
 // call gives up as soon as the keeper is no longer heard.
-func (c *Coordinator) call(name string, task *keeper.Task) (outcomes []keeper.Outcome, err error) {
+func (c *Coordinator) call(name string, patience time.Duration, task *keeper.Task) (outcomes []keeper.Outcome, err error) {
 	const poll = 100 * time.Millisecond
 	address := c.addressOf(name)
 	if address == "" {
 		return nil, fmt.Errorf("%s is down", name)
 	}
-	ctx, stop := context.WithTimeout(c.running, task.Patience())
+	ctx, stop := context.WithTimeout(c.running, patience)
 	defer stop()
 	go func() {
 		defer stop()

@@ -19,6 +19,9 @@ const lostNote = "lacks %d lost objects."
 // interimLine comes before the objects that a restored pool can make again. They are the last.
 const interimLine = "interim\n"
 
+// filler is an empty object that stands for each lost one. The search for thousands would otherwise leave the client in silence.
+var filler = NameOf(0, nil)
+
 // errOvertaken is for an object that the pool has rightly deleted, since whoever held it forgot its pin.
 var errOvertaken = errors.New("a coordinator was restarted or lost the lead during the backup, and has deleted what that needs: take it again")
 
@@ -43,11 +46,10 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 		case !s.Inventory.isWanted(name) && !pinned():
 			return errOvertaken
 		case remade.has(name):
-			continue
+			name, err = filler, nil
 		default:
 			s.Logger.Error("a backup lacks an object that is lost", "object", name)
-			lost++
-			continue
+			name, err, lost = filler, nil, lost+1
 		}
 		if err == nil && remade.has(name) && !marked {
 			_, err = io.WriteString(w, interimLine)
@@ -72,7 +74,7 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 
 // ReadArchive checks each of an archive's objects, and passes it on. It counts the interim ones that take has no
 // room for, and goes on: each is on only some of a pool's disks, so all of them may not fit one.
-func ReadArchive(r *bufio.Reader, take func(Name, []byte) error) (leftOut int, err error) {
+func ReadArchive(r *bufio.Reader, take func(name Name, data []byte, interim bool) error) (leftOut int, err error) {
 	for interim := false; ; {
 		line, err := r.ReadSlice('\n')
 		switch {
@@ -99,7 +101,10 @@ func ReadArchive(r *bufio.Reader, take func(Name, []byte) error) (leftOut int, e
 		if err := name.Check(data); err != nil {
 			return 0, err
 		}
-		if err := take(name, data); interim && errors.Is(err, ErrFull) {
+		if name == filler {
+			continue
+		}
+		if err := take(name, data, interim); interim && errors.Is(err, ErrFull) {
 			leftOut++
 		} else if err != nil {
 			return 0, err

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -17,7 +19,7 @@ func TestOnlyInterimObjectsMayBeLeftOutOfAFullDisk(t *testing.T) {
 	}
 	for room := range 4 {
 		var disk []Name
-		leftOut, err := ReadArchive(bufio.NewReader(bytes.NewReader(archive.Bytes())), func(name Name, _ []byte) error {
+		leftOut, err := ReadArchive(bufio.NewReader(bytes.NewReader(archive.Bytes())), func(name Name, _ []byte, _ bool) error {
 			if len(disk) == room {
 				return ErrFull
 			}
@@ -30,11 +32,23 @@ func TestOnlyInterimObjectsMayBeLeftOutOfAFullDisk(t *testing.T) {
 	}
 }
 
+func TestAnArchiveIsNotSilentOverLostObjects(t *testing.T) {
+	var archive strings.Builder
+	lost := []Name{NameOf(1, []byte("a")), NameOf(1, []byte("b"))}
+	must(0, startHolders(t, 1, nil)[0].WriteArchive(t.Context(), &archive, lost, lost[:1], func() bool { return true }))
+	if lines := strings.Count(archive.String(), heading(filler)); lines != len(lost) {
+		t.Errorf("the archive is %q", archive.String())
+	}
+	must(ReadArchive(bufio.NewReader(strings.NewReader(archive.String())), func(name Name, _ []byte, _ bool) error {
+		return fmt.Errorf("a restore is given %v", name)
+	}))
+}
+
 func FuzzReadArchive(f *testing.F) {
 	name := NameOf(7, []byte("x"))
 	f.Add([]byte(heading(name) + "x" + interimLine + heading(name) + "x\n"))
 	f.Fuzz(func(t *testing.T, archive []byte) {
-		_, _ = ReadArchive(bufio.NewReader(bytes.NewReader(archive)), func(name Name, data []byte) error {
+		_, _ = ReadArchive(bufio.NewReader(bytes.NewReader(archive)), func(name Name, data []byte, _ bool) error {
 			if err := name.Check(data); err != nil {
 				t.Error(err)
 			}

@@ -59,6 +59,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
+	transport.ResponseHeaderTimeout = 0 // each request has its own limit, and on a slow link that is longer
 	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*at), "us-east-1")
 	b.client, err = minio.New(at.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
@@ -84,6 +85,18 @@ func (b *Bucket) folderOf(epoch uint64) string {
 // Write implements [Shelf].
 func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
 	return b.put(ctx, b.folder()+name.String(), data)
+}
+
+// WritePatiently tries again with more time for as long as that may help. It is for a restore, which nothing repeats.
+func (b *Bucket) WritePatiently(ctx context.Context, pace *Pace, name Name, data []byte) (err error) {
+	for tries, tooSlow := 0, true; tooSlow && tries <= mostDoublings; tries++ {
+		pace.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool {
+			err = b.Write(ctx, name, data)
+			tooSlow = errors.Is(err, context.DeadlineExceeded) && b.probe(ctx) == nil
+			return tooSlow
+		})
+	}
+	return err
 }
 
 func (b *Bucket) put(ctx context.Context, key string, data []byte) error {

@@ -199,3 +199,23 @@ func TestAnAddedKeeperReadsWhatIsOnlyInAnEarlierEpochsFolder(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestWhatABucketHasLostIsNotFoundThoughAMinorityIsDown(t *testing.T) {
+	bucket, name := startMockBucket(t), NameOf(1, []byte("lost"))
+	holders := startHolders(t, 3, bucket.config("pool"))
+	holders[2].down.Store(true)
+	if _, err := holders[0].Get(t.Context(), name); !errors.Is(err, ErrNotFound) {
+		t.Errorf("two of three lack it: %v", err)
+	}
+	holders[2].down.Store(false)
+	var listings atomic.Int64
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) (refused bool) {
+		if refused = r.URL.Query().Get("prefix") == "pool/" && listings.Add(1) == 1; refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	})
+	if _, err := holders[0].Get(t.Context(), name); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("an earlier folder may have it: %v", err)
+	}
+}

@@ -80,7 +80,7 @@ func TestABackupIsWholeWithoutALostValueThatWillBeMadeAgain(t *testing.T) {
 	for _, change := range []Change{{Added: names}, {Dropped: names, Floor: 2}} {
 		follow(holders, change)
 		var archive bytes.Buffer
-		if err := holders[0].WriteArchive(t.Context(), &archive, names, names, pinned); err != nil || archive.String() != "\n" {
+		if err := holders[0].WriteArchive(t.Context(), &archive, names, names, pinned); err != nil || archive.String() != heading(filler)+"\n" {
 			t.Errorf("the archive is %q: %v", &archive, err)
 		}
 	}

@@ -58,8 +58,7 @@ type Store struct {
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
-	// doublings is for the patience of fetches, since the last time that nothing was missing.
-	doublings atomic.Int64
+	pace      Pace
 
 	claim         claim
 	writes, reads watchdog
@@ -93,12 +92,8 @@ func patienceFor(bytes uint64) time.Duration {
 	return transferPatience + time.Duration(bytes/slowestBytes)*time.Second
 }
 
-type doublingsKey struct{}
-
-// patienceIn is [patienceFor], doubled as often as the context of a [Store.fetch] says.
 func patienceIn(ctx context.Context, bytes uint64) time.Duration {
-	doublings, _ := ctx.Value(doublingsKey{}).(int64)
-	return patienceFor(bytes) << doublings
+	return Stretch(ctx, patienceFor(bytes))
 }
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
@@ -159,7 +154,15 @@ func (s *Store) PutSparing(ctx context.Context, name Name, data []byte, spare st
 	if name.Size > MaxBytes {
 		return false, ErrTooLarge
 	}
-	putting, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	err = s.paced(ctx, name.Size, func(ctx context.Context) (err error) {
+		spared, err = s.tryPut(ctx, name, data, spare)
+		return err
+	})
+	return spared, err
+}
+
+func (s *Store) tryPut(ctx context.Context, name Name, data []byte, spare string) (spared bool, err error) {
+	putting, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(ctx, name.Size))
 	members := s.Group().Members
 	if s.Bucket != nil {
 		if err := s.keep(putting, name, data); err != nil || 2*countVoters(s.sharingBucket(members)) > countVoters(members) {
@@ -250,7 +253,7 @@ func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []by
 		return fmt.Errorf("%s is too slow: %w", member.Name, ctx.Err())
 	}
 	// A copy that has begun is not given up with its put. That would close its connection, with the bytes still queued.
-	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(ctx, name.Size))
 	defer stop()
 	return s.remote(member).write(ctx, name, data)
 }
@@ -297,14 +300,17 @@ func (s *Store) Read(ctx context.Context, name Name, part Range) ([]byte, error)
 	if !part.within(name) {
 		return nil, fmt.Errorf("%s has no %d bytes at %d", name, part.Length, part.Offset)
 	}
-	data, err := s.readHome(ctx, name, part)
-	if err == nil {
-		return data, nil
-	}
-	if s.Bucket != nil && !lacks(err) {
+	var data []byte
+	err := s.paced(ctx, part.Length, func(ctx context.Context) (err error) {
+		if data, err = s.readHome(ctx, name, part); err != nil && (s.Bucket == nil || lacks(err)) {
+			data, err = s.readOthers(ctx, readPart, name, part, err, true)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return s.readOthers(ctx, readPart, name, part, err, s.Bucket == nil)
+	return data, nil
 }
 
 type partReader func(context.Context, Source, Name, Range) ([]byte, error)
@@ -319,7 +325,7 @@ func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, 
 }
 
 func (s *Store) readHome(ctx context.Context, name Name, part Range) (data []byte, err error) {
-	err = s.reads.unlessHung(patienceFor(part.Length), func() error {
+	err = s.reads.unlessHung(patienceIn(ctx, part.Length), func() error {
 		data, err = readPart(ctx, s.home, name, part)
 		return err
 	})
@@ -359,7 +365,7 @@ func (s *Store) earlierHomes() []Source {
 }
 
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
-// It is [ErrNotFound] if all say so, or if minorityMayFail and most do.
+// It is [ErrNotFound] if all say so, or if minorityMayFail and most coordinators do.
 func (s *Store) readOthers(ctx context.Context, read partReader, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
 	var sources []Source
 	for _, other := range s.peers() {
@@ -382,6 +388,9 @@ func (s *Store) readOthers(ctx context.Context, read partReader, name Name, part
 			return data, nil
 		} else if !lacks(err) {
 			failures = append(failures, err)
+			if _, isPeer := source.(remote); !isPeer {
+				mayFail = 0 // an earlier folder of the bucket has the only copy
+			}
 		}
 	}
 	if len(failures) > mayFail || ctx.Err() != nil {

@@ -126,22 +126,13 @@ func (m *mender) round(ctx context.Context) {
 		m.soughtLost = time.Now()
 	}
 	missing := m.Inventory.Missing(roundObjects, lostToo)
-	if len(missing) == 0 {
-		m.doublings.Store(0)
-	} else if wait.For(ctx, roundPause) { // the log often outruns the slowest copy of a put
+	if len(missing) > 0 && wait.For(ctx, roundPause) { // the log often outruns the slowest copy of a put
 		each(missing, func(name Name) { m.fetch(ctx, name) })
 	}
 }
 
-// mostDoublings lets the largest objects share a link of about 0.5 Mbit/s.
-const mostDoublings = 6
-
-// fetch gives the next ones more time if this one runs out of it. The way to a bucket hides how far a transfer has come.
 func (s *Store) fetch(ctx context.Context, name Name) {
-	doublings := s.doublings.Load()
-	if err := s.tryFetch(context.WithValue(ctx, doublingsKey{}, doublings), name); errors.Is(err, context.DeadlineExceeded) {
-		s.doublings.CompareAndSwap(doublings, min(doublings+1, mostDoublings))
-	}
+	s.pace.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool { return errors.Is(s.tryFetch(ctx, name), context.DeadlineExceeded) })
 }
 
 func (s *Store) tryFetch(ctx context.Context, name Name) error {

@@ -45,18 +45,24 @@ func Restore(ctx context.Context, config coordinator.Config, from string, added 
 	return replica.Restore(member, backup, first...)
 }
 
-type takeObject = func(objects.Name, []byte) error
+type takeObject = func(name objects.Name, data []byte, interim bool) error
 
 func restoreObjects(ctx context.Context, config coordinator.Config, all func(takeObject) error) error {
 	folder, bucket, err := config.OpenShelves()
 	if err != nil {
 		return err
 	}
-	var shelf objects.Shelf = folder
-	if bucket != nil {
-		shelf = bucket
-	}
-	return all(func(name objects.Name, data []byte) error { return shelf.Write(ctx, name, data) })
+	var pace objects.Pace
+	return all(func(name objects.Name, data []byte, interim bool) error {
+		if bucket != nil {
+			return bucket.WritePatiently(ctx, &pace, name, data)
+		}
+		// The others must copy all that this disk has before they vote, and then they have a log and ballast besides.
+		if space, unknown := folder.Space(); interim && unknown == nil && space.Room() < name.Size+space.Reserve() {
+			return objects.ErrFull
+		}
+		return folder.Write(ctx, name, data)
+	})
 }
 
 func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
@@ -74,7 +80,7 @@ func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
 			if errors.Is(err, objects.ErrDamaged) {
 				continue // the rest is still worth having, and doctor reports it if it is wanted
 			} else if err == nil {
-				err = take(name, object)
+				err = take(name, object, false)
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", data, err)
