@@ -89,6 +89,8 @@ type Core struct {
 	presumed bool   // as in [replica.Roster]
 	why      string // it waits, as gateways were last told
 	ticks    int
+	// sweptAt is the tick of the last sweep, whoever led then.
+	sweptAt int
 
 	// halted is the ledger's, for any goroutine to read.
 	halted atomic.Bool
@@ -186,6 +188,9 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 		command = &schema.Command{Op: &schema.Command_Note{}}
 	}
 	c.followObjects(outcome)
+	if command.GetSweep() {
+		c.sweptAt = c.ticks
+	}
 	c.halted.Store(c.ledger.Pool().Halted != "")
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)

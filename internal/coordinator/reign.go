@@ -65,7 +65,7 @@ func newReign(c *Core) *reign {
 	}
 	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	now := c.config.Uptime() // only now, since no gateway has yet been asked to report
-	r.began, r.lastReport, r.lastSweep = now, now, now
+	r.began, r.lastReport, r.lastSweep = now, now, now-time.Duration(c.ticks-c.sweptAt)*TickInterval
 	return r
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -57,5 +59,19 @@ func TestAReportWithoutEndDoesNotStopThePool(t *testing.T) {
 	r.succeed()
 	if r.reportFor(15*time.Second) == 0 {
 		t.Error("it gave out no work")
+	}
+}
+
+func TestUnusedFilesAgeThoughNoLeaderLastsForASweep(t *testing.T) {
+	r, unused := newRig(t, 1, 1), contract.HashOf([]byte("unused"))
+	r.do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: unused[:]}}})
+	for range 5 {
+		for range sweepInterval / 2 / TickInterval {
+			r.tick()
+		}
+		r.succeed()
+	}
+	if sweeps := r.core.Ledger().Blob(unused).IdleSweeps; sweeps != 2 {
+		t.Errorf("it has had %d sweeps in 25 minutes", sweeps)
 	}
 }
