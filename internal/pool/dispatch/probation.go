@@ -19,12 +19,13 @@ const (
 
 // probationLease gives a caught worker a block whose answer is known. That is a new one each
 // time, as they are accepted. But a job that lacks voters accepts none, and repeats the last, or one that waits.
+// So does a sealed one, while another job waits for its recheck.
 func (d *Dispatcher) probationLease(a *agent) *lease {
 	if len(a.held)+len(a.uncounted) > 0 {
 		return nil
 	}
 	for _, w := range d.work {
-		stuck := len(w.waiting) > 0 && w.job.Running()
+		stuck := len(w.waiting) > 0 && (w.job.Running() || d.ledger.Awaited(w.job))
 		if w.uncut.shards == 0 && !stuck || !d.mayTake(a, w) {
 			continue
 		}
@@ -36,11 +37,11 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		case !stuck:
 			continue
 		case last.Job != w.job || !serves(last.Span):
-			if at := slices.IndexFunc(w.firstWaiting(), func(t *task) bool { return serves(t.span) }); at >= 0 {
-				a.lastProbation = ledger.BlockRef{Job: w.job, Span: w.waiting[at].span}
-			} else if last.Job != w.job {
+			at := slices.IndexFunc(w.firstWaiting(), func(t *task) bool { return serves(t.span) })
+			if at < 0 {
 				continue
 			}
+			a.lastProbation = ledger.BlockRef{Job: w.job, Span: w.waiting[at].span}
 		}
 		return d.assign(a, w.list(&task{span: a.lastProbation.Span, side: true}))
 	}
