@@ -115,8 +115,9 @@ func TestALateAnswerUndoesNothingInABrowser(t *testing.T) {
 
 	release := b.holdAnswer("PATCH", job.ID, func() { b.submit("share", "reviewer") })
 	b.submit("share", "nobody")
-	b.finds(`document.querySelector("#failure").hidden`, "false")
-	if release(); b.evaluate(`document.querySelector("#failure").hidden`) != "false" {
+	release() // the second click has waited for this
+	b.shows(`there is no analyst "nobody"`, "Stop sharing with reviewer")
+	if b.evaluate(`document.querySelector("#failure").hidden`) != "false" {
 		t.Error("an earlier success hid a later failure")
 	}
 

@@ -80,3 +80,31 @@ func TestThePagesLateChangeUndoesNoLaterOne(t *testing.T) {
 	link.stalled.Store(false)
 	b.finds(failureText, share+" was done after all.")
 }
+
+func TestAClickThatWaitsItsTurnIsNotOvertaken(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
+	p.addAccount("reviewer")
+	b, _ := openPage(t, p.analyst, "job="+job)
+	b.shows("Manage")
+
+	// Two clicks on "Share". The second request is slow, and the analyst stops sharing meanwhile.
+	b.evaluate(`((usual, form, changes) => {
+		const slow = new Promise((resolve) => window.release = resolve);
+		window.answered = new Set();
+		window.fetch = async (url, options) => {
+			if (!options.method) return usual(url, options);
+			if (++changes === 2) await slow;
+			return usual(url, options).finally(() => answered.add(options.headers["Tidepool-Request"]));
+		};
+		form.querySelector("input").value = "reviewer";
+		form.requestSubmit();
+		form.requestSubmit();
+	})(fetch, document.querySelector("[data-action=share]"), 0)`)
+	b.submit("unshare", "")
+	b.evaluate("release()")
+	b.finds("answered.size", "3")
+	if readers := must(p.analyst.Status(t.Context(), job)).SharedWith; len(readers) > 0 {
+		t.Errorf("the job is shared with %v", readers)
+	}
+}

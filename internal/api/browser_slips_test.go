@@ -33,12 +33,11 @@ func openPage(t *testing.T, u user, address string) (b browser, url string) {
 
 // clickAgain is the second click of a double click. It returns how many changes the page then asked for.
 func (b browser) clickAgain(selector string) string {
-	return b.evaluate(fmt.Sprintf(`((usual, changes) => {
-		window.fetch = (url, options) => (changes += !!options.method, usual(url, options));
+	return b.evaluate(fmt.Sprintf(`((changes) => {
+		addEventListener("submit", () => changes++, true);
 		document.querySelector(%q).dispatchEvent(new MouseEvent("click", { bubbles: true, cancelable: true, detail: 2 }));
-		window.fetch = usual;
 		return changes;
-	})(fetch, 0)`, selector))
+	})(0)`, selector))
 }
 
 func (p testPool) signal(signal syscall.Signal, role string) {

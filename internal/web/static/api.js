@@ -28,7 +28,7 @@
 export const prefix = () => `${localStorage.getItem("folder") ?? "."}/api/v1`;
 
 // Longer than a fail-over, so that only a real outage is shown as one.
-export const timeoutMs = 10_000;
+const timeoutMs = 10_000;
 
 // Whether the pool knows the copies of a request apart from new ones. It does not until all its coordinators are of 0.5.0.
 export let heedsIds = false;

@@ -1,15 +1,16 @@
-// Asks the pool for changes, in the order of the clicks.
+// Asks the pool for changes, one at a time and in the order of the clicks, across all tabs.
 //
-// A request that got no answer may still arrive, and undo a later one. So the last change is stored, for all tabs
-// and across a reload, until the pool has decided on it, and the next one is not sent before that.
+// A request that got no answer may still arrive, and undo a later one. So a change is stored, even across
+// a reload, until the pool has decided on it, and the next one is not sent before that.
 
-import { call, heedsIds, Refusal, timeoutMs } from "./api.js";
+import { call, heedsIds, Refusal } from "./api.js";
 
 /**
- * `deed` is the change in the analyst's words. `wantedUntil` is when its sender stops waiting for it.
- * @typedef {{id: string, method: string, path: string, body?: string, deed: string, wantedUntil: number}} Change
+ * `deed` is the change in the analyst's words.
+ * @typedef {{id: string, method: string, path: string, body?: string, deed: string}} Change
  */
 
+// It names both the stored change and the lock. One that is found stored under the lock has had no answer.
 const undecidedKey = "undecided-change";
 
 /** An error that says why a change has not left this browser. */
@@ -21,27 +22,20 @@ const undecided = () => JSON.parse(localStorage.getItem(undecidedKey) ?? "null")
 /** Its session has ended, so the pool refuses every copy of it. */
 export const forgetUndecided = () => localStorage.removeItem(undecidedKey);
 
-/** @type {(change: Change) => boolean} */
-const isWanted = (change) => Date.now() < change.wantedUntil;
-
 /** @type {(error: unknown) => boolean} */
 const decides = (error) => error instanceof Refusal && ![423, 429, 500, 502, 503, 504].includes(error.status);
 
 /**
- * Sends one copy of a change. One that is no longer wanted only asks whether another has taken effect, and lets none do so.
  * @param {Change} change
+ * @param {Record<string, string>} [more] headers
  */
-async function send(change) {
-  /** @type {Record<string, string>} */
-  const headers = { "Tidepool-Page": "yes", "Tidepool-Request": change.id };
-  if (!isWanted(change)) headers["Tidepool-Withdraw"] = "yes";
-  const close = () => undecided()?.id === change.id && forgetUndecided();
+async function send({ id, method, path, body }, more) {
   try {
-    const answer = await call(change.path, { method: change.method, headers, body: change.body });
-    close();
+    const answer = await call(path, { method, body, headers: { "Tidepool-Page": "yes", "Tidepool-Request": id, ...more } });
+    forgetUndecided();
     return answer;
   } catch (error) {
-    if (decides(error)) close();
+    if (decides(error)) forgetUndecided();
     throw error;
   }
 }
@@ -52,27 +46,26 @@ let tell = () => {};
 /** @type {(listener: typeof tell) => void} */
 export const onDoubtEnded = (listener) => void (tell = listener);
 
-/** @type {Promise<void> | undefined} */
-let settling;
-
 /**
- * Has the pool decide on a change. All who wait share one request, so they go on in their order.
+ * Learns whether a change that got no answer has taken effect, and lets no copy of it do so later.
  * @param {Change} change
  */
-function settle(change) {
-  /** @type {(outcome: string) => void} */
-  const end = isWanted(change) ? () => {} : (outcome) => tell(`${change.deed} ${outcome}`);
-  settling ??= send(change).then(() => end("was done after all."), (error) => {
-    if (!decides(error)) throw error;
-    if (error.status !== 401) end("was not done. Try it again.");
-  }).finally(() => (settling = undefined));
-  return settling;
+async function withdraw(change) {
+  try {
+    await send(change, { "Tidepool-Withdraw": "yes" });
+    tell(`${change.deed} was done after all.`);
+  } catch (error) {
+    if (!decides(error)) throw new NotSent(`${change.deed} still has no answer, and may or may not have been done`);
+    if (/** @type {Refusal} */ (error).status !== 401) tell(`${change.deed} was not done. Try it again.`);
+  }
 }
 
-/** Tries once to learn what became of a change that got no answer. */
+/** Tries once to learn what became of a change that got no answer, unless the page is busy with one. */
 export function endDoubt() {
-  const change = undecided();
-  if (change && !isWanted(change)) settle(change).catch(() => {});
+  navigator.locks.request(undecidedKey, { ifAvailable: true }, async (lock) => {
+    const change = lock && undecided();
+    if (change) await withdraw(change).catch(() => {});
+  });
 }
 
 /**
@@ -82,20 +75,13 @@ export function endDoubt() {
  * @param {object} [body]
  * @returns {Promise<any>} the answer's JSON
  */
-export async function change(deed, method, path, body) {
-  for (let earlier = undecided(); earlier; earlier = undecided()) {
-    try {
-      await settle(earlier);
-    } catch {
-      throw new NotSent(`${earlier.deed} still has no answer, and may or may not have been done`);
-    }
-    if (earlier.deed === deed && earlier.body === JSON.stringify(body)) tell(""); // this click tries it again
-  }
-  const change = { id: crypto.randomUUID(), method, path, body: body && JSON.stringify(body), deed, wantedUntil: Date.now() + timeoutMs };
-  if (heedsIds) localStorage.setItem(undecidedKey, JSON.stringify(change));
-  try {
-    return await send(change);
-  } finally {
-    if (undecided()?.id === change.id) localStorage.setItem(undecidedKey, JSON.stringify({ ...change, wantedUntil: 0 }));
-  }
+export function change(deed, method, path, body) {
+  const next = { id: crypto.randomUUID(), method, path, body: body && JSON.stringify(body), deed };
+  return navigator.locks.request(undecidedKey, async () => {
+    const earlier = undecided();
+    if (earlier) await withdraw(earlier);
+    if (earlier?.deed === deed && earlier.body === next.body) tell(""); // this click tries it again
+    if (heedsIds) localStorage.setItem(undecidedKey, JSON.stringify(next));
+    return send(next);
+  });
 }
