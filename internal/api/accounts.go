@@ -89,6 +89,10 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 	// This comes first, since nothing may fail once a token has been replaced.
 	err := s.check(func(l *ledger.Ledger) error {
 		view.StoredBytes = l.StoredBytes()[account.Name]
+		leaves := account.Name == c.account.Name && len(account.TokenHash) == 0
+		if l.Pool().Halted != "" && account.Role == schema.Role_ROLE_OPERATOR && (token != "" || leaves) {
+			return errNoHandOver
+		}
 		return nil
 	})
 	if err != nil {

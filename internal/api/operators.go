@@ -11,8 +11,12 @@ import (
 // A halted pool serves operators, so that they can end the halt. But the writes that it has lost may have revoked
 // one. So the receipt for a change also says which operators' tokens there were.
 
-var errRevokedLater = refuse(http.StatusUnauthorized, "the pool was rolled back, and this token was revoked in the writes that it has lost: "+
-	"use another operator's, put back the newer disks, or restore the pool from a data folder")
+var (
+	errRevokedLater = refuse(http.StatusUnauthorized, "the pool was rolled back, and this token was revoked in the writes that it has lost, or was made since: "+
+		"use another operator's, put back the newer disks, or restore the pool from a data folder")
+	// A new token is in no such receipt, so it could not end the halt.
+	errNoHandOver = refuse(http.StatusConflict, "a halted pool gives no operator a token, and lets none revoke their own: run `tidepool pool new-epoch` first")
+)
 
 // A tokenSet is a Bloom filter. With 5 tokens in it, it takes another for one of them once in 30,000 times.
 type tokenSet [32]byte

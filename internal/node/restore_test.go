@@ -4,11 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -36,6 +38,34 @@ func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 		_, err := p.operator(0).RevokeToken(t.Context(), "operator")
 		return err == nil
 	})
+}
+
+func TestAnEmptiedCoordinatorRejoinsARestoredPoolInWhichAPeerHasMoved(t *testing.T) {
+	all := []string{"c1", "c2", "c3"}
+	p := newPool(t, 3, "c1", "c2", "c3", "g1")
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	backup := p.backUp()
+	p.stop(all...)
+	p.empty(all...)
+	p.check(p.restore("c1", backup))
+	p.start(all...)
+	p.eventually("all three vote, and c3 has noted the restore", func() bool {
+		noted, _ := os.ReadFile(filepath.Join(p.Folder("c3"), "members.toml"))
+		votes := func(name string) bool {
+			role := p.coordinator(name).Role
+			return role == "leader" || role == "follower"
+		}
+		return strings.Contains(string(noted), "restored_at") && votes("c2") && votes("c3") && p.isReady("c1") && p.isReady("c2") && p.isReady("c3")
+	})
+	p.stop("c3", "c2")
+	p.empty("c3")
+	moved := must(launch.LoopbackHosts("c2"))[0]
+	p.list("c2", p.Coordinators[0], moved, p.Coordinators[2])
+	p.start("c2")
+	p.eventually("c2 has moved", func() bool { return p.coordinator("c2").Address == moved.Address })
+	p.start("c3")
+	p.awaitReady("c3")
 }
 
 func TestAFailedRestoreLeavesNoObjects(t *testing.T) {

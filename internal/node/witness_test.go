@@ -119,6 +119,14 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	}
 	p.start("c1", "g1")
 	p.awaitHalt("rolled back")
+	_, added := p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "heir", Role: client.Operator})
+	_, renewed := p.operator(0).NewToken(t.Context(), "dismissed")
+	_, left := p.operator(0).RevokeToken(t.Context(), "operator")
+	for _, err := range []error{added, renewed, left} {
+		if err == nil || !strings.Contains(err.Error(), "new-epoch` first") {
+			t.Fatalf("a hand-over that would leave nobody to end the halt gets %v", err)
+		}
+	}
 	must(p.operator(0).RevokeToken(t.Context(), "dismissed"))
 	must(p.operator(0).NewEpoch(t.Context()))
 }
