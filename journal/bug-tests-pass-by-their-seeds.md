@@ -9,7 +9,7 @@
 
 Three limits lie within the spread of the seeds, in 0.4.0 too, so there the tests were wrong.
 
-| Test | What the seeds give | The test now |
+| Test | What the seeds give | The first replacement |
 |---|---|---|
 | `TestRisingCostsEndInTime…` | A stretch of 2.16 to 2.21 on eight classes, against 2.2 | Steady growth on five seeds, and 2.2 for their median |
 | `TestUpsetsCostLittle` | Up to 3.4 when liars spend the job's risk budget, against 2.6 | 2.6 for the median of seven seeds with liars, and for each of two without |
@@ -20,4 +20,15 @@ Tests that had moved to eight classes, when one class came to need three votes, 
 We read the change that made three tests of `models/flood` serial (daa3a65). It removes only `t.Parallel`, and they assert what they did. 929f4d0, 1a8bb4c and c78b36a change inputs, or skip under the race detector, and drop no assertion.
 We did not check the tests that 2f805f0 removed with their code.
 
-**Still open.** A tester who wrote none of this judged the first two replacements looser than the tests of 0.4.0, and so too the noisy fleet's row, whose noise rose from 0.2 to 0.5, and `three-owners.txt`, which now detaches its caught machine. The old case of upsets gives 3.3 to 3.7 against 2.6, and 3.0 on eight classes. `TestKnownBug_tests_pass_by_their_seeds` holds the limit on rising costs for each seed.
+## The limits of 0.4.0 are back
+
+A tester who wrote none of this judged four replacements looser than the tests of 0.4.0. Two had moved from one class to eight, since one class now takes three votes. But jobs that began under 0.4.0 still take two there, so the simulator can now run that rule (`Rules.AnyPairs`).
+
+| Test | What we measured | The test now |
+|---|---|---|
+| `TestRisingCostsEndInTime…` | The case of 0.4.0 gives 2.08 to 2.10 on 16 seeds. Eight classes take 0.07 more runs a shard, and pass 2.2 on 1 seed of 12 here and on 2 in 0.4.0. | That case and its limit of 2.2, on its seed and two more. Eight classes keep 2.2 for their median, and 2.27 for each seed. |
+| `TestUpsetsCostLittle` | The case of 0.4.0 gives 2.25 to 2.34. On eight classes without an upset, 2 warm jobs of 24 pass 2.6 here and 7 in 0.4.0, each after a catch. | That case, seed and limit. On eight classes each seed keeps 2.6, or 3.6 if a liar was caught in the job. That held on 25 seeds, and 7 are run. |
+| The noisy fleet's row | Three machines that are wrong on one run in five now often end a job rightly, which is better than the failure that 0.4.0 wanted. | On ten seeds at that noise, each job ends rightly or fails with that cause. That held on 40. |
+| `three-owners.txt` | A caught machine that is right now serves its probation, and gives the third vote. | It is attached again, and stays wrong. The `strict` job waits. |
+
+None of the four was the product's fault.

@@ -10,11 +10,15 @@ import (
 
 // warmPool returns some honest and trusted agents of a run's fleet.
 func warmPool(day fleet.Run, agents int, seed int64, change func(*fleet.Profile)) *Sim {
+	return New(warmConfig(day, agents, seed, change))
+}
+
+func warmConfig(day fleet.Run, agents int, seed int64, change func(*fleet.Profile)) Config {
 	day.Fleet.Agents, day.Fleet.Seed, day.Fleet.Liars = agents, seed, nil
 	change(&day.Fleet)
 	config := NewConfig(RunOf(day).Fleet)
 	config.Warm = true
-	return New(config)
+	return config
 }
 
 func finish(t *testing.T, s *Sim, j *Job) *Job {
@@ -41,19 +45,27 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	t.Parallel()
 	var stretches []float64
 	for _, seed := range []int64{0, 1, 5, 18, 26} { // the first shards once stood still on these
-		stretches = append(stretches, checkRisingCosts(t, seed, 8))
+		stretches = append(stretches, checkRisingCosts(t, seed, 8, false))
 	}
-	if stretch := checkRisingCosts(t, 1, 1); stretch > 2.2+thirdRun {
+	for _, seed := range []int64{1, 7, 8} {
+		if stretch := checkRisingCosts(t, seed, 1, true); stretch > 2.2 {
+			t.Errorf("seed %d: with pairs of one class, the stretch is %.3f", seed, stretch)
+		}
+	}
+	if stretch := checkRisingCosts(t, 1, 1, false); stretch > 2.2+thirdRun {
 		t.Errorf("on one class the stretch is %.3f", stretch)
 	}
-	if slices.Sort(stretches); stretches[2] > 2.2 {
+	const otherClass = 0.07 // the runs a shard that are added by seeking each confirmer in another class
+	if slices.Sort(stretches); stretches[2] > 2.2 || stretches[4] > 2.2+otherClass {
 		t.Errorf("the stretches are %.3f", stretches)
 	}
 }
 
-func checkRisingCosts(t *testing.T, seed int64, classes int) (stretch float64) {
+func checkRisingCosts(t *testing.T, seed int64, classes int, anyPairs bool) (stretch float64) {
 	const shards, looks = 40_000, 8
-	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, classes })
+	config := warmConfig(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, classes })
+	config.Rules.AnyPairs = anyPairs
+	s := New(config)
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
 	for look := range looks {
 		s.Run(2 * j.Ideal / looks)

@@ -25,12 +25,3 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 		t.Errorf("%+v", risk)
 	}
 }
-
-// The ordinary tests hold these limits only for the median of their seeds.
-func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
-	for _, seed := range []int64{1, 7, 8} {
-		if stretch := checkRisingCosts(t, seed, 8); stretch > 2.2 {
-			t.Errorf("seed %d: with rising costs the stretch is %.3f", seed, stretch)
-		}
-	}
-}

@@ -47,6 +47,16 @@ func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
 	}
 }
 
+// Three machines that are wrong on one run in five never leave a job waiting, or seal it wrong.
+func TestThreeMachinesThatOftenSlipEndAJobOrFailIt(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(10) {
+		if j, failure := noisyJob(3, 600, 0.2, seed); j.Wrong || !j.Done() && !strings.Contains(failure, "wrong answers") {
+			t.Errorf("seed %d: done %v, wrong %v, failure %q", seed, j.Done(), j.Wrong, failure)
+		}
+	}
+}
+
 func TestThreeMachinesThatOftenSlipEndAJobByReruns(t *testing.T) {
 	t.Parallel()
 	if j, failure := noisyJob(3, 600, 0.2, 1); !j.Done() || j.Wrong {

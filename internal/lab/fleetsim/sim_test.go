@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,32 +136,43 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 	}
 }
 
-// Liars who spend a job's risk budget cost it a third run, whatever else befalls it. So with them it is the median job that is timed.
+// The limit is for two votes on a block. One class takes a third, and so may a job in which a liar is caught.
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
+	const limit, seeds = 2.6, 7
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
-		warmLap := func(classes int, liars bool, seed int64, seeds int) Lap {
-			race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
-			if race.Fleet.Platforms = classes; !liars {
-				race.Fleet.Liars = nil
+		t.Run(string(upset), func(t *testing.T) {
+			t.Parallel()
+			if stretch := upsetLap(t, upset, 1, true, 1, 1).Stretch.Worst; stretch > limit {
+				t.Errorf("with pairs of one class, the stretch is %.2f", stretch)
 			}
-			laps, err := race.Repeat(t.Context(), seed, seeds)
-			if err != nil || laps[1].Wrong > 0 {
-				t.Fatalf("%s: %+v, %v", upset, laps, err)
+			if stretch := upsetLap(t, upset, 1, false, 1, seeds).Stretch; stretch.Median > limit+thirdRun || stretch.Worst > limit*3/2 {
+				t.Errorf("with three votes of one class: %+v", stretch)
 			}
-			return laps[1]
-		}
-		for classes, most := range map[int]float64{8: 2.6, 1: 2.6 + thirdRun} {
-			if stretch := warmLap(classes, true, 1, 7).Stretch; stretch.Median > most || stretch.Worst > 2.6*3/2 {
-				t.Errorf("%s, on %d classes with liars: %+v", upset, classes, stretch)
+			var stretches []float64
+			for seed := range int64(seeds) {
+				lap := upsetLap(t, upset, 8, false, 1+seed, 1)
+				stretches = append(stretches, lap.Stretch.Worst)
+				if lap.Stretch.Worst > limit+thirdRun*min(lap.Catches.Worst, 1) {
+					t.Errorf("seed %d: on eight classes the stretch is %.2f, with %g catches", 1+seed, lap.Stretch.Worst, lap.Catches.Worst)
+				}
 			}
-		}
-		for _, seed := range []int64{1, 8} {
-			if stretch := warmLap(8, false, seed, 1).Stretch.Worst; stretch > 2.6 {
-				t.Errorf("%s, seed %d: stretch %.2f", upset, seed, stretch)
+			if slices.Sort(stretches); stretches[seeds/2] > limit {
+				t.Errorf("on eight classes the stretches are %.2f", stretches)
 			}
-		}
+		})
 	}
+}
+
+// upsetLap returns a race's warm job.
+func upsetLap(t *testing.T, upset Upset, classes int, anyPairs bool, seed int64, seeds int) Lap {
+	race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset, AnyPairs: anyPairs}
+	race.Fleet.Platforms = classes
+	laps, err := race.Repeat(t.Context(), seed, seeds)
+	if err != nil || laps[1].Wrong > 0 {
+		t.Fatalf("%+v, %v", laps, err)
+	}
+	return laps[1]
 }
 
 func TestAnalystsGetEqualShares(t *testing.T) {

@@ -27,6 +27,8 @@ type Race struct {
 	MapDiskBytes uint64
 	// VoteTime is [Delays.Vote].
 	VoteTime time.Duration
+	// AnyPairs is as in [ledger.Rules].
+	AnyPairs bool
 	// Screening adds a last job, at that assurance.
 	Screening bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
@@ -61,6 +63,8 @@ type Lap struct {
 	Bound        Spread `json:"bound"`
 	Seconds      Spread `json:"seconds"`
 	RunsPerShard Spread `json:"runs_per_shard"`
+	// Catches are those on its blocks. Each may cost its later blocks a third vote.
+	Catches Spread `json:"catches"`
 	// TailSeconds is the time from 99% to the result.
 	TailSeconds Spread `json:"tail_seconds"`
 	// Provisional is the share of its shards that provisional outputs covered at half of its wait. Its worst is the least.
@@ -99,6 +103,7 @@ type timing struct {
 	*Job
 	stretch, downloaded, provisional    float64
 	messages, peak, expired, late, disk uint64
+	catches                             int
 }
 
 // Repeat runs the race once for each of some seeds.
@@ -114,6 +119,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
 		config.Fleet.Seed, config.Tuning, config.Cancelled, config.Delays.Vote = seed, r.Tuning, ctx.Err, r.VoteTime
+		config.Rules.AnyPairs = r.AnyPairs
 		if config.MapDiskBytes = r.MapDiskBytes; r.MapDiskBytes > 0 {
 			config.Delays.Tick = mapTick
 		}
@@ -173,6 +179,7 @@ func lapOf(name string, timings []timing) Lap {
 		Bound:         spreadOf(timings, timing.Bound),
 		Seconds:       spreadOf(timings, func(t timing) float64 { return t.Took().Seconds() }),
 		RunsPerShard:  spreadOf(timings, timing.RunsPerShard),
+		Catches:       spreadOf(timings, func(t timing) float64 { return float64(t.catches) }),
 		TailSeconds:   spreadOf(timings, func(t timing) float64 { return (t.Ended - t.Nearly).Seconds() }),
 		Provisional:   spreadOf(timings, func(t timing) float64 { return t.provisional }),
 		Messages:      spreadOf(timings, func(t timing) float64 { return float64(t.messages) }),
@@ -209,6 +216,9 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 	}
 	t.provisional = float64(firstShards[(len(firstShards)-1)/2]) / float64(t.Shards)
 	t.stretch, t.downloaded, t.disk = t.Stretch(), t.downloaded+s.downloads.Bytes, s.takeDiskPeak()
+	if s.leader != nil && s.Ledger().Job(t.ID) != nil {
+		t.catches = len(s.Ledger().CatchesIn(s.Ledger().Job(t.ID)))
+	}
 	if upset != LeaderDies { // a new leader counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late

@@ -10,6 +10,8 @@ type Rules struct {
 	GambleLimit int
 	// Budget, if set, replaces the one that the leader gives each job.
 	Budget uint32
+	// AnyPairs lets two trusted workers of one class be a quorum in every job, as they are in those that began before version 4.
+	AnyPairs bool
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
 	// ProbationShards is how many known answers in a row a caught worker must get

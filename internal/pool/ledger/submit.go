@@ -27,7 +27,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 		return refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
 	}
 	settings := cmp.Or(submit.Settings, &schema.Settings{})
-	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time, MixedPairs: l.RulesVersion() >= 4})
+	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time, MixedPairs: l.RulesVersion() >= 4 && !l.rules.AnyPairs})
 	if err != nil {
 		return Refusal(err.Error())
 	}
