@@ -8,6 +8,8 @@ export const ASTRAY = "it has bytes before its start, between its entries, or af
 
 const [ZIP64_FIELD, UNICODE_PATH_FIELD] = [1, 0x7075];
 const [ENCRYPTED, SIZES_FOLLOW] = [1, 8];
+/** It starts an archive that was to be split, even if one part held it all. */
+const SPLIT_MARK = "PK\x07\x08";
 const OTHER_BODY = "it has headers that disagree, so tools would unpack other bytes";
 
 /**
@@ -15,7 +17,7 @@ const OTHER_BODY = "it has headers that disagree, so tools would unpack other by
  * @param {import("./zip.js").Entry[]} entries @param {number} directoryAt @param {(at: number, size: number) => Buffer} read
  */
 export function checkLayout(entries, directoryAt, read) {
-  let [end, slack] = [0, 1];
+  let [end, slack] = [read(0, SPLIT_MARK.length).toString("latin1") === SPLIT_MARK ? SPLIT_MARK.length : 0, 1];
   /** A gap may hold the sizes that follow an entry, but must be too short for another. @param {number} at */
   const follows = (at) => demand(at >= end && at < end + slack, ASTRAY);
   for (const entry of [...entries].sort((a, b) => a.offset - b.offset)) {

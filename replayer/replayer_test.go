@@ -62,7 +62,7 @@ func TestBothReadersTakeWhatZipPacks(t *testing.T) {
 	if err := os.CopyFS(parts, sound); err != nil {
 		t.Fatal(err)
 	}
-	for _, option := range []string{"-0", "-9", "--force-zip64", "--force-descriptors"} {
+	for _, option := range []string{"-0", "-9", "--force-zip64", "--force-descriptors", "--split-size=100m"} {
 		path := filepath.Join(t.TempDir(), "export.zip")
 		pack := exec.CommandContext(t.Context(), "zip", "-r", option, path, ".")
 		pack.Dir = parts

@@ -25,6 +25,9 @@ const (
 
 	zip64Field, unicodePathField   = 1, 0x7075
 	encryptedFlag, sizesFollowFlag = 1, 8
+
+	// splitMark starts an archive that was to be split, even if one part held it all.
+	splitMark = "PK\x07\x08"
 )
 
 var le = binary.LittleEndian
@@ -72,7 +75,11 @@ func Check(file *io.SectionReader, archive *zip.Reader) (*zip.File, error) {
 			return nil, errAstray
 		}
 	}
-	if spans[0].start != 0 || spans[len(spans)-1].start != start {
+	var first uint64
+	if record(file, 0, len(splitMark), splitMark) != nil {
+		first = uint64(len(splitMark))
+	}
+	if spans[0].start != first || spans[len(spans)-1].start != start {
 		return nil, errAstray
 	}
 	return nil, nil
