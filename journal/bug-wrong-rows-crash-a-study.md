@@ -8,6 +8,8 @@
 
 **Fix.** Every run counts them, stops with the job's name, and computes that job afresh the next time.
 
+That first left out the record jobs, the years' draws and fast mode's rare years, as a tester read in the code. They are now counted too.
+
 **Cost.** None. That script's first run now stops, so it no longer reaches its disputes unless it lets that run fail.
 
-**Test.** `TestAResultWithOtherRowsThanItsKernelWritesStopsTheStudy`.
+**Test.** `TestAResultWithOtherRowsThanItsKernelWritesStopsTheStudy` and `TestTheRowsOfEveryJobAreCounted`.

@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const scenarios = `
@@ -236,6 +237,29 @@ func (wrongRows) Run(ctx context.Context, job *Job) error {
 		job.Result.Outputs[sim.DepthsOutput] = job.Result.Outputs[sim.ReachedOutput]
 	}
 	return err
+}
+
+// noRows empties the output that it names.
+type noRows string
+
+func (n noRows) Run(ctx context.Context, job *Job) error {
+	err := Local{}.Run(ctx, job)
+	if err == nil && job.Result.Outputs[string(n)].Rows() > 0 {
+		job.Result.Outputs[string(n)] = reduce.Table{}
+	}
+	return err
+}
+
+func TestTheRowsOfEveryJobAreCounted(t *testing.T) {
+	t.Parallel()
+	for output, site := range map[string]brook.Site{
+		sim.LimitsOutput: brook.Estuary(), sim.RefitsOutput: brook.Estuary(), sim.YearDrawsOutput: brook.Estuary(), sim.RareOutput: brook.New(),
+	} {
+		_, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Years = 100 }), t.TempDir(), noRows(output))
+		if err == nil || !strings.Contains(err.Error(), output+" has 0 rows") {
+			t.Errorf("%s: got %v", output, err)
+		}
+	}
 }
 
 func TestAResultWithOtherRowsThanItsKernelWritesStopsTheStudy(t *testing.T) {

@@ -34,6 +34,8 @@ type Job struct {
 	Path   string // of the job file
 	File   *jobfile.Job
 	Result client.Job // set by a Runner
+
+	drawn bool // whether its years draw more than a peak
 }
 
 // jobFile is the TOML that package jobfile reads.
@@ -195,25 +197,43 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 			return nil, err
 		}
 	}
-	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName)}
+	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), drawn: file.site != nil && file.site.Draws.Any()}
 	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }
 
 // CheckRows refuses a result with other numbers of rows than its kernel writes, which the study could not go on from.
 func (j *Job) CheckRows() error {
-	c := j.File.Contract
-	for _, output := range c.Outputs {
-		want := c.Shards
-		if output.Name == sim.YearLossOutput {
-			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
-			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if output.Name == sim.ReachedOutput || !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Split}, c.Args[0]) {
+	for _, output := range j.File.Contract.Outputs {
+		if output.Reduce != contract.Concat || output.Name == sim.ReachedOutput || j.File.Contract.Args[0] == sim.Grid {
 			continue
 		}
-		if rows := j.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
+		if rows, want := j.Result.Outputs[output.Name].Rows(), j.rowsOf(output.Name); uint64(rows) != want {
 			return fmt.Errorf("%s has %d rows, not %d", output.Name, rows, want)
 		}
 	}
 	return nil
+}
+
+func (j *Job) rowsOf(output string) uint64 {
+	c := j.File.Contract
+	years := func() uint64 {
+		perShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
+		return c.Shards * perShard
+	}
+	switch {
+	case output == sim.YearLossOutput:
+		return min(years(), sim.TabledYears)
+	case output == sim.YearDrawsOutput && j.drawn:
+		return years()
+	case output == sim.YearDrawsOutput:
+		return 0
+	case output == sim.RareOutput && c.Args[0] == sim.Fast:
+		return sim.FastRareYears
+	case output == sim.LimitsOutput:
+		return uint64(len(sim.LimitPeriods))
+	case output == sim.RefitsOutput:
+		return 1 + sim.Refits
+	}
+	return c.Shards
 }

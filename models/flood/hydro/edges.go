@@ -97,14 +97,20 @@ func (e *edgeCells) between(from, to int) edgeCells {
 
 func (e *edgeCells) empty() bool { return len(e.inlets)+len(e.drains)+len(e.shore) == 0 }
 
-// expectedDepth returns how deep the inflows will soon make their cells: at least the
+// expectedDepth returns how deep the sea or the inflows will soon make their cells: for an inflow, at least the
 // critical depth. Without it, a long first step could pile a tower of water on one.
 func (e *edges) expectedDepth(soon, size float64) float64 {
 	perMetre := 0.0
 	for _, inflow := range e.river.Inflows {
 		perMetre = max(perMetre, inflow.Flow.At(soon, size)/float64(len(inflow.Cells))/e.river.Terrain.CellSize*e.river.Terrain.parts())
 	}
-	return cubeRoot(perMetre * perMetre / gravity)
+	depth, level := cubeRoot(perMetre*perMetre/gravity), e.river.Sea.Level.At(soon, size)
+	if !e.river.Steady {
+		for _, cell := range e.shore {
+			depth = max(depth, level-cell.bed)
+		}
+	}
+	return depth
 }
 
 func cubeRoot(x float64) float64 {
@@ -125,6 +131,18 @@ func (e *edges) follow(now, dt float64, steps int, size float64) {
 func (e *edges) wetsDryCell(step int) bool {
 	s := e.solver
 	return slices.ContainsFunc(e.inlets, func(in inlet) bool { return s.depth[in.at] <= s.dry && e.gains[in.inflow][step] > s.dry/stepsPerPass })
+}
+
+// seaLeaps reports whether the sea, in a pass of some steps, rises as fast as a bore.
+func (e *edges) seaLeaps(now float64, steps int) bool {
+	last := e.river.Sea.Level.At(now, 0)
+	for _, level := range e.levels[:steps] {
+		if level-last > float64(e.solver.leastRise()) {
+			return true
+		}
+		last = level
+	}
+	return false
 }
 
 func (e *edgeCells) survey(s *solver) {

@@ -183,10 +183,10 @@ func (f *Flood) advance(end float64) {
 			break
 		}
 		f.edges.follow(f.Seconds+float64(done)*s.dt, s.dt, count, f.size)
-		if f.edges.wetsDryCell(count - 1) {
+		if f.edges.wetsDryCell(count-1) || f.edges.seaLeaps(f.Seconds+float64(done)*s.dt, count) {
 			f.pace.restart() // or a tower of water would stand there by the next survey
 			if !f.river.Steady && !f.bores.running {
-				f.bores.seen = true // an abrupt inflow would overshoot before its bore showed
+				f.bores.seen = true // an abrupt inflow or sea would overshoot before its bore showed
 				continue
 			}
 		}

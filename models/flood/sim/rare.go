@@ -15,8 +15,8 @@ const (
 	// RareLength is the length of a row of RareOutput.
 	RareLength = 2
 
-	// Fast mode's rare years cost next to nothing. Full mode has rarePerPeak for each peak that a year draws, and as many again for its ranges.
-	fastRareYears, rarePerPeak = 500, 32
+	// FastRareYears cost next to nothing. Full mode has rarePerPeak for each peak that a year draws, and as many again for its ranges.
+	FastRareYears, rarePerPeak = 500, 32
 	// A rare year's normal scores have this mean and deviation, so that one in eight passes the 1,000-year peak.
 	rareMean, rareDeviation = 1.3, 1.55
 	// rarestScore is that of about the 100,000,000-year peak. A fitted distribution means nothing beyond it.
@@ -34,14 +34,14 @@ func rareScore(u float64) (score, weight float64) {
 
 // InterpolateRare returns fast mode's rows of RareOutput.
 func InterpolateRare(source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) (rows []float64) {
-	rare := func(year uint64) (score, weight float64) { return rareScore((float64(year) + 0.5) / fastRareYears) }
+	rare := func(year uint64) (score, weight float64) { return rareScore((float64(year) + 0.5) / FastRareYears) }
 	size := peaks.sizes(source, func(year uint64) float64 {
 		score, _ := rare(year)
 		return 1 - chance.NormalAbove(score)
 	})
-	for year, cents := range simulate(source, 0, fastRareYears, size, portfolio, water).YearLoss {
+	for year, cents := range simulate(source, 0, FastRareYears, size, portfolio, water).YearLoss {
 		_, weight := rare(uint64(year))
-		rows = append(rows, weight/fastRareYears, float64(cents))
+		rows = append(rows, weight/FastRareYears, float64(cents))
 	}
 	return rows
 }
