@@ -12,6 +12,9 @@ Muncie leaves out 1.9%. But with 200 years in full mode one of them had just top
 
 A flood is given up to its 96th hour, as one is without `duration_hours`, and at least 12 hours more. No rain falls meanwhile, since a series' last row would rain for days.
 
+Of 27 made-up towns that had no part in choosing the limits, half in each mode, none was refused without a duration or with 8 hours. With 3 hours, six were.
+The accepted runs were within 4% of the settled loss, but for one town in full mode that loses $82 a year, which was 6 and 11% low.
+
 Using the later depths as the answer was weighed. It would ignore a duration that the analyst chose, and invent the rest of a series.
 
 **Cost.** Floods that have not settled take as long as they do without `duration_hours`. At Muncie a study takes 1.3 to 1.5 times the processor time, with [the split floods](bug-loss-moves-with-the-cells.md), in one run each, and its losses are unchanged. A flows job has a second row of depths.
