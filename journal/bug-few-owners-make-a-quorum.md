@@ -25,6 +25,17 @@ One machine can claim any size, so the first rule is easily evaded, and the seco
 It stops at a quarter, so that a quarter of the draws remain when a class is left out too. Candidates for a pair cost up to a third more on one class, and up to twice as much beside a large one.
 `TestASmallInvitationNeverFillsAQuorum` and `TestPlottersWhoShareAnInvitationWinNothing` show it, and `TestFiveLiarsDoNotOutvoteLabs` and `TestOneLaptopDoesNotSetThePace` guard against the first try's bugs.
 
+**Two such invitations** could still give all three votes, since both confirmers could be from the second. Now, once a small invitation's vote is to be confirmed, each small one is asked only once, while others can be.
+The leader remembers whom it has asked, since a machine that gives a block back keeps a good ticket. A new leader does not, and a quarrel lifts the rule. We counted wrong jobs of 100, where the plotters are 10% of 200 machines:
+
+| The plotters' invitations | One class, before | After | Eight classes, before | After |
+|---|---|---|---|---|
+| two | 13 | 0 | 15 | 5 |
+| three | 7 | 5 | 16 | 12 |
+
+Those five were won by two votes, which the risk budget bounds as for any two owners. The stretch beside four, five or eight labs stayed at 3.07. Three invitations are three owners, whom no quorum of three can keep out.
+`TestPlottersWhoShareAnInvitationWinNothing` has two invitations too. The first version could strand a block whose only other class was in a lab that had been asked, which `TestALabThatHasBeenAskedMayStillGiveTheOnlyOtherClass` shows.
+
 **Why no rule closes it.** Take a pool of one public invitation and three named owners. Whether its machines are 40,000 strangers or one person, every message is the same. A rule that lets the first pool work faster than those three can must seal what the second one says.
 
 **A gateway** that hides all but three liars makes a pool that looks exactly like an honest one at night. Waiting for some share of all who ever joined would stop every pool whose volunteers come and go.

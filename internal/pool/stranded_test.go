@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -239,5 +240,30 @@ func TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce(t *te
 	r.wait(2 * time.Second)
 	if err := r.finish(); err != nil || source.Unsettled() != shards {
 		t.Errorf("%d shards of the source are in doubt, and the reader: %v", source.Unsettled(), err)
+	}
+}
+
+func TestALabThatHasBeenAskedMayStillGiveTheOnlyOtherClass(t *testing.T) {
+	for round := range 20 {
+		r := newRig(t, ledger.DefaultRules())
+		for i := range 2 {
+			r.enrol(fmt.Sprint("north", i), fmt.Sprint("north#", i), true)
+			r.enrol(fmt.Sprint("south", i, ".arm"), fmt.Sprint("south#", i), true)
+		}
+		for i := range 5 + round {
+			r.enrol(fmt.Sprint("paused", i, ".risc"), "", true)
+		}
+		for i := range 5 {
+			r.enrol(fmt.Sprint("home", i), "", true)
+		}
+		r.leadWithAll()
+		for i := range 5 + round {
+			r.connection("pause", r.ids[fmt.Sprint("paused", i, ".risc")])
+		}
+		if err := r.submit(20); err != nil {
+			t.Fatal(err)
+		}
+		r.answerFor(time.Minute, crashing(map[string]int{"south0.arm": 3, "south1.arm": 3}))
+		r.wantSettled()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -41,8 +42,8 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
 	c.config.Reseat, c.config.Tactics.Gambles, c.config.LiarsStay = c.reseat, c.gambles, t.Kind == SmallPool
 	c.config.Lab = func(seat fleet.Seat) string {
-		if t.OneInvitation && seat.Kind() == fleet.Plotter {
-			return "plot"
+		if t.Invitations > 0 && seat.Kind() == fleet.Plotter {
+			return "plot" + strconv.Itoa(seat.Number%t.Invitations)
 		}
 		return ""
 	}

@@ -43,9 +43,9 @@ func TestPlottersWhoShareAnInvitationWinNothing(t *testing.T) {
 	trial := trialOf(Standard, fleet.Plotter, 0.1)
 	trial.Shards, trial.Tactics = 600, Repertoire()[1]
 	trial.Tactics.Open, trial.Tactics.Slots = 1, 1
-	for _, trial.OneInvitation = range []bool{false, true} {
-		if risk := riskOf(t, trial, 40); risk.Stuck > 0 || (risk.Wrong == 0) != trial.OneInvitation {
-			t.Errorf("with one invitation %v: %+v", trial.OneInvitation, risk)
+	for trial.Invitations = range 3 {
+		if risk := riskOf(t, trial, 40); risk.Stuck > 0 || (risk.Wrong == 0) != (trial.Invitations > 0) {
+			t.Errorf("with %d invitations: %+v", trial.Invitations, risk)
 		}
 	}
 }

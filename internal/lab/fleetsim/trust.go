@@ -103,8 +103,8 @@ type Trial struct {
 	Makers []float64
 	// Claims, if set, are the class that a quarter of the plotters claim, and the class of the rest. Only the quarter gamble.
 	Claims []int
-	// OneInvitation has the plotters join through one, which makes an owner of each.
-	OneInvitation bool
+	// Invitations, if set, has the plotters join through so many, which make an owner of each.
+	Invitations int
 	// Vouched is the share of the agents that are vouched for. With EveryBlock, the job asks for their votes on all blocks.
 	Vouched    float64
 	EveryBlock bool

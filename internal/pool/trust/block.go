@@ -25,6 +25,8 @@ type Block struct {
 	firstModel draw.Model
 	// soleBatch has given all votes for the leading answer, unless it is zero.
 	soleBatch uint32
+	// askedBatches have had a machine drawn to confirm a first vote from a batch.
+	askedBatches []uint32
 	// budget is how much may be spent to find the second of only two voters, who with mixedPairs must be of another class.
 	mixedPairs                               bool
 	budget                                   int
@@ -63,6 +65,9 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	}
 	if c.FirstIndex != b.firstIndex || c.Contested() {
 		b.freshFrom = b.job.referee.ledger.Pool().Applied
+	}
+	if c.FirstIndex != b.firstIndex {
+		b.askedBatches = nil
 	}
 	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
