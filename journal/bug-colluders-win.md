@@ -21,6 +21,7 @@ Six passes both. Its gain by itself is only about twice the noise of the count.
 
 **Wins by two** are gone where the other classes have under 1.5% of the fleet: no block gets a stake there, so claiming another class gains nothing. On one class, 80 colluders in 40,000 now spoil about 0.02% of jobs, where it was 0.25%.
 On mixed fleets it is 0.1 to 0.3%, and up to 0.5%, and an office with an accomplice still won 5 of 200, and 3 in a later count. Two trusted voters of different classes had to stay a quorum.
+We counted eight classes again under the last rules, at ten times the colluders' share: 2 jobs of 200 were won by two votes and 5 by three, as before. That is a real risk of 0.13%.
 
 **Why no vote among strangers reaches zero.** A colluder behaves as an honest machine does until it lies, so any draw that can pick an honest machine can pick it. A rule that ends with q voters is then beaten with a chance of at least about f^(q−1) for each gamble.
 Only a voter who is known to be honest removes that, which is `vouched = true`, or a replay. `TestKnownBug_colluders_win` shows the bug.

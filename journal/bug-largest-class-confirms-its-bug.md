@@ -1,6 +1,6 @@
 # The largest class confirms its own bug
 
-Earlier work knew this ([the-referee](the-referee.md)). It stays open. A class with 90% of the machines, wrong on one shard, sealed 100 wrong jobs of 100. The honest machines of the other class were the ones marked.
+Earlier work knew this ([the-referee](the-referee.md)). It stays open. A class with 90% of the machines, wrong on one shard, sealed 100 wrong jobs of 100. The honest machines of the other class were the ones marked. Under the last rules it sealed 40 of 40.
 
 That class now needs three votes, which helps only if some of it is sound. We then built the rule that a large class may not confirm itself either, in two strengths, and ran each in the fleet simulator.
 
