@@ -110,6 +110,12 @@ func TestOneFunctionMayNameVeryManyGlobalsOrSegments(t *testing.T) {
 				"(i64.add (i64.add (i64.add (i64.extend_i32_u (ref.is_null (global.get $null4))))))",
 			900 + 900 + 7 + 1,
 		},
+		"references beside the most element segments": {
+			numbered(99_999, "(elem declare func $seven)") + numbered(10_001, "(global funcref (ref.func $seven))") +
+				"(elem declare func $seven) (table 1 funcref) (func $seven (result i64) (i64.const 7))",
+			fmt.Sprintf(callOf, "10000"),
+			7,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			module := wat(t, command("(memory 1)"+c.fields+"(func $main (param i32)"+c.code+"(call $answer))"))

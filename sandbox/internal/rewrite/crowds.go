@@ -33,7 +33,7 @@ func newAccessors(m *wasm.Module) *accessors {
 			a.slots[uint32(i)] = int32(len(a.slots))
 		}
 	}
-	if len(a.slots) <= maxKinds {
+	if len(a.slots) <= maxKinds || len(m.Elements) == wasm.MaxSegments { // the table takes one more segment
 		clear(a.slots)
 	}
 	return a

@@ -110,13 +110,13 @@ func (d *decoder) section(id byte) {
 			invalid("its start function has parameters or results")
 		}
 	case elementSection:
-		m.Elements = list(r, maxSegments, "element segments", d.element)
+		m.Elements = list(r, MaxSegments, "element segments", d.element)
 	case dataCountSection:
 		m.CountsData, d.dataCount = true, d.u32()
 	case codeSection:
 		list(r, maxItems, "functions", d.body)
 	case dataSection:
-		m.Data = list(r, maxSegments, "data segments", d.data)
+		m.Data = list(r, MaxSegments, "data segments", d.data)
 	}
 }
 

@@ -22,9 +22,10 @@ const (
 	MaxBodyBytes = 7_654_321
 	// MaxLocals is their limit too.
 	MaxLocals = 50_000
+	// MaxSegments is theirs for data segments, and for element segments.
+	MaxSegments = 100_000
 
 	maxItems         = 250_000 // types, functions, globals or exports; engines allow 1,000,000
-	maxSegments      = 100_000 // data or element segments, as in V8 and wasmtime
 	maxImports       = 1000    // WASI has 46 functions
 	maxTables        = 8       // compilers use one
 	maxParams        = 1000    // as in V8 and wasmtime
