@@ -174,7 +174,7 @@ func TestFrozenExportsVerifyOnArm64(t *testing.T) {
 		t.Skip("it needs -arm64 and qemu-user-static")
 	}
 	// The sandbox's own tests compare shards on arm64. These are all the other links.
-	test := exec.Command("go", "test", "-count=1", "-v", "-exec", qemu, "-run", "^TestFrozenExportsVerify$")
+	test := exec.Command("go", "test", "-count=1", "-timeout=30m", "-v", "-exec", qemu, "-run", "^TestFrozenExportsVerify$")
 	test.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0", "SKIP_SHARDS=1")
 	if said, err := test.CombinedOutput(); err != nil || !bytes.Contains(said, []byte("--- PASS")) {
 		t.Errorf("%v: %s", err, said)

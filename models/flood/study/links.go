@@ -67,7 +67,7 @@ func (l *loader) basinAround(end int, bed []float64, level, width float64) map[i
 	for open := []int{end}; len(open) > 0; open = open[1:] {
 		for cell := range around(l.Frame, open[0]) {
 			sharesSide := cell%columns == open[0]%columns || cell/columns == open[0]/columns
-			if sharesSide && !basin[cell] && bed[cell] < level && !l.built.raises(cell) && l.apart(cell, end) <= width/2+detour {
+			if sharesSide && !basin[cell] && bed[cell] < level && !l.built.raises(cell) && l.apart(cell, end) <= float64(width/2)+detour {
 				basin[cell], open = true, append(open, cell)
 			}
 		}
