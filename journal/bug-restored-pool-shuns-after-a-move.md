@@ -6,7 +6,7 @@
 
 **Cause.** It judged the restore again, by addresses that had changed since, though it had been a member of that very group.
 
-**Fix.** It judges only a restore that is later than the one in its note.
+**Fix.** Its note has the id of its group, which it never shuns.
 
 **Cost.** None.
 

@@ -152,7 +152,7 @@ func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testin
 	p.list("g1", added...)
 	p.stop("g1")
 	p.start("g1")
-	p.awaitReady("g1")
+	p.gatewaySays("reaches none of the coordinators")
 	p.stop("c1")
 	p.check(p.replaceWith("c2", backup))
 	p.start("c2")

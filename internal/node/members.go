@@ -25,6 +25,7 @@ const (
 
 type memberList struct {
 	Pool         string            `toml:"pool" comment:"A pool with other keys ignores this file."`
+	Group        int64             `toml:"group,omitempty"` // TOML has no unsigned numbers
 	RestoredAt   int64             `toml:"restored_at,omitempty" comment:"It joins no pool from before this restore."`
 	Coordinators map[string]string `toml:"coordinators" comment:"Written by tidepool. It keeps an emptied coordinator from founding a second pool."`
 }
@@ -35,11 +36,11 @@ func (c *Config) readMembers(file, pool string) (replica.Note, error) {
 	if err == nil && list.Pool != "" && list.Pool != pool {
 		return replica.Note{}, os.ErrNotExist
 	}
-	return replica.Note{Members: list.Coordinators, RestoredAt: list.RestoredAt}, err
+	return replica.Note{Group: uint64(list.Group), Members: list.Coordinators, RestoredAt: list.RestoredAt}, err
 }
 
 func writeMembers(path, pool string, note replica.Note) error {
-	return tomltext.WriteFile(path, memberList{pool, note.RestoredAt, note.Members}, 0o644)
+	return tomltext.WriteFile(path, memberList{pool, int64(note.Group), note.RestoredAt, note.Members}, 0o644)
 }
 
 // addresses returns where a gateway or a keeper first looks for the pool. Only node.toml counts, so that editing it sets a copy apart.
@@ -68,7 +69,7 @@ func (c *Config) remember(member *replica.Config, pool string, logger *slog.Logg
 		member.Founded = fmt.Sprintf("%s shows that there is one", path)
 	}
 	member.OnNote = func(note replica.Note) {
-		if maps.Equal(note.Members, noted.Members) && note.RestoredAt == noted.RestoredAt {
+		if maps.Equal(note.Members, noted.Members) && note.Group == noted.Group && note.RestoredAt == noted.RestoredAt {
 			return
 		}
 		if err := writeMembers(path, pool, note); err != nil {

@@ -45,7 +45,7 @@ func (p *pool) witnessed(witness string, change func(*client.Client)) {
 	p.t.Helper()
 	last := p.noteOf(witness)
 	settle := func(what string) {
-		p.eventually(witness+" has noted "+what, func() bool { return p.noteOf(witness) != last && len(strings.Fields(p.noteOf(witness))) == 4 })
+		p.eventually(witness+" has noted "+what, func() bool { return p.noteOf(witness) != last && len(strings.Fields(p.noteOf(witness))) == 5 })
 		last = p.noteOf(witness)
 	}
 	change(p.operator(0))
@@ -201,7 +201,7 @@ func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	receipt := func(change func(*client.Client)) string {
 		p.witnessed("g1", change)
-		return strings.Fields(p.noteOf("g1"))[3]
+		return strings.Fields(p.noteOf("g1"))[4]
 	}
 	genuine := receipt(func(operator *client.Client) { must(operator.SetHeartbeat(t.Context(), time.Minute)) })
 	p.stop("c1", "g1")

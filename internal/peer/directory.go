@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math"
 	"os"
@@ -64,19 +65,35 @@ type Directory struct {
 func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs ...string) *Directory {
 	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string][]string{}, founded: math.MaxUint64}
 	for _, dir := range dirs {
-		if dir == "" {
-			continue
-		}
-		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
-		var noted string
-		var founded, adopted uint64
-		words := readWords(filepath.Join(dir, originFile))
-		if read, err := fmt.Sscan(strings.Join(words, " "), &noted, &founded, &adopted); err == nil && noted == keys {
-			d.founded, d.adopted, d.receipts = min(d.founded, founded), max(d.adopted, adopted), union(d.receipts, words[min(read, len(words)):])
+		if dir != "" {
+			d.dirs = append(d.dirs, dir)
+			d.read(dir)
 		}
 	}
-	d.roster = d.learnt
 	return d
+}
+
+func (d *Directory) read(dir string) {
+	addresses, words := readWords(filepath.Join(dir, addressesFile)), readWords(filepath.Join(dir, originFile))
+	var keys, settings string
+	var founded, adopted uint64
+	read, err := fmt.Sscan(strings.Join(words, " "), &keys, &founded, &adopted, &settings)
+	if err == nil && keys != d.keys {
+		return
+	} else if err == nil {
+		d.founded, d.adopted, d.receipts = min(d.founded, founded), max(d.adopted, adopted), union(d.receipts, words[read:])
+	}
+	d.roster = union(d.roster, addresses)
+	// An operator who has since listed wholly other coordinators means those alone, as in a copy of the folder for a drill.
+	edited := err == nil && len(d.configured) > 0 && settings != d.settings()
+	if !edited || slices.ContainsFunc(addresses, func(known string) bool { return slices.Contains(d.configured, known) }) {
+		d.learnt = union(d.learnt, addresses)
+	}
+}
+
+// settings is one word for the configured addresses.
+func (d *Directory) settings() string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(strings.Join(union(d.configured, nil), " "))))
 }
 
 func union(a, b []string) []string {
@@ -146,7 +163,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 
 func (d *Directory) saveOrigin() {
 	d.mu.Lock()
-	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted)}, d.receipts...)
+	words := append([]string{d.keys, fmt.Sprint(d.founded), fmt.Sprint(d.adopted), d.settings()}, d.receipts...)
 	d.mu.Unlock()
 	d.save(originFile, words)
 }

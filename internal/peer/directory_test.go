@@ -3,6 +3,7 @@ package peer
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -67,5 +68,27 @@ func TestAPresumedRestoreCountsOnlyIfItLeavesOutNoKnownCoordinator(t *testing.T)
 		if err := open().Check(c.coordinators, Origin{Founded: 10, Epoch: 20, Presumed: c.presumed}); (err != nil) != c.refused {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+func TestNotedAddressesCountOnlyForTheSamePoolAndUnlessTheSettingsNameOthers(t *testing.T) {
+	dir := t.TempDir()
+	open := func(keys string, configured ...string) *Directory {
+		return OpenDirectory(keys, configured, slog.New(slog.DiscardHandler), dir)
+	}
+	if err := open("keys", "c1").HearLeader([]string{"c2", "c3"}, Origin{Founded: 10, Epoch: 10}); err != nil {
+		t.Fatal(err)
+	}
+	for want, d := range map[string]*Directory{"c1 c2 c3": open("keys", "c1"), "c2 c3": open("keys", "c2"), "drill": open("keys", "drill"), "c1": open("others", "c1")} {
+		if got := strings.Join(d.Addresses(), " "); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	restored := Origin{Founded: 10, Epoch: 20, Presumed: true}
+	if err := open("others", "c1").Check([]string{"c1"}, restored); err != nil {
+		t.Errorf("by the note of another pool: %v", err)
+	}
+	if open("keys", "drill").Check([]string{"drill"}, restored) == nil {
+		t.Error("it has forgotten whom a restore leaves out")
 	}
 }

@@ -60,6 +60,7 @@ type Config struct {
 
 // A Note is what a member keeps of its group outside its folder.
 type Note struct {
+	Group uint64
 	// Members are addresses, by name.
 	Members map[string]string
 	// RestoredAt is as in [Roster].

@@ -84,10 +84,10 @@ func (n *Node) mayJoin(p *peer) bool {
 // whyShunned says why the member's note shows that a peer's group is not the pool, if it does.
 func (n *Node) whyShunned(p *peer) string {
 	switch roster := p.hello.Roster; {
-	case p.group == 0 || p.group == n.state.Group:
+	case p.group == 0 || p.group == n.state.Group || p.group == n.cfg.Noted.Group:
 	case roster.RestoredAt < n.cfg.Noted.RestoredAt:
 		return "belongs to the pool as it was before a restore: to go back to that, delete members.toml here, and restart"
-	case roster.Presumed && roster.RestoredAt > n.cfg.Noted.RestoredAt && roster.lacks(n.cfg.Noted.Members) != "":
+	case roster.Presumed && roster.lacks(n.cfg.Noted.Members) != "":
 		return "belongs to a restored copy without " + roster.lacks(n.cfg.Noted.Members) + ": if that is the pool, delete members.toml here, and restart"
 	}
 	return ""

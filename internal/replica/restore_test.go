@@ -77,3 +77,15 @@ func TestSalvageFromADiskThatHasBecomeReadOnly(t *testing.T) {
 	g.start(m)
 	g.converge()
 }
+
+// Release 0.4.0 drops the time of a restore from the rosters that it stores.
+func TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatHasForgottenItsRestore(t *testing.T) {
+	g := startGroup(t, 3)
+	m := g.members[0]
+	n := m.host().node
+	n.locked(func() { m.cfg.Noted = Note{Group: n.state.Group, RestoredAt: 1} })
+	g.stop(m)
+	m.cfg.Dir = t.TempDir()
+	g.start(m)
+	g.converge()
+}
