@@ -36,7 +36,7 @@ func (c *Coordinator) DoTask(r *http.Request, task *keeper.Task) ([]keeper.Outco
 	if err := c.roster().Check(task); err != nil {
 		return nil, err
 	}
-	return c.keeper(r.Context()).Do(task), nil
+	return c.keeper(c.objects.Unhurried(r.Context())).Do(task), nil
 }
 
 func (c *Coordinator) roster() keeper.Roster {

@@ -40,7 +40,8 @@ func (p *Pace) Do(ctx context.Context, usual time.Duration, transfer func(contex
 	began, doublings := time.Now(), p.doublings
 	p.mu.Unlock()
 
-	tooSlow := transfer(context.WithValue(ctx, doublingsKey{}, doublings))
+	least, _ := ctx.Value(doublingsKey{}).(int)
+	tooSlow := transfer(context.WithValue(ctx, doublingsKey{}, max(doublings, least)))
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -51,6 +52,14 @@ func (p *Pace) Do(ctx context.Context, usual time.Duration, transfer func(contex
 		}
 		p.doublings = max(p.doublings, min(doublings, mostDoublings))
 	}
+}
+
+// Unhurried is for a caller that has a limit of its own. A bucket has no other copy to try, so a second limit would only end the work sooner.
+func (s *Store) Unhurried(ctx context.Context) context.Context {
+	if s.Bucket == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, doublingsKey{}, mostDoublings)
 }
 
 // paced is for a transfer that somebody waits for. They should soon hear of a store that does not answer at all.

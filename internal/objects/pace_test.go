@@ -71,6 +71,16 @@ func TestTransfersThatShareASlowLinkComeToAnEnd(t *testing.T) {
 	}
 }
 
+func TestAKeepersReadsFromABucketHaveOnlyItsTasksLimit(t *testing.T) {
+	s := &Store{Config: Config{Bucket: new(Bucket)}}
+	_ = s.paced(s.Unhurried(t.Context()), 0, func(ctx context.Context) error {
+		if got := patienceIn(ctx, 0); got < 10*time.Minute {
+			t.Errorf("a read has %v", got)
+		}
+		return nil
+	})
+}
+
 func TestARestoreOutwaitsASlowBucket(t *testing.T) {
 	t.Parallel()
 	bucket, data := startMockBucket(t), []byte("depths")
