@@ -58,7 +58,7 @@ type Job struct {
 	FailedShard *uint64 `json:"failed_shard,omitempty"`
 	Failure     string  `json:"failure,omitempty"`
 	Log         string  `json:"log,omitempty"`
-	// WorkKept says that the job failed for lack of time, of room or of sound machines, and goes on if it is resumed.
+	// WorkKept says that the job failed for lack of time or of sound machines, and goes on if it is resumed.
 	WorkKept bool     `json:"work_kept,omitempty"`
 	Dispute  *Dispute `json:"dispute,omitempty"`
 

@@ -14,19 +14,20 @@ A sweep of maps that are mostly zero is the worst case. Paused jobs keep their r
 **`concat` outputs.** No contract shows their size, and to book their limit would refuse ordinary sweeps. `submit` already tried some shards of such a job, and now tells the pool their mean. Without that the pool books one row from each shard.
 To scale up a running job's stored bytes was considered, and dropped: they include its sums, so a sweep would book its limit many times over, and shut every upload out.
 
+**Still open.** A job with many rows from each shard is booked too low if its shards are too slow to try, or a script submits it and says nothing. The pool cannot know without running it. `TestKnownBug_accepted_jobs_lack_room` shows it.
+
 **Test.** `TestUnfinishedJobsKeepTheRoomForTheirResults`, `TestRoomIsKeptForOneRowFromEachShard` and `TestRoomIsKeptForTheRowsThatTheSubmitterExpects`. The script now has 3 jobs sealed and 13 refused.
 
 The script of reclaiming-fills-disk relied on this bug: it submits twelve jobs with 30 MB of results each to disks of 320 MiB. With 300 shards a job in place of 1,000, it pauses them at the same point, still fails on 0.4.0, and passes now.
 
-## Rows that nobody announced
+## Three tries at booking in mid-job
 
-A job with many rows from each shard was still booked too low if its shards were too slow to try, or a script said nothing. The pool cannot know without running it, so no check at submission can be right.
+Each had the leader take the size of decided blocks, and book more room or fail the job. Sixteen jobs of 16 MB on disks of 256 MiB were the trial.
 
-**Fix** (`coordinator/booking.go`). The leader takes the size of each decided block, less the most that its other outputs can have. From 16 samples on it scales them up to the whole job, but lets the largest stand only for itself. If that is over a quarter more than was booked, it logs a new booking, or fails the job for the reason that would have refused it.
-A job that has its room is not judged again when another program takes the disk. A job that is over an eighth done keeps its work.
+| Try | What came of it |
+|---|---|
+| Scale the first 16 blocks up, and fail a job that does not fit (6e32be04) | The trial passed, but a tester, a model, failed sound jobs with it. One of 4.8 MB whose first shards write most failed on empty disks. Another failed when a coordinator restarted beside a full one. It also ignored the quota: 40 MB stored 342. It was undone. |
+| Fail a job only for what it has written | All sixteen grew together and stopped at a quarter. None was sealed. |
+| Let a guess only hold a job back behind others, and check the quota | The tester's small job and quota passed. With 500 shards a job, the fourth sealed job then filled the disks, since small values are in the log and the store three times over. It still failed jobs on one look at the disks. |
 
-On disks of 256 MiB two more things filled them. The applied log kept 128 MiB, four times the reserve, and now keeps less on a disk under 4 GiB that runs short (`replica/flush.go`). And a sealed result takes no room in the store until that is flushed, which a new booking now allows for.
-
-**Cost.** Such a job fails where it waited, and loses up to an eighth of its work. A large value counts by its voter's word, so on nearly full disks one who overstates it can fail a job. A booking is never lowered. On small disks a coordinator that was away needs a snapshot sooner.
-
-**Test.** Those in `coordinator/booking_test.go`, of which three fail without the fix, and `TestTheLogKeepsLessOfASmallDiskThatRunsShort`. They replace a test that wanted a refusal at submission. `bugs/fixed/accepted-jobs-lack-room.py` runs it on real processes.
+One part stayed. The applied log kept 128 MiB, four times the reserve of such a disk, and so stopped the pool by itself. It now keeps less on a disk under 4 GiB that runs short, where a coordinator that was away then needs a snapshot sooner. `TestTheLogKeepsLessOfASmallDiskThatRunsShort` fails without that.

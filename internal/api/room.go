@@ -12,6 +12,9 @@ import (
 
 const theResult = "the job's result"
 
+// passingBytes bounds the second copies that results have in the log, and in the store until that is compacted.
+const passingBytes = 256 << 20
+
 // arrivals has, by analyst, the room of the jobs that have been let in, and are not in the ledger yet.
 type arrivals struct {
 	mu    sync.Mutex
@@ -60,7 +63,7 @@ func (s *server) findRoom(l *ledger.Ledger, analyst, what string, bytes uint64) 
 	for _, arriving := range s.arrivals.bytes {
 		all += arriving
 	}
-	all, own = ledger.KeptFree(all), own+s.arrivals.bytes[analyst]
+	all, own = all+min(all, passingBytes), own+s.arrivals.bytes[analyst]
 	health := s.node.Health()
 	room, stored, quota := health.RoomBytes-min(all, health.RoomBytes), l.StoredBytes()[analyst], ledger.QuotaOf(l.Account(analyst))
 	switch {

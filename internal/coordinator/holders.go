@@ -166,9 +166,6 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 	v.vote.ValueLater, v.vote.Awaited = false, false // for when it is cast again, with the value
 	h.values, h.bytes, all.copies[at] = append(h.values, v), h.bytes+vote.ValueBytes, append(all.copies[at], v)
 	r.fetching.inflow.shards += v.span().Size()
-	if s := r.sealerOf[vote.Job]; s != nil && len(all.copies[at]) == 1 {
-		s.noteValues(v.span().Size(), vote.ValueBytes, v.span())
-	}
 	r.schedule(v)
 }
 

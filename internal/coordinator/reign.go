@@ -77,7 +77,6 @@ func (r *reign) tick() {
 	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
-	r.reviewBookings(now)
 	r.reviewHealth(now)
 	r.reviewHolders(now)
 	r.fetchDue(now)

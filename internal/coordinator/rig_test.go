@@ -63,10 +63,6 @@ func (r *rig) Status() replica.Status { return replica.Status{Term: r.term} }
 
 // newRig returns a pool with a job whose shards each write a row of columns f64 sums.
 func newRig(t *testing.T, shards uint64, columns uint32, changes ...func(*ledger.Rules)) *rig {
-	return newRigOf(t, shards, contract.Output{Name: "sums", Type: contract.F64, Length: columns, Reduce: contract.Sum}, changes...)
-}
-
-func newRigOf(t *testing.T, shards uint64, output contract.Output, changes ...func(*ledger.Rules)) *rig {
 	rules := ledger.DefaultRules()
 	for _, change := range changes {
 		change(&rules)
@@ -86,7 +82,7 @@ func newRigOf(t *testing.T, shards uint64, output contract.Output, changes ...fu
 	kernel, invitation := contract.HashOf(nil), contract.HashOf(testInvitation)
 	r.contract = &contract.Contract{
 		Kernel: kernel, Seed: "1", Shards: shards, MemoryBytes: 1 << 20,
-		Outputs: []contract.Output{output},
+		Outputs: []contract.Output{{Name: "sums", Type: contract.F64, Length: columns, Reduce: contract.Sum}},
 	}
 	r.do(&schema.Command{Op: &schema.Command_PutInvitation{
 		PutInvitation: &schema.Invitation{Hash: invitation[:], Owner: "volunteer", OwnerEach: true, MaxUses: 100},

@@ -92,7 +92,6 @@ type rooms struct {
 	Storage
 	overQuota      map[string]bool
 	due, quotasDue time.Duration
-	unflushed      unflushed
 }
 
 func (r *reign) reviewRoom(now time.Duration) {

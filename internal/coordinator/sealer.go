@@ -56,7 +56,6 @@ type sealer struct {
 	// rootBytes bounds its value, during a step that adds all of that up.
 	rootBytes int
 	vetting   vetting
-	concats   concats
 
 	// The job runs only blocks that start before runsTo.
 	room   room
@@ -156,7 +155,6 @@ func (r *sealing) step(s *sealer, product keeper.Product, plans []ledger.Plan, p
 	return r.newChore(s.job, product, keeper.Stored(plans), func(agreed []keeper.Agreed) {
 		s.underWay--
 		if s.job.Running() { // otherwise its values may have gone with it
-			s.noteSums(product, plans, agreed)
 			propose(agreed)
 			r.mend(s, overturns, plans, agreed)
 		}

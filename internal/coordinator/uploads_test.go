@@ -54,12 +54,8 @@ func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
 	if shards > 1000 && testing.Short() {
 		t.Skip("it folds hundreds of megabytes on one goroutine")
 	}
-	return mapsRigOn(newRig(t, shards, mapColumns), sessions...)
-}
-
-func mapsRigOn(r *rig, sessions ...uint64) *mapsRig {
 	m := &mapsRig{
-		rig: r, shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
+		rig: newRig(t, shards, mapColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
 		held: map[uint64]map[wire.BlockKey]*keptAnswer{}, later: map[uint64][]*wire.Lease{},
 		lies: func(uint64, uint64) bool { return false }, delays: func(*wire.Lease) bool { return false },
 	}

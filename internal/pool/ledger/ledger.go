@@ -251,8 +251,6 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.trim(op.Trim)
 	case *schema.Command_Rescue:
 		return l.rescue(op.Rescue)
-	case *schema.Command_Booking:
-		return l.withJob(op.Booking.Job, func(j *Job) error { return l.rebook(j, op.Booking.ConcatBytes) })
 	case *schema.Command_AddBlob:
 		return l.addBlob(command.Actor, op.AddBlob)
 	case *schema.Command_Sweep:

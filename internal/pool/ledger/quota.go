@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // DefaultQuotaBytes holds two of the largest inputs, and some thousands of the largest results.
@@ -58,24 +57,6 @@ func (book *jobBook) BookedBytes(analyst string) (all, own uint64) {
 		}
 	}
 	return all, own
-}
-
-// passingBytes bounds the second copies that results have in the log, and in the store until that is compacted.
-const passingBytes = 256 << 20
-
-// KeptFree returns how much of the disks is kept for so many booked bytes.
-func KeptFree(booked uint64) uint64 { return booked + min(booked, passingBytes) }
-
-// ResultBytes returns the room that is booked for an open job's result.
-func (j *Job) ResultBytes() uint64 { return j.resultBytes }
-
-func (book *jobBook) rebook(j *Job, concatBytes float64) error {
-	if !j.Running() {
-		return ErrStale
-	}
-	j.record.Order.ConcatBytes, j.resultBytes = concatBytes, reduce.RoomFor(j.contract, concatBytes)
-	book.saveJob(j)
-	return nil
 }
 
 // OverQuota says of each analyst whether they store more than they may.

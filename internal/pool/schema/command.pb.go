@@ -48,7 +48,6 @@ type Command struct {
 	//	*Command_AddPack
 	//	*Command_Trim
 	//	*Command_Rescue
-	//	*Command_Booking
 	//	*Command_Submit
 	//	*Command_Configure
 	//	*Command_Cancel
@@ -280,15 +279,6 @@ func (x *Command) GetRescue() *Rescue {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Rescue); ok {
 			return x.Rescue
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetBooking() *Booking {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Booking); ok {
-			return x.Booking
 		}
 	}
 	return nil
@@ -628,10 +618,6 @@ type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,170,opt,name=rescue,proto3,oneof"`
 }
 
-type Command_Booking struct {
-	Booking *Booking `protobuf:"bytes,171,opt,name=booking,proto3,oneof"`
-}
-
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,12,opt,name=submit,proto3,oneof"`
 }
@@ -794,8 +780,6 @@ func (*Command_AddPack) isCommand_Op() {}
 func (*Command_Trim) isCommand_Op() {}
 
 func (*Command_Rescue) isCommand_Op() {}
-
-func (*Command_Booking) isCommand_Op() {}
 
 func (*Command_Submit) isCommand_Op() {}
 
@@ -2775,64 +2759,11 @@ func (x *Rescue) GetJobs() []uint64 {
 	return nil
 }
 
-// Replaces the concat_bytes of a running job's order with what its shards have shown.
-type Booking struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	ConcatBytes   float64                `protobuf:"fixed64,2,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Booking) Reset() {
-	*x = Booking{}
-	mi := &file_command_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Booking) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Booking) ProtoMessage() {}
-
-func (x *Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Booking.ProtoReflect.Descriptor instead.
-func (*Booking) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *Booking) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Booking) GetConcatBytes() float64 {
-	if x != nil {
-		return x.ConcatBytes
-	}
-	return 0
-}
-
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb1\x10\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfa\x0f\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2853,8 +2784,7 @@ const file_command_proto_rawDesc = "" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
 	"\badd_pack\x18< \x01(\v2\x15.tidepool.schema.PackH\x00R\aaddPack\x12+\n" +
 	"\x04trim\x18x \x01(\v2\x15.tidepool.schema.TrimH\x00R\x04trim\x122\n" +
-	"\x06rescue\x18\xaa\x01 \x01(\v2\x17.tidepool.schema.RescueH\x00R\x06rescue\x125\n" +
-	"\abooking\x18\xab\x01 \x01(\v2\x18.tidepool.schema.BookingH\x00R\abooking\x121\n" +
+	"\x06rescue\x18\xaa\x01 \x01(\v2\x17.tidepool.schema.RescueH\x00R\x06rescue\x121\n" +
 	"\x06submit\x18\f \x01(\v2\x17.tidepool.schema.SubmitH\x00R\x06submit\x12:\n" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
@@ -3033,10 +2963,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06Rescue\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12+\n" +
 	"\x05found\x18\x02 \x01(\v2\x15.tidepool.schema.PackR\x05found\x12\x12\n" +
-	"\x04jobs\x18\x03 \x03(\x06R\x04jobs\">\n" +
-	"\aBooking\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12!\n" +
-	"\fconcat_bytes\x18\x02 \x01(\x01R\vconcatBytesB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x04jobs\x18\x03 \x03(\x06R\x04jobsB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -3050,7 +2977,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Origin)(nil),      // 1: tidepool.schema.Origin
@@ -3081,18 +3008,17 @@ var file_command_proto_goTypes = []any{
 	(*Found)(nil),       // 26: tidepool.schema.Found
 	(*Trim)(nil),        // 27: tidepool.schema.Trim
 	(*Rescue)(nil),      // 28: tidepool.schema.Rescue
-	(*Booking)(nil),     // 29: tidepool.schema.Booking
-	(*KeeperFault)(nil), // 30: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 31: tidepool.schema.Blob
-	(*Pack)(nil),        // 32: tidepool.schema.Pack
-	(*Account)(nil),     // 33: tidepool.schema.Account
-	(*Invitation)(nil),  // 34: tidepool.schema.Invitation
-	(*Failure)(nil),     // 35: tidepool.schema.Failure
-	(*Object)(nil),      // 36: tidepool.schema.Object
-	(*Subtree)(nil),     // 37: tidepool.schema.Subtree
-	(*Result)(nil),      // 38: tidepool.schema.Result
-	(*Order)(nil),       // 39: tidepool.schema.Order
-	(*Settings)(nil),    // 40: tidepool.schema.Settings
+	(*KeeperFault)(nil), // 29: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 30: tidepool.schema.Blob
+	(*Pack)(nil),        // 31: tidepool.schema.Pack
+	(*Account)(nil),     // 32: tidepool.schema.Account
+	(*Invitation)(nil),  // 33: tidepool.schema.Invitation
+	(*Failure)(nil),     // 34: tidepool.schema.Failure
+	(*Object)(nil),      // 35: tidepool.schema.Object
+	(*Subtree)(nil),     // 36: tidepool.schema.Subtree
+	(*Result)(nil),      // 37: tidepool.schema.Result
+	(*Order)(nil),       // 38: tidepool.schema.Order
+	(*Settings)(nil),    // 39: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -3104,53 +3030,52 @@ var file_command_proto_depIdxs = []int32{
 	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	30, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	29, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	31, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	32, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	30, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	31, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
 	27, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
 	28, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	29, // 16: tidepool.schema.Command.booking:type_name -> tidepool.schema.Booking
-	16, // 17: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	17, // 18: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	18, // 19: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	19, // 20: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	33, // 21: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	34, // 22: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	20, // 23: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	21, // 24: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	23, // 25: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	22, // 26: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	26, // 27: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	25, // 28: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	3,  // 29: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	35, // 30: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 31: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	36, // 32: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	36, // 33: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 34: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 35: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 36: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 37: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	37, // 38: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 39: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	37, // 40: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	38, // 41: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 42: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 43: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	35, // 44: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	39, // 45: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	40, // 46: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	40, // 47: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	33, // 48: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	32, // 49: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	32, // 50: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	16, // 16: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	17, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	18, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	19, // 19: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	32, // 20: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	33, // 21: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	20, // 22: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	21, // 23: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	23, // 24: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	22, // 25: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	26, // 26: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	25, // 27: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	3,  // 28: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	34, // 29: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 30: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	35, // 31: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	35, // 32: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 33: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 34: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 35: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 36: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	36, // 37: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 38: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	36, // 39: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	37, // 40: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 41: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 42: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	34, // 43: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	38, // 44: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	39, // 45: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	39, // 46: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	32, // 47: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	31, // 48: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	31, // 49: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3176,7 +3101,6 @@ func file_command_proto_init() {
 		(*Command_AddPack)(nil),
 		(*Command_Trim)(nil),
 		(*Command_Rescue)(nil),
-		(*Command_Booking)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Cancel)(nil),
@@ -3214,7 +3138,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
