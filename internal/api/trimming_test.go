@@ -16,7 +16,9 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -141,4 +143,30 @@ func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing
 	})
 	must(0, errors.Join(p.analyst.Delete(t.Context(), jobs[0]), p.analyst.Delete(t.Context(), jobs[1])))
 	must(0, p.operator.Backup(t.Context(), io.Discard)) // which lacks nothing
+}
+
+// A pool that is restored from an older data folder knows only the first copy.
+func TestAFileThatIsUploadedAgainKeepsItsFirstCopyInABucket(t *testing.T) {
+	p, bucket := startPoolWithABucket(t)
+	job := kernels.Job{Shards: 1, Input: noise(1000, 1)}
+	copies := func() (keys []string) {
+		for key, file := range bucket.Files() {
+			if file == string(job.Input) {
+				keys = append(keys, key)
+			}
+		}
+		return keys
+	}
+	p.analyst.finish(job)
+	first := copies()
+	pooltest.Eventually(t, "it was stored under a later stamp", func() bool {
+		p.analyst.send(http.MethodPut, "/blobs/"+contract.HashOf(job.Input).String(), string(job.Input))
+		return len(copies()) > 1
+	})
+	job.Shards = 2
+	must(0, p.analyst.Delete(t.Context(), p.analyst.finish(job).ID))
+	pooltest.Eventually(t, "one copy was left", func() bool { return len(copies()) == 1 })
+	if left := copies(); !slices.Equal(left, first) {
+		t.Errorf("the bucket has %v, and had %v", left, first)
+	}
 }

@@ -60,8 +60,19 @@ func (s Store) PutBlob(ctx context.Context, holder string, r io.Reader) (hash co
 		}
 	}
 	blob.Hash = hasher.Sum(hash[:0])
-	_, err = s.Node.Do(ctx, &schema.Command{Actor: holder, Origin: s.Origin, Op: &schema.Command_AddBlob{AddBlob: blob}})
-	return hash, blob.Size, err
+	return hash, blob.Size, s.addBlob(ctx, holder, blob)
+}
+
+// addBlob leaves a file that is sound in a bucket where it is, since a pool on earlier copies of its disks knows no other place.
+func (s Store) addBlob(ctx context.Context, holder string, blob *schema.Blob) error {
+	err := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		blob.KeepsCopy = s.Node.Objects().Bucket != nil && l.RulesVersion() >= 4 && s.Held(l, holder, contract.Hash(blob.Hash)) != nil
+		return nil
+	})
+	if err == nil {
+		_, err = s.Node.Do(ctx, &schema.Command{Actor: holder, Origin: s.Origin, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	}
+	return err
 }
 
 // readChunk is not ReadFull, which cannot tell a short last chunk from a body that was cut off.

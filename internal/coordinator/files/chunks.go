@@ -159,8 +159,7 @@ func (s Store) JoinBlob(ctx context.Context, analyst string, hash contract.Hash,
 	for _, place := range places {
 		blob.Extents = ledger.AppendToExtents(blob.Extents, place)
 	}
-	_, err = s.Node.Do(ctx, &schema.Command{Actor: analyst, Origin: s.Origin, Op: &schema.Command_AddBlob{AddBlob: blob}})
-	return blob.Size, err
+	return blob.Size, s.addBlob(ctx, analyst, blob)
 }
 
 func (s Store) openPlaces(ctx context.Context, places []ledger.Place) *io.SectionReader {

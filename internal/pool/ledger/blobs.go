@@ -70,7 +70,7 @@ func (book *fileBook) addBlob(holder string, added *schema.Blob) error {
 	}
 	if !slices.Contains(blob.Holders, holder) {
 		blob.Holders = append(blob.Holders, holder)
-	} else if len(blob.Extents) > 0 && len(added.Extents) > 0 {
+	} else if len(blob.Extents) > 0 && len(added.Extents) > 0 && !added.KeepsCopy {
 		blob.Extents = added.Extents // a holder is asked for it again if its packs are lost
 	}
 	if book.RulesVersion() >= 3 && !slices.Contains(blob.AwaitedBy, holder) {

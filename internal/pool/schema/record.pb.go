@@ -1305,7 +1305,9 @@ type Blob struct {
 	// Its chunks, in order, if it has no upload.
 	Extents []*Extent `protobuf:"bytes,30,rep,name=extents,proto3" json:"extents,omitempty"`
 	// The holders who have uploaded it, and have yet to submit a job with it.
-	AwaitedBy     []string `protobuf:"bytes,60,rep,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
+	AwaitedBy []string `protobuf:"bytes,60,rep,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
+	// Only in a command: the copy that the ledger has is to stay.
+	KeepsCopy     bool `protobuf:"varint,170,opt,name=keeps_copy,json=keepsCopy,proto3" json:"keeps_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1389,13 @@ func (x *Blob) GetAwaitedBy() []string {
 		return x.AwaitedBy
 	}
 	return nil
+}
+
+func (x *Blob) GetKeepsCopy() bool {
+	if x != nil {
+		return x.KeepsCopy
+	}
+	return false
 }
 
 // Chunks that an analyst uploaded together, joined in one object.
@@ -3467,7 +3476,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xd3\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xf3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -3477,7 +3486,9 @@ const file_record_proto_rawDesc = "" +
 	"idleSweeps\x121\n" +
 	"\aextents\x18\x1e \x03(\v2\x17.tidepool.schema.ExtentR\aextents\x12\x1d\n" +
 	"\n" +
-	"awaited_by\x18< \x03(\tR\tawaitedBy\"\xb0\x01\n" +
+	"awaited_by\x18< \x03(\tR\tawaitedBy\x12\x1e\n" +
+	"\n" +
+	"keeps_copy\x18\xaa\x01 \x01(\bR\tkeepsCopy\"\xb0\x01\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x14\n" +

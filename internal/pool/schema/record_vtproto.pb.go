@@ -336,6 +336,7 @@ func (m *Blob) CloneVT() *Blob {
 	r.Size = m.Size
 	r.Upload = m.Upload
 	r.IdleSweeps = m.IdleSweeps
+	r.KeepsCopy = m.KeepsCopy
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1942,6 +1943,18 @@ func (m *Blob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsCopy {
+		i--
+		if m.KeepsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.AwaitedBy) > 0 {
 		for iNdEx := len(m.AwaitedBy) - 1; iNdEx >= 0; iNdEx-- {
@@ -4261,6 +4274,9 @@ func (m *Blob) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeepsCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7688,6 +7704,26 @@ func (m *Blob) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AwaitedBy = append(m.AwaitedBy, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15072,6 +15108,26 @@ func (m *Blob) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AwaitedBy = append(m.AwaitedBy, stringValue)
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
