@@ -20,7 +20,7 @@ An upload that begins just after a deletion may have to send again what is trimm
 The same tester showed that the fix [lost data there](bug-trim-strands-restored-folder.md). A pool that was restored from a data folder older than the deletion looked for the old pack, which had left the bucket. Without a bucket, an older folder has its own copy.
 
 **Fix** (`objects/forward.go`, `files/rescue.go`). Before a trim is logged, the leader leaves an empty file in the bucket whose name leads from the old pack to the new. A leader that lacks objects follows those names, finds its chunks by their hashes, and moves each job and file that is whole again to a new pack. The others, which the later state had deleted, stay lost.
-The old pack is deleted only once the floor's mark has passed the new one. So an earlier state always sees that it must [delete nothing](bug-rollback-empties-the-bucket.md). A name is deleted once it leads nowhere.
+The old pack is deleted only once the floor's mark has passed the new one. So an earlier state always sees that it must [delete nothing](bug-rollback-empties-the-bucket.md). A name is deleted once it leads nowhere. During a move, a leader that lacks the bucket trims nothing once it has heard that another coordinator has it.
 
 Three other ways were weighed, and not built. A pack for each chunk or file would make 100,000 to 400,000 objects and log entries of 100 GB, and would not mend the packs that are stored. To wait until every coordinator has the new pack does not cover earlier copies. To blank chunks in place breaks the pack's hash.
 

@@ -2,6 +2,7 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -32,6 +33,9 @@ func forwardsAmong(keys []string) (forwards []forward) {
 
 // PutSuccessor is [Store.Put] for an object that is to take the place of another.
 func (s *Store) PutSuccessor(ctx context.Context, former, name Name, data []byte) error {
+	if s.Bucket == nil && slices.ContainsFunc(s.Group().Members, s.hadBucket) {
+		return errors.New("that waits until the leader has the others' bucket, where it must leave a forward")
+	}
 	if err := s.Put(ctx, name, data); err != nil || s.Bucket == nil {
 		return err
 	}
@@ -40,6 +44,12 @@ func (s *Store) PutSuccessor(ctx context.Context, former, name Name, data []byte
 	defer c.mu.Unlock()
 	c.forwards = append(c.forwards, f)
 	return s.Bucket.put(ctx, s.Bucket.folder()+f.String(), nil)
+}
+
+func (s *Store) hadBucket(member Member) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.buckets[member.Name] != ""
 }
 
 // exceptJustReplaced keeps an object until the floor's mark has passed its successor. An earlier state would delete that one otherwise.

@@ -55,3 +55,11 @@ func FuzzForwardsAmong(f *testing.F) {
 		}
 	})
 }
+
+func TestALeaderThatLacksTheOthersBucketReplacesNothing(t *testing.T) {
+	leader := startHoldersOf(t, nil, startMockBucket(t).config("pool"), nil)[0]
+	eventually(t, "it heard of the bucket", func() bool { return len(leader.Reports()) == 3 })
+	if leader.PutSuccessor(t.Context(), NameOf(1, []byte("depths")), NameOf(2, []byte("dep")), []byte("dep")) == nil {
+		t.Error("it has replaced an object, and left no forward")
+	}
+}
