@@ -58,7 +58,7 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 				span := uint64(pack(spanOf(b)))
 				part.SpanSteps, next = append(part.SpanSteps, span-next), span
 				part.Fingerprints = append(part.Fingerprints, winnerOf(b).Hash[:fingerprintBytes]...)
-				part.Backers = append(book.appendBackers(part.Backers, j, b, r.Since), 0)
+				part.Backers = append(book.appendBackers(part.Backers, b, r.Since), 0)
 			}
 		}
 	}
@@ -75,11 +75,11 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 	book.dropVotes(j) // the search finds again whatever a catch has reopened meanwhile
 }
 
-// appendBackers adds the workers that a block's answer rested on at a log index. In a job that asked for vouched votes, only those matter.
-func (book *workerBook) appendBackers(ids []uint32, j *Job, b *block, index uint64) []uint32 {
+// appendBackers adds the workers that a block's answer rested on at a log index.
+func (book *workerBook) appendBackers(ids []uint32, b *block, index uint64) []uint32 {
 	for _, v := range b.Votes {
 		w := book.voter(v)
-		if isRight(b, v) && (book.stands(v) || w.voidThrough() >= index) && (!j.record.Order.Vouched || v.Vouched || w.Vouched()) {
+		if isRight(b, v) && (book.stands(v) || w.voidThrough() >= index) {
 			ids = append(ids, v.Worker)
 		}
 	}
