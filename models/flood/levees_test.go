@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -55,7 +56,6 @@ func TestNoInflowFallsOnOrBehindAScenariosLevee(t *testing.T) {
 	t.Parallel()
 	for name, inflow := range map[string]string{
 		"a stretch that ends in its cell": `{ edge = "west", from = 70, to = 128 }`,
-		"a stretch that reaches past it":  `{ edge = "west", from = 70, to = 160 }`,
 		"a point at its foot":             `{ point = [55, 122] }`,
 	} {
 		s := load(t, madeUp(30, 20, 10, stream, "behind,155,145,RES,0,1,0\n", westToEast+"inflow = "+inflow+`
@@ -92,7 +92,7 @@ func TestACulvertThatEndsOnItsRoadIsRefused(t *testing.T) {
 		return stream(x, y)
 	}, "above,105,105,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
 culvert = [{ width = 3, height = 2, ends = [[145, 105], [159, 105]] }]`)
-	if _, err := study.Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), "culvert 1: end 2 is in a cell of the bank") || !strings.Contains(err.Error(), "(165, 105)") {
+	if _, err := study.Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), "culvert 1: end 2 is in a cell of the bank") || !strings.Contains(err.Error(), "(175, 105)") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -100,11 +100,11 @@ culvert = [{ width = 3, height = 2, ends = [[145, 105], [159, 105]] }]`)
 func TestALeveeOfPointsIsTightOrRefused(t *testing.T) {
 	t.Parallel()
 	draw := rand.New(rand.NewPCG(3, 4))
-	for range 60 {
+	for round := range 60 {
 		step, slope := 5+13*draw.Float64(), 0.15*draw.Float64()
 		points := "x,y\n"
 		for x := 1.0; x < 300; x += step {
-			points += fmt.Sprintf("%v,%v\n", x, 125+slope*x)
+			points += strings.Repeat(fmt.Sprintf("%v,%v\n", x, 125+slope*x), 1+round%2)
 		}
 		site := madeUp(30, 20, 10, stream, "behind,155,195,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
 scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).Append("wall.csv", points)
@@ -163,5 +163,38 @@ reach = [{ name = "dike", ends = [[350, 70], [350, 130]], fragility = [[8.5, 0],
 scenario = [{ name = "ring", levee = [{ line = [[390, 130], [510, 130], [510, 250], [390, 250], [390, 130]], crest = 16 }] }]`), nil)
 	if depths := s.Scenarios[1].Site.SolveEvent(sim.Event{Size: 400, Strengths: []float64{8.6}}).Depths(); depths[1] > 0 || !(depths[2] > 0) {
 		t.Errorf("%v m of water inside the ring, and %v m outside", depths[1], depths[2])
+	}
+}
+
+func TestWhatALeveeOrARoadLeavesUnclearIsRefused(t *testing.T) {
+	t.Parallel()
+	const house, inflow = "a,5,5,RES,0,1,0\n", "inflow = { edge = 'west', from = 90, to = 110 }\n"
+	wideRoad := func(x, y float64) float64 { return max(stream(x, y), 12.5-max(math.Abs(x-30)-3, 0)/3) }
+	for want, site := range map[string]brook.Site{
+		"would enter behind that bank": madeUp(30, 20, 10, stream, house, westToEast+`inflow = { edge = "west", from = 70, to = 160 }
+scenario = [{ name = "wall", levee = [{ line = [[1, 129], [299, 129]], crest = 20 }] }]`),
+		"end 1 is in a cell of the bank": madeUp(56, 200, 1, wideRoad, house, westToEast+inflow+`culvert = [{ width = 3, height = 2, ends = [[24.5, 100.5], [35.5, 100.5]] }]`),
+		"end 2 is in a cell of the bank": madeUp(30, 20, 10, stream, house, westToEast+inflow+`[[scenario]]
+name = "road"
+levee = [{ line = [[152, 1], [152, 199]], crest = 13 }]
+culvert = [{ width = 3, height = 2, ends = [[145, 104], [157, 109]] }]`),
+	} {
+		if _, err := study.Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestABlockInsideALowRingFloodsWhenThatIsTopped(t *testing.T) {
+	t.Parallel()
+	site := madeUp(30, 20, 10, func(x, y float64) float64 {
+		if x > 120 && x < 190 && y > 130 && y < 160 {
+			return 20
+		}
+		return stream(x, y)
+	}, "block,155,145,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "ring", levee = [{ line = [[115, 125], [195, 125], [195, 165], [115, 165], [115, 125]], raise = 0.1 }] }]`)
+	if depth := load(t, site, func(f *study.File) { f.Terrain.Blocks = new(true) }).Scenarios[1].Site.Solve(300).Depths()[1]; !(depth > 0) {
+		t.Error("it stays dry")
 	}
 }

@@ -112,13 +112,18 @@ func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert
 	return c, nil
 }
 
-// cellBeyond returns the next cell on the way from one through another, or that other at the terrain's edge.
-func (l *loader) cellBeyond(from, through int) int {
-	a, b := l.centreOf(from), l.centreOf(through)
-	if cell, inside := l.cellAt(l.beyond([]float64{a.x, a.y}, []float64{b.x, b.y}, 1)); inside {
-		return cell
+// footBeyond follows the way from one cell through another for as long as it does not rise, and no further than a road's side reaches.
+func (l *loader) footBeyond(from, through int, bed []float64) int {
+	const widestSide = 20 // metres
+	a, b, foot := l.centreOf(from), l.centreOf(through), through
+	for cells := 1.0; cells <= max(widestSide/l.baseline.Site.River.Terrain.CellSize, 1); cells++ {
+		next, inside := l.cellAt(l.beyond([]float64{a.x, a.y}, []float64{b.x, b.y}, cells))
+		if !inside || bed[next] > bed[foot] {
+			break
+		}
+		foot = next
 	}
-	return through
+	return foot
 }
 
 // checkEndsAreInTheBed refuses an end on top of the bank that the culvert passes under, where no water would reach it.
@@ -126,7 +131,7 @@ func (l *loader) checkEndsAreInTheBed(middle hydro.Link, bed []float64) error {
 	ends := [2]int{middle.From, middle.To}
 	for i, end := range ends {
 		other := ends[1-i]
-		foot, otherSide := l.cellBeyond(other, end), min(bed[other], bed[l.cellBeyond(end, other)])
+		foot, otherSide := l.footBeyond(other, end, bed), bed[l.footBeyond(end, other, bed)]
 		if bed[end] > max(bed[foot], otherSide)+lowestRoad {
 			return fmt.Errorf("end %d is in a cell of the bank, %s above the ground beside it; move it out into the stream's bed, as to %s",
 				i+1, l.height(bed[end]-bed[foot]), l.Place(foot))

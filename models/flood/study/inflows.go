@@ -60,10 +60,10 @@ func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	switch {
 	case f.Point == nil:
 		cells, err := l.riverCells(f.stretch, bed)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			cells, err = l.betweenNewBanks(cells, bed)
 		}
-		if cells = l.betweenNewBanks(cells, bed); f.From == nil {
+		if err == nil && f.From == nil {
 			err = l.checkOneChannel(f.Edge, cells, bed)
 		}
 		return cells, err
@@ -77,21 +77,21 @@ func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	return nil, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
 }
 
-// betweenNewBanks returns those of an inflow's cells that a scenario has not raised or cut off from the river.
-// Each gets an equal share of the flow, which would otherwise fall on a new levee and behind it.
-func (l *loader) betweenNewBanks(cells []int, bed []float64) []int {
-	before := l.baseline.Site.River.Terrain.Bed
-	lowest := lowestOf(bed, cells)
+// betweenNewBanks leaves out the cells that a scenario has raised at the ends of an inflow's stretch, since each gets an equal share
+// of the flow. It refuses a stretch that they part: the terrain cannot say which side is the river.
+func (l *loader) betweenNewBanks(cells []int, bed []float64) ([]int, error) {
+	before, lowest := l.baseline.Site.River.Terrain.Bed, lowestOf(bed, cells)
 	isBank := func(cell int) bool { return bed[cell]-before[cell] > max(bed[lowest]-before[lowest], 0)+lowestLevee }
-	first := slices.Index(cells, lowest)
-	last := first
-	for first > 0 && !isBank(cells[first-1]) {
-		first--
+	for isBank(cells[0]) {
+		cells = cells[1:]
 	}
-	for last+1 < len(cells) && !isBank(cells[last+1]) {
-		last++
+	for isBank(cells[len(cells)-1]) {
+		cells = cells[:len(cells)-1]
 	}
-	return cells[first : last+1]
+	if bank := slices.IndexFunc(cells, isBank); bank >= 0 {
+		return nil, fmt.Errorf("the scenario raises %s, so part of the flow would enter behind that bank; keep from and to on the river's side of it", l.Place(cells[bank]))
+	}
+	return cells, nil
 }
 
 // checkOneChannel refuses a whole edge that is more than a river, since each of its cells gets an equal share of the flow.

@@ -29,7 +29,9 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 		if !ok {
 			return nil, t.Errorf(i, "the point is off the terrain, which covers %s", l.Frame.Extent())
 		}
-		cells, points[cell] = append(cells, cell), append(points[cell], p)
+		if !slices.Contains(points[cell], p) {
+			cells, points[cell] = append(cells, cell), append(points[cell], p)
+		}
 	}
 	return cells, cmp.Or(l.checkJoined(f.Cells, cells), l.checkNoCellIsSkipped(f.Cells, points))
 }

@@ -40,16 +40,17 @@ func (l *loader) besideLevees(site *sim.Site) {
 	land.Bed = l.built.land
 	for row, plot := range site.Plots {
 		at := point{l.Buildings[row].X, l.Buildings[row].Y}
-		cell, _ := l.cellAt(at)
+		home, _ := l.cellAt(at)
+		var cell int
 		switch {
-		case cell == plot.Cell:
-			cell = l.onOwnSide(at, cell)
+		case home == plot.Cell:
+			cell = l.onOwnSide(at, home)
 		case l.built.raises(plot.Cell) || l.built.part(at, l.centreOf(plot.Cell)): // a block, which is cut off from its nearest foot
-			cell = l.footAmong(&land, cell, func(foot int) bool { return !l.built.raises(foot) && !l.built.part(at, l.centreOf(foot)) })
+			cell = l.footAmong(&land, home, func(foot int) bool { return !l.built.raises(foot) && !l.built.part(at, l.centreOf(foot)) })
 		default:
 			continue
 		}
-		if cell != plot.Cell && land.Bed[cell] < hydro.Wall {
+		if cell != home { // or it has no other place, and its roof is always dry
 			site.Plots[row].Spot = site.River.Terrain.Middle(cell)
 		}
 	}
@@ -84,7 +85,9 @@ func (l *loader) clearOfLevees(ends [][]float64) [][]float64 {
 		for halves := range furthest + 1 {
 			at := l.beyond(ends[1-i], end, float64(halves)/2)
 			if cell, inside := l.cellAt(at); inside && !l.built.raises(cell) {
-				if halves > 0 && !l.built.part(l.beyond(ends[1-i], end, 1e-6), at) {
+				home, onTerrain := l.cellAt(point{end[0], end[1]})
+				staysInBed := onTerrain && l.built.land[cell] <= l.built.land[home]+lowestRoad
+				if halves > 0 && staysInBed && !l.built.part(l.beyond(ends[1-i], end, 1e-6), at) {
 					cleared[i] = []float64{at.x, at.y}
 				}
 				break

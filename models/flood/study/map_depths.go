@@ -199,17 +199,18 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 	return l.checkHoles(r, flood)
 }
 
-// checkMapMarkers refuses a marker that would count as deep water. A depth or a level that is real is about as common as those just beside it.
+// checkMapMarkers refuses a marker that would count as deep water. A depth or a level that is real is about as common as some value near it.
 func (l *loader) checkMapMarkers(metres []float64) error {
 	const few, farCommoner, beside = 8, 10, 0.05
 	for _, marker := range markers {
-		var at, near, others int
+		at, near, others, counts := 0, 0, 0, map[float64]int{}
 		for _, value := range metres {
 			switch value /= l.elevation.SI; {
 			case float32(value) == float32(marker):
 				at++
 			case math.Abs(value-marker) <= beside*marker:
-				near++
+				counts[value]++
+				near, others = max(near, counts[value]), others+1
 			case !math.IsNaN(value):
 				others++
 			}

@@ -216,7 +216,7 @@ func TestAnUndeclaredMarkerFloodsNoDryLand(t *testing.T) {
 		site["buildings.csv"] = "id,x,y,occtype,found_ht,val_struct,val_cont\n1,62,42,HOME,0,1000,0\n"
 		return site
 	}
-	for dry, unit := range map[float64]string{32767: "mm", 9999: "mm", 999: "cm", 255: "cm"} {
+	for dry, unit := range map[float64]string{32767: "mm", 9999: "mm", 999: "cm", 255: "cm", 99.9: "cm"} {
 		expectRefusal(t, withDry(unit, dry), fmt.Sprint("many of its cells are exactly ", dry))
 	}
 	load(t, withDry("cm", 0)) // ten of its cells have 99
