@@ -6,8 +6,11 @@
 
 **Cause.** Each cell of the stretch gets an equal share of the flow, and so did the crest, and any cell behind it.
 
-**Fix.** In a scenario the stretch ends, on each side of its lowest cell, at the first cell that was raised. An inflow at a point in a raised cell enters on its own side.
+**Fix.** Raised cells are left off the stretch's ends, and a stretch that they part is refused. An inflow at a point in a raised cell enters on its own side.
 
-**Cost.** None.
+**What failed.** The first fix kept the part with the lowest cell. Its tester found `inflow-moves-behind-levee`: a ditch behind the levee was lower than the river, and got all of it.
+That script now meets the refusal, and so does its control, whose stretch is parted too. `TestWhatALeveeOrARoadLeavesUnclearIsRefused` has the case.
 
-**Test.** `TestNoInflowFallsOnOrBehindAScenariosLevee` failed in all three cases without the fix. The tester's script passes.
+**Cost.** That refusal.
+
+**Test.** `TestNoInflowFallsOnOrBehindAScenariosLevee` failed without the fix. The tester's script passes.

@@ -10,6 +10,9 @@ The same happened with a road that was in the terrain.
 **Fix.** Where a scenario gives the levee's line, the side of each end is known, and the culvert is lengthened until its ends are clear. So is a breach.
 A terrain does not say on which side of a crest an end belongs, so one that is over 0.5 m above the ground on both sides is refused, with the place to move it to.
 
+**What failed.** The tester of the first fix found `culvert-ends-on-wide-road`, as the check looked only one cell out, and `culvert-lengthened-onto-bank`, where a skew end was moved out of its stream.
+The check now follows falling ground for 20 m, and no end is moved uphill. `TestWhatALeveeOrARoadLeavesUnclearIsRefused` has both.
+
 **Cost.** That refusal.
 
 **Test.** `TestALeveeBuriesNoCulvert` and `TestACulvertThatEndsOnItsRoadIsRefused` failed without the fix. The tester's script passes.

@@ -8,6 +8,8 @@
 
 **Fix.** The study is refused if two points are as near as their neighbours, and yet have a cell between them. An opening that is meant is wider than that.
 
+**What failed.** Its tester found `doubled-points-hide-levee-holes`: points that were listed twice passed. They now count once, and the test doubles every second list.
+
 **Cost.** That refusal.
 
 **Test.** `TestALeveeOfPointsIsTightOrRefused`, on 60 seeded spacings, failed without the fix. The tester's script passes.

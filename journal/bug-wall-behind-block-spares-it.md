@@ -8,6 +8,9 @@
 
 **Fix.** A block whose foot is raised, or lies beyond the wall, gets the nearest foot on its own side.
 
+**What failed.** The tester of that fix found `ring-wall-spares-block`, where no foot was left, and `topped-wall-spares-house-below-slope`, where the nearest cell was above the crest.
+Each stayed dry under a wall that was topped. Both now keep their place on the crest: `TestABlockInsideALowRingFloodsWhenThatIsTopped` and `TestAHouseBelowASlopeFloodsWhenItsWallIsTopped`.
+
 **Cost.** None.
 
 **Test.** `TestABlockHasTheWaterOfItsOwnSideOfAWall` failed without the fix. The tester's script passes.

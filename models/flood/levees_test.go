@@ -198,3 +198,44 @@ scenario = [{ name = "ring", levee = [{ line = [[115, 125], [195, 125], [195, 16
 		t.Error("it stays dry")
 	}
 }
+
+func TestALeveeThatOnlyTheLargestFloodTopsStopsNoStudy(t *testing.T) {
+	t.Parallel()
+	var houses strings.Builder
+	for i := range 32 {
+		fmt.Fprintf(&houses, "h%d,%d,%d,RES,0.3,200000,100000\n", i, 450+400*(i/4), 450+300*(i%4))
+	}
+	site := madeUp(40, 20, 100, func(x, y float64) float64 {
+		if y < 200 {
+			return 10 - 0.0003*x
+		}
+		return 11.5 - 0.0003*x + 0.001*y
+	}, houses.String(), `years = 100000
+uncertainty = false
+flows = { unit = "m3/s", log_mean = 2.3, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "west", from = 1, to = 199 }
+outflow = [{ edge = "east", from = 1, to = 199, slope = 0.0003 }]
+scenario = [{ name = "levee", levee = [{ line = [[1, 250], [3999, 250]], crest = 15.5 }] }]`)
+	results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if before, after := results.Scenarios[0].AverageAnnualLoss, results.Scenarios[1].AverageAnnualLoss; after > before/1000 {
+		t.Errorf("the town loses %v without the levee, and %v with it", before, after)
+	}
+}
+
+func TestAHouseBelowASlopeFloodsWhenItsWallIsTopped(t *testing.T) {
+	t.Parallel()
+	hillside := func(x, y float64) float64 {
+		if y > 130 {
+			return 20
+		}
+		return stream(x, y)
+	}
+	s := load(t, madeUp(30, 20, 10, hillside, "house,155,127,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "wall", levee = [{ line = [[1, 123], [299, 123]], raise = 0.1 }] }]`), nil)
+	if depth := s.Scenarios[1].Site.Solve(300).Depths()[1]; !(depth > 0) {
+		t.Error("it stays dry")
+	}
+}

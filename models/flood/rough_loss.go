@@ -31,6 +31,17 @@ func roughLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
 	return cents
 }
 
+// isNegligible reports whether some cents a year are less than losing everything once in a million years.
+// A good levee may leave only such a loss, from a flood that has just topped it and is slow to settle.
+func isNegligible(cents float64, portfolio *damage.Portfolio) bool {
+	const years = 1e6
+	value := 0.0
+	for _, b := range portfolio.Buildings {
+		value += b.Structure + b.Contents
+	}
+	return cents < value/years
+}
+
 func centralShare(curve []damage.Point, depth float64) float64 {
 	next := slices.IndexFunc(curve, func(p damage.Point) bool { return p.Depth > depth })
 	switch {

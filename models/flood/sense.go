@@ -93,7 +93,7 @@ func checkLaterLosses(s *study.Study, scenario *study.Scenario, jobs []*Job) err
 			worst, worstPart = i, part
 		}
 	}
-	if missed, tooMuch := average.Missed(0); tooMuch {
+	if missed, tooMuch := average.Missed(0); tooMuch && !isNegligible(average.Later-average.AtEnd, &scenario.Portfolio) {
 		return unsettled(s, scenario, costlyFloods(missed), sortedBalances(jobs)[worst], deepestIn(s, floods[worst]))
 	}
 	return nil

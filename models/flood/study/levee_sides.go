@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
@@ -66,7 +65,7 @@ func (l *loader) onOwnSide(at point, home int) int {
 	best, nearest := home, math.Inf(1)
 	for cell := range around(l.Frame, home) {
 		to := l.centreOf(cell)
-		open := !l.built.raises(cell) && l.built.land[cell] < hydro.Wall
+		open := !l.built.raises(cell) && l.built.land[cell] <= l.built.bed[home] // higher ground would be dry after the crest is topped
 		if distance := at.distance(to); open && distance < nearest && !l.built.part(at, to) {
 			best, nearest = cell, distance
 		}
