@@ -10,6 +10,6 @@
 
 **Fix.** The hosts can. When a folder goes back in time, [the tally](bug-rsync-copy-keeps-its-vote.md) now keeps the counts that it had reached, and it notes whether the pool is halted. A folder that comes back with exactly those counts lacks nothing of its own history, and a majority of such folders has all of its confirmed writes. If the copies ended in a halt, the empty disk held nothing that putting back all three would have kept. So that majority resumes, once every other voter is up and empty.
 
-**Cost.** The tally has 41 more bytes. If the tallies went back too, the pool still waits, and says to restore from the newest folder, which loses nothing.
+**Cost.** The tally has 41 more bytes. If the tallies went back too, or a killed coordinator had not tallied its last write, the pool still waits, and says to restore from the newest folder, which loses nothing.
 
 **Test.** `TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted` and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost`, in `internal/replica`. The tester's script is in `bugs/fixed/`.

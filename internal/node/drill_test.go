@@ -120,7 +120,7 @@ func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
 		t.Errorf("after the drill, its client finds %+v", pool)
 	}
 	p.setDrill(false, "c1")
-	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "a drill's data") {
+	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "a drill's data") {
 		t.Errorf("the drill's data with the pool's settings: %v", err)
 	}
 }
@@ -132,7 +132,7 @@ func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
 	backup := p.backUp()
 	p.stop("c1", "c2", "c3")
 	p.setDrill(true, "c1", "c3")
-	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "the pool's data") {
+	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "the pool's data") {
 		t.Errorf("the pool's data with a drill's settings: %v", err)
 	}
 	p.empty("c1", "c2", "c3")

@@ -35,11 +35,11 @@ func (p *pool) grow(names ...string) {
 	}
 }
 
-// tryStart stops the node again at once.
-func (p *pool) tryStart(name string) error {
+// tryFirst starts c1, and stops it again at once.
+func (p *pool) tryFirst() error {
 	stopped, stop := context.WithCancel(p.t.Context())
 	stop()
-	return node.Run(stopped, p.config(name), p.log)
+	return node.Run(stopped, p.config("c1"), p.log)
 }
 
 // says waits until a node is not ready, for a reason with those words.
@@ -158,7 +158,7 @@ func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
 func TestNoCoordinatorStartsWhereItCanKeepNoNotes(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.check(os.Mkdir(filepath.Join(p.Folder("c1"), "tally.v1"), 0o700)) // which even root cannot write
-	if err := p.tryStart("c1"); err == nil || !strings.Contains(err.Error(), "settings' folder") {
+	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "settings' folder") {
 		t.Error(err)
 	}
 }

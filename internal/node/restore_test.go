@@ -68,6 +68,29 @@ func TestAnEmptiedCoordinatorRejoinsARestoredPoolInWhichAPeerHasMoved(t *testing
 	p.awaitReady("c3")
 }
 
+func TestNoRestoreDeletesDataThatWasPutBackAfterAFailedOne(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	p.stop("c1")
+	data, old, typo := p.config("c1").Data, filepath.Join(p.dir, "old"), filepath.Join(p.dir, "typo")
+	p.check(os.Rename(data, old))
+	if p.restore("c1", typo) == nil {
+		t.Fatal("a missing file was restored")
+	}
+	mark := filepath.Join(data, "RESTORING")
+	p.check(errors.Join(os.Rename(mark, filepath.Join(old, "RESTORING")), os.RemoveAll(data), os.Rename(old, data)))
+	for _, err := range []error{p.tryFirst(), p.restore("c1", typo)} {
+		if err == nil || !strings.Contains(err.Error(), "holds other data") {
+			t.Error(err)
+		}
+	}
+	p.check(os.Remove(mark))
+	p.start("c1")
+	p.eventually("the account is back", func() bool { list, _ := p.operator(0).Accounts(t.Context()); return len(list.Accounts) == 2 })
+}
+
 func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
@@ -89,6 +112,7 @@ func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 		p.check(errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(stray, nil, 0o600)))
 		return stray
 	}
+	p.check(os.WriteFile(filepath.Join(p.config("c1").Data, "RESTORING"), []byte("a store."), 0o600))
 	killed := plant()
 	p.check(p.restore("c1", whole))
 	if _, err := os.Stat(killed); err == nil || count() == 0 {

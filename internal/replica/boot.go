@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +13,7 @@ import (
 // boot finds out what the folder holds. Nothing else runs yet.
 func (n *Node) boot() error {
 	if n.cfg.restoring() {
-		return fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir)
+		return cmp.Or(n.cfg.checkOnlyRestored(), fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir))
 	}
 	for _, known := range []map[string]string{n.cfg.Peers, n.cfg.Others} {
 		for _, name := range slices.Sorted(maps.Keys(known)) {

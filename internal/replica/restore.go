@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -113,7 +114,7 @@ func (c Config) beginRestore() (lock io.Closer, err error) {
 	if c.restoring() {
 		err = c.clearUnfinishedRestore()
 	} else if err = c.checkBlank(); err == nil {
-		err = c.markRestoring()
+		err = c.markRestoring(0)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -160,6 +161,9 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	if at.Roster, err = c.restoredRoster(at, s.ID); err != nil {
 		return err
 	}
+	if err := c.markRestoring(s.Store); err != nil {
+		return err
+	}
 	if err = c.restoreStore(s.Store, at, chunks); err == nil && c.RestoreRest != nil {
 		err = c.RestoreRest()
 	}
@@ -179,7 +183,8 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 }
 
 // restoringFile is in a folder from before a restore's first record until after its
-// last. No coordinator starts there meanwhile, so the next restore may delete what it finds.
+// last. No coordinator starts there meanwhile. It has the number of the store that the
+// restore writes, or zero while there is none, since an operator may put other data back beside it.
 const restoringFile = "RESTORING"
 
 func (c Config) restoring() bool {
@@ -187,12 +192,29 @@ func (c Config) restoring() bool {
 	return err == nil
 }
 
-func (c Config) markRestoring() error {
-	file, err := c.FS.Create(c.FS.PathJoin(c.Dir, restoringFile), vfs.WriteCategoryUnspecified)
+func (c Config) markRestoring(store uint64) error {
+	file, err := c.FS.OpenReadWrite(c.FS.PathJoin(c.Dir, restoringFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), wal.SyncDir(c.FS, c.Dir))
+	_, err = file.WriteAt(appendWords(nil, store), 0)
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(c.FS, c.Dir))
+}
+
+// checkOnlyRestored fails if a marked folder holds data that its restore did not write.
+func (c Config) checkOnlyRestored() error {
+	file, err := c.FS.Open(c.FS.PathJoin(c.Dir, restoringFile))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var own uint64
+	_ = binary.Read(file, binary.LittleEndian, &own) // it may be empty
+	stores, err := c.storeNumbers()
+	if slices.ContainsFunc(stores, func(number uint64) bool { return number != own }) || own == 0 && c.checkBlank() != nil {
+		return fmt.Errorf("%s is marked by a restore that did not finish, but holds other data: move that away, or if you have put it back to use it, delete %s", c.Dir, restoringFile)
+	}
+	return err
 }
 
 func (c Config) unmarkRestoring() error {
@@ -201,6 +223,9 @@ func (c Config) unmarkRestoring() error {
 
 // clearUnfinishedRestore leaves the mark: without it the folder would pass for that of a new pool.
 func (c Config) clearUnfinishedRestore() error {
+	if err := c.checkOnlyRestored(); err != nil {
+		return err
+	}
 	stores, err := c.storeNumbers()
 	for _, number := range stores {
 		err = errors.Join(err, c.FS.RemoveAll(c.storeDir(number)))
@@ -208,7 +233,10 @@ func (c Config) clearUnfinishedRestore() error {
 	if c.hasRest() {
 		err = errors.Join(err, c.FS.RemoveAll(c.FS.PathJoin(c.Dir, c.RestFolder)))
 	}
-	return errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir))
+	if err = errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir)); err != nil {
+		return err
+	}
+	return c.markRestoring(0)
 }
 
 func (c Config) errNotEmpty() error {
