@@ -13,3 +13,6 @@
 **Cost.** The tally has 41 more bytes. If the tallies went back too, or a killed coordinator had not tallied its last write, the pool still waits, and says to restore from the newest folder, which loses nothing.
 
 **Test.** `TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted` and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost`, in `internal/replica`. The tester's script is in `bugs/fixed/`.
+
+**Still open.** The tester of this fix killed the coordinators under load, and the newer disks waited in 5 of 11 rounds, as each tally was one write behind. A change for that passed the tester's script
+but failed the unit test, and was withdrawn. `TestKnownBug_most_newer_disks_do_not_resume` shows it.

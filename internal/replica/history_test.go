@@ -151,6 +151,24 @@ func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
 	}
 }
 
+// runAndCopy has the whole group run for a while, and then copies each folder.
+func (g *group) runAndCopy(t *testing.T) (putBack []func()) {
+	g.start(g.members...)
+	g.write(3, 100)
+	g.converge()
+	for _, m := range g.members {
+		g.eventually("it has tallied any halt", func() (halted bool) {
+			m.host().node.readTally(haltedAt, &halted)
+			return halted == (m.cfg.Halted != nil)
+		})
+	}
+	g.stop(g.members...)
+	for _, m := range g.members {
+		putBack = append(putBack, copyOf(t, m))
+	}
+	return putBack
+}
+
 // All go back to copies. Then two of the three later folders are put back, and the third is emptied.
 func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.T) {
 	t.Parallel()
@@ -161,22 +179,7 @@ func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.
 		t.Run(c.name, func(t *testing.T) {
 			g := newGroup(t, 3, nil)
 			g.openTallies()
-			run := func() (putBack []func()) {
-				g.start(g.members...)
-				g.write(3, 100)
-				g.converge()
-				for _, m := range g.members {
-					g.eventually("it has tallied any halt", func() (halted bool) {
-						m.host().node.readTally(haltedAt, &halted)
-						return halted == (m.cfg.Halted != nil)
-					})
-				}
-				g.stop(g.members...)
-				for _, m := range g.members {
-					putBack = append(putBack, copyOf(t, m))
-				}
-				return putBack
-			}
+			run := func() []func() { return g.runAndCopy(t) }
 			earlier, atFirst := run(), maps.Clone(g.acknowledged)
 			newer, confirmed := run(), maps.Clone(g.acknowledged)
 			if !c.whole {
