@@ -63,6 +63,9 @@ func serveRuns(link *child.Link) error {
 				defer cancel()
 				kind, parts := run.compute(context.WithValue(ctx, servedRunKey{}, run), program, o)
 				_ = link.Send(report{Run: o.Run, Kind: kind}, parts...) // Receive finds a dead parent
+				if AreLarge(parts) {
+					debug.FreeOSMemory()
+				}
 			}()
 		}
 	}

@@ -88,6 +88,19 @@ type Result struct {
 	Log []byte
 }
 
+// largeOutputBytes take far longer to copy than a collection does.
+const largeOutputBytes = 4 << 20
+
+// AreLarge reports whether a process under a cap on memory should give its copies of some outputs back to the system when it
+// is done with them. Go does so only in its spare time, of which a process with the lowest priority may have none.
+func AreLarge(outputs [][]byte) bool {
+	size := 0
+	for _, output := range outputs {
+		size += len(output)
+	}
+	return size >= largeOutputBytes
+}
+
 // Run computes one shard from a fresh state. Its error is a [*Failure],
 // [ErrTimeout], [ErrHost] or that of ctx. With a time-out, the result has the log so far.
 func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {

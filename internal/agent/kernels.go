@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -45,6 +46,8 @@ type Kernels struct {
 
 	codeBytes atomic.Uint64
 	limits    atomic.Pointer[sandbox.Limits]
+	// hasGarbage is set by a shard with large outputs, for the next one that starts.
+	hasGarbage atomic.Bool
 }
 
 // SelfTest runs the known-answer test, as an agent runs shards.
@@ -131,9 +134,16 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	if err := p.await(ctx); err != nil {
 		return sandbox.Result{}, err
 	}
-	return p.Run(ctx, shard.Index, sandbox.RunOptions{
+	if k.hasGarbage.Load() && k.hasGarbage.Swap(false) {
+		debug.FreeOSMemory() // this shard has booked the memory that an earlier one's copies still take
+	}
+	result, err := p.Run(ctx, shard.Index, sandbox.RunOptions{
 		Timeout: shard.Job.Timeout, Gate: shard.Gate, Room: shard.Room, RoomForRows: shard.RoomForRows, WantedUpTo: shard.Block.End(),
 	})
+	if !k.config.InProcess && sandbox.AreLarge(result.Outputs) {
+		k.hasGarbage.Store(true)
+	}
+	return result, err
 }
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {

@@ -51,6 +51,9 @@ func (c *content) writeAt(buffer []byte, position uint64) {
 // grow adds zeros.
 func (c *content) grow(size uint64) error {
 	if len(c.blocks) == 0 && size <= max(blockBytes, c.headBytes, uint64(cap(c.head))) {
+		if size > max(blockBytes, uint64(cap(c.head))) { // append would grow it by a quarter at a time
+			c.head = append(make([]byte, 0, min(2*size, c.headBytes)), c.head...)
+		}
 		c.head = append(c.head, make([]byte, size-c.size())...)
 		return nil
 	}

@@ -44,3 +44,20 @@ func TestContentActsAsOneSlice(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutputThatGrowsInStepsLeavesLittleGarbage(t *testing.T) {
+	const size = 32 << 20
+	c, allocated := content{headBytes: size}, 0
+	for c.size() < size {
+		before := cap(c.head)
+		if err := c.grow(c.size() + 4096); err != nil {
+			t.Fatal(err)
+		}
+		if cap(c.head) != before {
+			allocated += cap(c.head)
+		}
+	}
+	if allocated > 3*size || cap(c.head) > size {
+		t.Errorf("it allocated %d MiB, and holds %d", allocated>>20, cap(c.head)>>20)
+	}
+}
