@@ -239,3 +239,80 @@ scenario = [{ name = "wall", levee = [{ line = [[1, 123], [299, 123]], raise = 0
 		t.Error("it stays dry")
 	}
 }
+
+func TestNoBreachPassesThroughALowWallAtItsLeveesFoot(t *testing.T) {
+	t.Parallel()
+	dike := func(x, y float64) float64 {
+		if y < 100 {
+			return 7 - 0.0005*x
+		}
+		return max(13-max(math.Abs(y-115)-5, 0)/5, 8)
+	}
+	for works, refused := range map[string]bool{
+		"levee = [{ line = [[1, 165], [399, 165]], crest = 12 }]":                                           true,
+		"levee = [{ line = [[1, 172], [399, 172]], crest = 12 }]":                                           true, // in the cell of its end
+		"levee = [{ line = [[1, 178], [399, 178]], crest = 8.4 }]":                                          true,
+		"levee = [{ line = [[1, 185], [399, 185]], crest = 12 }]":                                           false,
+		"levee = [{ line = [[1, 125], [399, 125]], crest = 13 }]":                                           false, // a wider top
+		"levee = [{ line = [[1, 165], [399, 165]], crest = 12 }], fragility = { dike = [[9, 0], [10, 1]] }": false,
+	} {
+		_, err := study.Load(madeUp(40, 30, 10, dike, "inside,205,250,RES,0,1,0\n", anyRiver+`inflow = { edge = "west", from = 20, to = 100 }
+outflow = [{ edge = "east", from = 20, to = 100, slope = 0.0005 }]
+reach = [{ name = "dike", ends = [[205, 95], [205, 175]], fragility = [[8.5, 0], [9, 1]], breach_width = 30 }]
+scenario = [{ name = "wall", `+works+` }]`).Write(t), nil)
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), `between the ends of reach "dike"`) {
+			t.Errorf("%s: %v", works, err)
+		}
+	}
+}
+
+// wallOfPoints loads a scenario with some listed points, and reports whether a column between the first and the last has none.
+func wallOfPoints(t *testing.T, points [][2]float64) (holed bool, err error) {
+	text, listed := "x,y\n", map[int]bool{}
+	for _, p := range points {
+		text, listed[int(p[0]/10)] = text+fmt.Sprintf("%v,%v\n", p[0], p[1]), true
+	}
+	_, err = study.Load(madeUp(30, 20, 10, stream, "behind,155,195,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).Append("wall.csv", text).Write(t), nil)
+	return len(listed) <= int(points[len(points)-1][0]/10), err
+}
+
+func TestALeveeOfUnevenPointsIsRefusedIfItHasAHole(t *testing.T) {
+	t.Parallel()
+	draw := rand.New(rand.NewPCG(5, 6))
+	for range 200 {
+		step, uneven, slope := 6+8*draw.Float64(), 0.1+0.7*draw.Float64(), 0.15*draw.Float64()
+		var points [][2]float64
+		for x := 1.0; x < 300; x += step * (1 + uneven*(2*draw.Float64()-1)) {
+			points = append(points, [2]float64{x, 125 + slope*x})
+		}
+		if holed, err := wallOfPoints(t, points); holed != (err != nil) {
+			t.Errorf("points every %.1f m ± %.0f%%, with a hole %v: %v", step, 100*uneven, holed, err)
+		}
+	}
+}
+
+func TestALeveeOfPointsMayHaveAnOpeningOrATwin(t *testing.T) {
+	t.Parallel()
+	draw := rand.New(rand.NewPCG(7, 8))
+	var centres, dense, even, twins [][2]float64
+	for x := 5.0; x < 300; x++ {
+		if int(x)%10 == 5 && x != 155 {
+			centres = append(centres, [2]float64{x, 125 + 10*float64(int(x)/10%2)*math.Floor(x/200)})
+		}
+		if x < 149 || x > 161 {
+			dense = append(dense, [2]float64{x + draw.Float64()/2, 125})
+		}
+		if int(x)%8 == 5 && x != 157 {
+			even = append(even, [2]float64{x, 125})
+		}
+		if int(x)%6 == 5 {
+			twins = append(twins, [2]float64{x + 3*draw.Float64() - 3, 128}, [2]float64{x + 3*draw.Float64() - 3, 141})
+		}
+	}
+	for name, points := range map[string][][2]float64{"centres": centres, "dense": dense, "even": even, "twins": twins} {
+		if _, err := wallOfPoints(t, points); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -54,37 +54,64 @@ func (l *loader) checkJoined(name string, cells []int) error {
 	return nil
 }
 
-// checkNoCellIsSkipped refuses evenly spaced points that now and then step over a cell. An opening that is meant is wider than their steps.
+// checkNoCellIsSkipped refuses a row of points that now and then steps over a cell. An opening that is meant
+// is wider than their longest step, by more than their steps vary.
 func (l *loader) checkNoCellIsSkipped(name string, points map[int][]point) error {
-	const uneven = 1.25
+	const leastMargin, dense = 0.25, 8 // of a step; and points in a cell
+	shortest, longest, narrowest := math.Inf(1), 0.0, math.Inf(1)
+	var hole [2]int
 	for _, cell := range slices.Sorted(maps.Keys(points)) {
-		if len(points[cell]) > 1 {
-			continue // they are closer than that
-		}
-		at, step, joined := points[cell][0], math.Inf(1), map[int]bool{}
-		distanceTo := func(other int) float64 {
-			return at.distance(slices.MinFunc(points[other], func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) }))
-		}
-		for near := range around(l.Frame, cell) {
-			if near == cell || points[near] == nil {
-				continue
-			}
-			step = min(step, distanceTo(near))
-			for next := range around(l.Frame, near) {
-				joined[next] = true
-			}
-		}
-		if step <= l.Frame.CellSize || math.IsInf(step, 1) {
+		if len(points[cell]) > dense {
 			continue
 		}
-		for hole := range around(l.Frame, cell) {
-			for far := range around(l.Frame, hole) {
-				if points[far] != nil && !joined[far] && distanceTo(far) < uneven*step {
-					return fmt.Errorf("the points of %s are further apart than the cells, so water would pass between %s and %s; list every cell, or give the points as a line",
-						name, l.Place(cell), l.Place(far))
+		near, joined := l.pointsNear(cell, points)
+		for _, at := range points[cell] {
+			for _, to := range nextInRow(at, near) {
+				step := at.distance(to)
+				other, _ := l.cellAt(to)
+				if l.apart(cell, other) < 2 {
+					shortest, longest = min(shortest, step), max(longest, step)
+				} else if !joined[other] && step < narrowest {
+					narrowest, hole = step, [2]int{cell, other}
 				}
 			}
 		}
 	}
+	if narrowest < longest+max(float64(leastMargin*longest), longest-shortest) {
+		return fmt.Errorf("the points of %s are further apart than the cells, so water would pass between %s and %s; list every cell, or give the points as a line",
+			name, l.Place(hole[0]), l.Place(hole[1]))
+	}
 	return nil
+}
+
+// pointsNear returns the points within two cells of one, and the cells that touch it, or a listed one that does.
+func (l *loader) pointsNear(cell int, points map[int][]point) (near []point, joined map[int]bool) {
+	joined = map[int]bool{}
+	for beside := range around(l.Frame, cell) {
+		for other := range around(l.Frame, beside) {
+			if _, seen := joined[other]; !seen {
+				near = append(near, points[other]...)
+			}
+			joined[other] = joined[other] || points[beside] != nil
+		}
+	}
+	return near, joined
+}
+
+// nextInRow returns a point's nearest neighbour and the nearest on its other side, or none if it is not between two.
+func nextInRow(at point, near []point) []point {
+	const straight = 0.7 // the cosine of a bend
+	nearer := func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) }
+	others := slices.DeleteFunc(slices.Clone(near), func(p point) bool { return p == at })
+	if len(others) == 0 {
+		return nil
+	}
+	before := slices.MinFunc(others, nearer)
+	others = slices.DeleteFunc(others, func(p point) bool {
+		return float64((at.x-before.x)*(p.x-at.x))+float64((at.y-before.y)*(p.y-at.y)) < straight*at.distance(before)*at.distance(p)
+	})
+	if len(others) == 0 {
+		return nil
+	}
+	return []point{before, slices.MinFunc(others, nearer)}
 }

@@ -126,11 +126,15 @@ func (l *loader) cellsBetween(link hydro.Link) []int {
 
 // crestAlong returns the highest ground that water would cross on that way.
 func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
+	return l.highestAlong(link, func(cell int) float64 { return bed[cell] })
+}
+
+func (l *loader) highestAlong(link hydro.Link, height func(cell int) float64) float64 {
 	cells, crest, columns := l.cellsBetween(link), math.Inf(-1), l.Frame.Columns
 	for i, cell := range cells[1:] {
 		// Water passes a corner through the lower of the two cells beside it.
 		last := cells[i]
-		crest = max(crest, bed[cell], min(bed[last/columns*columns+cell%columns], bed[cell/columns*columns+last%columns]))
+		crest = max(crest, height(cell), min(height(last/columns*columns+cell%columns), height(cell/columns*columns+last%columns)))
 	}
 	return crest
 }

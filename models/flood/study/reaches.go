@@ -76,9 +76,24 @@ func (l *loader) mendReaches(f scenarioFile, s *Scenario) error {
 			s.Changes = append(s.Changes, "another fragility for "+name)
 		} else if s.Site.River.Breaches[i].Crest != l.baseline.Site.River.Breaches[i].Crest {
 			return fmt.Errorf("it changes the crest of reach %q, which would still fail as before; give its curve, as fragility = { %[1]q = [[level, chance], …] }", name)
+		} else if l.crossesNewWall(s.Site.River.Breaches[i], s.Site.River.Terrain.Bed) {
+			return fmt.Errorf("it builds a wall between the ends of reach %q, whose breach would pass through that too; "+
+				"move the wall or the reach's end, or if the wall is part of that levee, give its curve, as fragility = { %[1]q = [[level, chance], …] }", name)
 		}
 	}
 	return nil
+}
+
+// crossesNewWall reports whether a scenario has built a bank in a breach's way, on the lower half of its levee or beyond.
+func (l *loader) crossesNewWall(b hydro.Breach, bed []float64) bool {
+	land, middle := l.baseline.Site.River.Terrain.Bed, b.Links[0]
+	built := func(cell int) float64 {
+		if land[cell] > (b.Bottom+b.Crest)/2 || !l.built.raises(cell) && bed[cell] < b.Bottom+lowestLevee { // the second is fill
+			return 0
+		}
+		return bed[cell] - land[cell]
+	}
+	return max(built(middle.From), l.highestAlong(middle, built)) > lowestLevee
 }
 
 // Breach makes the named reaches as weak in one flood as they can be.
