@@ -37,6 +37,7 @@ type SealCheck struct {
 	State      SealState     `json:"state"`
 	Dispute    *Dispute      `json:"dispute,omitempty"`
 	// Rechecking counts the shards that are being run again, because a voter was caught or banned.
+	// While they only wait for that, it may count too few, but is not zero.
 	Rechecking uint64    `json:"rechecking,omitempty"`
 	CheckedAt  time.Time `json:"checked_at"`
 	// Nonce is the asker's, so that nobody on the way can pass off an earlier answer.

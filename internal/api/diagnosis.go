@@ -35,10 +35,11 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
 		return nil, err
 	}
-	return read(s, func(l *ledger.Ledger) (any, error) {
+	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			s.checkHalt(l), checkCoordinators(coordinators, status.Lost), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
-			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
+			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
+			checkResults(l, d.PostponedRechecks()),
 		}}, nil
 	})
 }
@@ -119,7 +120,7 @@ func (s *server) checkJobs() (client.Finding, error) {
 // disputeWarning is how long a dispute stays a warning if its job is deleted, which recalls no export.
 const disputeWarning = 90 * 24 * time.Hour
 
-func checkResults(l *ledger.Ledger) client.Finding {
+func checkResults(l *ledger.Ledger, postponedRechecks int) client.Finding {
 	disputed := l.DisputedJobs()
 	if at := slices.IndexFunc(disputed, func(j *ledger.Job) bool { return !j.Deleted() }); at >= 0 {
 		j := disputed[at]
@@ -130,6 +131,10 @@ func checkResults(l *ledger.Ledger) client.Finding {
 			return finding(client.Warning, "results", "job %s of %s was disputed, and is deleted: whoever was given its result must be told",
 				ledger.JobName(j.ID()), j.Order().Analyst)
 		}
+	}
+	if postponedRechecks > 0 {
+		return finding(client.Warning, "results", "%d old jobs wait to be checked again after a catch or ban, behind others: "+
+			"if that lasts, those lack machines, such as a vouched one or a group's", postponedRechecks)
 	}
 	sealed := 0
 	for _, j := range l.Jobs() {

@@ -46,11 +46,15 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	}
 	check = client.SealCheck{Job: ledger.JobName(id), ResultHash: hash, State: client.SealUnknown, Nonce: nonce}
 	var recalled recollection
-	err = s.node.Read(r.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	var search ledger.DoubtSearch
+	done := false
+	// Each step judges the job afresh, since a recheck may begin or end between two.
+	step := func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		if halted := l.Pool().Halted; halted != "" {
 			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
 		}
 		j := l.Job(id)
+		check.State, done = client.SealUnknown, true
 		if j != nil && !j.Deleted() && len(j.Result().GetSeal()) > 0 {
 			recalled = recall(j, client.Job{ContractHash: contract.HashOf(j.Order().Contract), ResultHash: contract.Hash(j.Result().Hash)})
 		}
@@ -65,10 +69,13 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			check.State = client.SealDeleted
 		default:
 			check.State = client.SealStands
-			check.Rechecking = l.Rechecking(j)
+			check.Rechecking, done = l.Rechecking(j, &search)
 		}
 		return nil
-	})
+	}
+	for !done && err == nil {
+		err = s.node.Read(r.Context(), step)
+	}
 	check.CheckedAt = time.Now().UTC().Truncate(time.Second)
 	for _, period := range s.Keys {
 		check.PoolKeys = append(check.PoolKeys, period.Key)

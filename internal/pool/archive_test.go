@@ -53,25 +53,43 @@ func FuzzArchives(f *testing.F) {
 				}
 			}
 		}
-		r.workBeside(follower, 200)
+		for range 200 {
+			r.wantDoubtOfFoundLies(liars)
+			r.workBeside(follower, 1)
+		}
 		for j, backers := range liars {
-			found := slices.ContainsFunc(backers, func(w *ledger.Worker) bool { return w.Banned() || len(w.Verdicts()) > 0 })
-			if (j.Dispute() != nil) != found || j.Unsettled() > 0 {
+			found := slices.ContainsFunc(backers, isFound)
+			if (j.Dispute() != nil) != found || j.Unsettled() > 0 || !found && r.rechecking(j.ID()) > 0 {
 				t.Errorf("job %d has the dispute %v and %d shards in doubt, and one of its liars was found: %v", j.ID(), j.Dispute(), j.Unsettled(), found)
 			}
 		}
 	})
 }
 
+func isFound(w *ledger.Worker) bool { return w.Banned() || len(w.Verdicts()) > 0 }
+
+// wantDoubtOfFoundLies takes the backers of each job's wrong block.
+func (r *rig) wantDoubtOfFoundLies(liars map[*ledger.Job][]*ledger.Worker) {
+	for j, backers := range liars {
+		if slices.ContainsFunc(backers, isFound) && j.Dispute() == nil && r.rechecking(j.ID()) == 0 {
+			r.t.Fatalf("job %d is in no doubt, though one of its liars was found", j.ID())
+		}
+	}
+}
+
+func (r *rig) answerRightlyForATick() {
+	r.wait(50 * time.Millisecond)
+	for _, w := range r.ledger.Workers() {
+		for _, lease := range slices.Clone(r.holds[w.ID()]) {
+			r.answerLease(w.ID(), lease, "right", 1)
+		}
+	}
+}
+
 // workBeside has every lease answered rightly for some ticks, and checks that a follower holds the same.
 func (r *rig) workBeside(follower *rig, ticks int) {
 	for range ticks {
-		r.wait(50 * time.Millisecond)
-		for _, w := range r.ledger.Workers() {
-			for _, lease := range slices.Clone(r.holds[w.ID()]) {
-				r.answerLease(w.ID(), lease, "right", 1)
-			}
-		}
+		r.answerRightlyForATick()
 		if round := r.ledger.Pool().Applied; r.ledger.Digest(round) != follower.ledger.Digest(round) {
 			r.t.Fatal("the follower's digest differs")
 		}

@@ -44,32 +44,6 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 }
 
-// archivedVouchedJob has been sealed right, by a vouched machine and a volunteer.
-const archivedVouchedJob = `rule GambleLimit 0
-rule RecheckBlocks 1
-novice old vic eve mal moe ann bob cy
-vouch old
-submit 1 vouched
-vote old 0 right
-vote vic 0 right drawn
-finish
-recount
-`
-
-func TestKnownBug_waiting_rechecks_stop_archive_search(t *testing.T) {
-	const wrongJob = "submit 1\nvote eve 0 wrong\nvote mal 0 wrong drawn\nvote moe 0 wrong drawn\nfinish\nrecount\n"
-	disputedAfter := func(bans string) bool {
-		got := play(t, archivedVouchedJob+wrongJob+bans+"lead\nattach ann bob cy\nstart\nwait 11\nwork\nwait 11\nwork\n", false)
-		return strings.Contains(got, "job 2: sealed, 1 accepted, disputed")
-	}
-	if !disputedAfter("ban eve\n") {
-		t.Fatal("the control has failed")
-	}
-	if !disputedAfter("ban old\nban eve\n") {
-		t.Error("a wrong job is not rechecked while another's recheck waits for a vouched machine")
-	}
-}
-
 func TestKnownBug_volunteers_dispute_an_archived_vouched_job(t *testing.T) {
 	got := play(t, archivedVouchedJob+"leave old\nban vic\nlead\nattach eve mal moe\nstart\nwait 11\nwork eve=wrong mal=wrong moe=wrong\n", false)
 	if strings.Contains(got, "disputed") {

@@ -31,6 +31,9 @@ func (d *Dispatcher) searchArchives() {
 	d.out.Propose(&schema.Command{Op: &schema.Command_Recall{Recall: r.proposed}})
 }
 
+// PostponedRechecks returns how many old jobs are owed a recheck that must wait for others to end.
+func (d *Dispatcher) PostponedRechecks() int { return d.recalling.search.Postponed() }
+
 func (r *recalling) observe(recall *schema.Recall, err error) {
 	isProposed := recall != nil && recall.Job == r.proposed.GetJob() && recall.SearchedThrough == r.proposed.GetSearchedThrough() && slices.Equal(recall.Spans, r.proposed.GetSpans())
 	if isProposed && err == nil {

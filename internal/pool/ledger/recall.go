@@ -15,45 +15,62 @@ const searchBudget, readCost = 8192, 256
 type ArchiveSearch struct {
 	// through is the last catch or ban that this round looks for.
 	through uint64
-	job     int // a place among all jobs
-	part    uint32
-	// found says that some of that job's blocks have been recalled.
+	// The round has yet to finish the jobs that are ahead. It then goes back to those that had no room.
+	ahead, postponed []*Job
+	// part is the next of the first job ahead, and found says that some of its blocks have been recalled.
+	part  uint32
 	found bool
+}
+
+// Postponed returns how many jobs are owed a recheck that must wait for others to end.
+func (s ArchiveSearch) Postponed() int { return len(s.postponed) }
+
+func (s ArchiveSearch) nextJob() ArchiveSearch {
+	return ArchiveSearch{through: s.through, ahead: s.ahead[1:], postponed: s.postponed}
 }
 
 // SearchArchives takes a search one step on. If it returns a recall, the search may go on from next only once that is applied.
 func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.Recall) {
-	if s.through == 0 || s.job == len(l.jobs) && s.through < l.pool.LastVoid {
-		s = ArchiveSearch{through: l.pool.LastVoid}
+	switch {
+	case len(s.ahead) > 0:
+	case s.through < l.pool.LastVoid:
+		s = ArchiveSearch{through: l.pool.LastVoid, ahead: l.jobs}
+	case len(s.postponed) > 0:
+		s.ahead, s.postponed = s.postponed[:1], s.postponed[1:]
 	}
-	for budget := searchBudget; budget > 0 && s.through > 0 && s.job < len(l.jobs); budget-- {
-		j := l.jobs[s.job]
-		nextJob := ArchiveSearch{through: s.through, job: s.job + 1}
-		switch {
+	for budget := searchBudget; budget > 0 && len(s.ahead) > 0; budget-- {
+		switch j := s.ahead[0]; {
 		case j.archiving():
 			return s, nil
-		case !j.record.Archived || j.Dispute() != nil || j.record.SearchedThrough >= s.through:
-			s = nextJob
+		case !j.needsSearch(s.through):
+			s = s.nextJob()
 		case s.part < j.record.ArchiveParts:
 			part := l.readArchive(j, s.part)
 			if part == nil {
 				return s, nil
 			}
 			if recall := l.suspectsIn(part, j, s.through); len(recall.Spans) > 0 {
-				if !l.hasRoomToRecall() {
-					return s, nil
+				// A job that is begun is finished, or its first blocks would be recalled again and again.
+				if !s.found && !l.hasRoomToRecall(j) {
+					s.postponed = append(s.postponed, j)
+					return s.nextJob(), nil
 				}
 				s.part, s.found = s.part+1, true
 				return s, recall
 			}
 			s.part, budget = s.part+1, budget-readCost-len(part.SpanSteps)
 		case s.found:
-			return nextJob, &schema.Recall{Job: j.ID(), SearchedThrough: s.through}
+			return s.nextJob(), &schema.Recall{Job: j.ID(), SearchedThrough: s.through}
 		default:
-			s = nextJob
+			s = s.nextJob()
 		}
 	}
 	return s, nil
+}
+
+// needsSearch reports whether the job's archive may have blocks that are owed a recheck for a catch or ban up to a log index.
+func (j *Job) needsSearch(through uint64) bool {
+	return j.record.Archived && j.Dispute() == nil && j.record.SearchedThrough < through
 }
 
 // readArchive returns nil if the part has yet to reach the store.
@@ -89,14 +106,28 @@ func (book *workerBook) suspectsIn(part *schema.ArchivePart, j *Job, through uin
 }
 
 // hasRoomToRecall keeps the ban of a large office from bringing the pool's whole past into memory at once.
-func (book *jobBook) hasRoomToRecall() bool {
-	blocks := 0
-	for _, j := range book.remembered {
-		if j.record.Archived && j.inDoubt() && j.Dispute() == nil {
-			blocks += j.recheckBlocks
+//
+// The room may be full of rechecks that wait for machines which this job does not need, such as vouched
+// ones. So it is also let in while few of them could be run by the machines that can run it.
+func (l *Ledger) hasRoomToRecall(j *Job) bool {
+	const spareShare = 16
+	all, alike := 0, 0
+	for _, other := range l.remembered {
+		if other.record.Archived && other.inDoubt() && other.Dispute() == nil {
+			all += other.recheckBlocks
+			if alike*spareShare < l.rules.RecheckBlocks && l.needsNoMore(other, j) {
+				alike += other.recheckBlocks
+			}
 		}
 	}
-	return blocks < book.rules.RecheckBlocks
+	return all < l.rules.RecheckBlocks || alike*spareShare < l.rules.RecheckBlocks
+}
+
+// needsNoMore reports whether any machines that can recheck another job can recheck j too.
+func (book *fileBook) needsNoMore(j, another *Job) bool {
+	order, others := j.record.Order, another.record.Order
+	return (!order.Vouched || others.Vouched) && (!j.Strict() || another.Strict()) && (order.Group == "" || order.Group == others.Group) &&
+		j.contract.MemoryBytes <= another.contract.MemoryBytes && book.DiskNeeded(j) <= book.DiskNeeded(another)
 }
 
 // recall gives an archived job some of its blocks back, with their sealed answers and no votes.

@@ -80,15 +80,6 @@ func (j *Job) SourceInDoubt() *Job {
 	return nil
 }
 
-// Rechecking returns how many shards of a sealed job and of its sources are being checked again.
-func (book *jobBook) Rechecking(j *Job) uint64 {
-	shards := j.Unsettled()
-	for _, source := range book.sourcesOf(j) {
-		shards += source.Unsettled()
-	}
-	return shards
-}
-
 // Awaited reports whether a running job has this one among its sources.
 func (book *jobBook) Awaited(source *Job) bool {
 	return slices.ContainsFunc(book.open, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })

@@ -1,0 +1,88 @@
+package pool
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// archivedVouchedJob has been sealed right, by a vouched machine and a volunteer.
+const archivedVouchedJob = `rule GambleLimit 0
+rule RecheckBlocks 1
+novice old vic eve mal moe ann bob cy
+vouch old
+submit 1 vouched
+vote old 0 right
+vote vic 0 right drawn
+finish
+recount
+`
+
+const archivedWrongJob = "submit 1\nvote eve 0 wrong\nvote mal 0 wrong drawn\nvote moe 0 wrong drawn\nfinish\nrecount\n"
+
+// steps goes on with a script.
+func (s *script) steps(text string) {
+	for line := range strings.Lines(text) {
+		words := strings.Fields(line)
+		s.step(words[0], words[1:])
+		s.checkBooks()
+	}
+}
+
+func scriptOf(t *testing.T, text string) *script {
+	s := &script{rig: newRig(t, ledger.DefaultRules()), said: map[string]string{}}
+	s.steps(text)
+	return s
+}
+
+// rechecking is what check-seal would say.
+func (r *rig) rechecking(job uint64) (shards uint64) {
+	var search ledger.DoubtSearch
+	for done := false; !done; {
+		shards, done = r.ledger.Rechecking(r.ledger.Job(job), &search)
+	}
+	return shards
+}
+
+func TestARecheckThatWaitsForAVouchedMachineHoldsUpNoOtherKind(t *testing.T) {
+	s := scriptOf(t, archivedVouchedJob+archivedWrongJob+"ban old\nban eve\nlead\nattach ann bob cy\nstart\nwait 11\nwork\nwait 11\nwork\n")
+	if s.ledger.Job(1).Unsettled() == 0 || s.ledger.Job(2).Dispute() == nil {
+		t.Errorf("the vouched job is %s, and the wrong one %s", describeJob(s.ledger.Job(1)), describeJob(s.ledger.Job(2)))
+	}
+}
+
+func TestAJobWithoutRoomIsInDoubtAndIsRecheckedLater(t *testing.T) {
+	const wrongVouchedJob = "submit 1 vouched\nvote old 0 wrong\nvote vic 0 wrong drawn\nfinish\nrecount\n"
+	s := scriptOf(t, archivedVouchedJob+wrongVouchedJob+archivedWrongJob+"ban old\nban eve\nlead\nattach ann bob\nstart\nwait 11\n")
+	if !s.ledger.Job(2).VotesDropped() || s.ledger.Job(3).VotesDropped() {
+		t.Fatal("the search should have passed over the second vouched job alone")
+	}
+	if shards, postponed := s.rechecking(2), s.dispatcher.PostponedRechecks(); shards != 1 || postponed != 1 {
+		t.Errorf("it is owed a recheck of %d shards, and %d jobs are postponed", shards, postponed)
+	}
+	s.steps("vouch cy\nattach cy\n")
+	for range 200 {
+		s.answerRightlyForATick()
+	}
+	if s.ledger.Job(2).Dispute() == nil || s.dispatcher.PostponedRechecks() > 0 || s.rechecking(1) > 0 {
+		t.Errorf("once there is room, it is %s", describeJob(s.ledger.Job(2)))
+	}
+}
+
+func TestAnOldJobIsInDoubtBeforeTheSearchComesToIt(t *testing.T) {
+	const reader = "submit 1 rests-on\nvote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn\nfinish\nrecount\n"
+	s := scriptOf(t, archivedVouchedJob+archivedWrongJob+reader+"ban eve\n")
+	for job, want := range map[uint64]uint64{1: 0, 2: 1, 3: 1} {
+		if got := s.rechecking(job); got != want {
+			t.Errorf("job %d is owed a recheck of %d shards, want %d", job, got, want)
+		}
+	}
+}
+
+func TestAJobIsInDoubtBeforeItsVotesAreCountedAgain(t *testing.T) {
+	s := scriptOf(t, "rule RecountBudget 1\nnovice eve mal moe\n"+archivedWrongJob+archivedWrongJob+"ban eve\n")
+	if s.ledger.Job(2).Unsettled() > 0 || s.rechecking(2) == 0 {
+		t.Errorf("%d shards are reopened, and %d in doubt", s.ledger.Job(2).Unsettled(), s.rechecking(2))
+	}
+}
