@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,16 +66,30 @@ func groupOfSealedJob(ctx context.Context, pool *client.Client, export *bundle.E
 	return job.Group, err
 }
 
-// startOnPool returns the id of the replay's job. The file at notePath keeps it, so that a stopped replay goes on with that job.
+// startOnPool returns the id of the replay's job. The file at notePath keeps it and its time limit, so that a stopped replay goes on with that job.
 func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, notePath string) (id string, err error) {
+	limit := file.Timeout.String()
+	note := func(id string) {
+		if err := os.WriteFile(notePath, []byte(id+" "+limit), 0o600); err != nil {
+			cmd.PrintErrf("warning: this replay cannot be resumed: %v\n", err)
+		}
+	}
 	if noted, _ := os.ReadFile(notePath); len(noted) > 0 {
-		job, err := pool.Status(cmd.Context(), string(noted))
+		id, formerLimit, _ := strings.Cut(string(noted), " ")
+		job, err := pool.Status(cmd.Context(), id)
 		if err != nil && !isNotFound(err) {
 			return "", err
 		}
-		if err == nil && job.ContractHash == file.Contract.Hash() && job.Group == file.Group && job.Err() == nil && job.Dispute == nil {
-			cmd.PrintErrf("going on with job %s\n", job.ID)
-			return job.ID, nil
+		same := err == nil && job.ContractHash == file.Contract.Hash() && job.Group == file.Group && job.Dispute == nil
+		if same && limit != formerLimit && (!job.State.Ended() || job.WorkKept) {
+			if job, err = changeTimeout(cmd.Context(), pool, job, limit); err != nil {
+				return "", fmt.Errorf("changing the time limit of job %s: %w", id, err)
+			}
+			note(id)
+		}
+		if same && job.Err() == nil {
+			cmd.PrintErrf("going on with job %s\n", id)
+			return id, nil
 		}
 	}
 	job, err := submitJob(cmd, pool, file, client.SubmitOptions{Labels: []string{"replay"}})
@@ -85,11 +100,25 @@ func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, not
 		_, _ = pool.Cancel(cmd.Context(), job.ID)
 		return "", errors.New("the pool admits this kernel differently, so it cannot run this contract: replay without --pool")
 	}
-	if err := os.WriteFile(notePath, []byte(job.ID), 0o600); err != nil {
-		cmd.PrintErrf("warning: this replay cannot be resumed: %v\n", err)
-	}
+	note(job.ID)
 	cmd.PrintErrf("submitted job %s\n", job.ID)
 	return job.ID, nil
+}
+
+// changeTimeout pauses a running job for a moment, as the pool requires. One that was paused stays so.
+func changeTimeout(ctx context.Context, pool *client.Client, job client.Job, limit string) (changed client.Job, err error) {
+	if job.State == client.Running {
+		_, err = pool.Change(ctx, job.ID, client.Change{Paused: new(true)})
+	}
+	if err == nil {
+		changed, err = pool.Change(ctx, job.ID, client.Change{Paused: new(job.State == client.Paused), Timeout: limit})
+	}
+	if err != nil {
+		if now, unknown := pool.Status(ctx, job.ID); unknown == nil && now.State == client.Sealed {
+			return now, nil // it ended meanwhile
+		}
+	}
+	return changed, err
 }
 
 func isNotFound(err error) bool {

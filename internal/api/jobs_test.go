@@ -1,11 +1,9 @@
 package api_test
 
 import (
-	"bufio"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,15 +144,7 @@ func TestAStoppedReplayOnAPoolGoesOnWithItsJob(t *testing.T) {
 	p, export := startPool(t, smallPool(0)), filepath.Join(t.TempDir(), "local.zip")
 	p.analyst.run("run", writeJob(t, kernels.Job{Shards: 4, Seed: export}), "-o", export) // no other run shares its note in the cache folder
 	replay := []string{"replay", export, "--pool", "--everyone"}
-	stopped := exec.CommandContext(t.Context(), pooltest.Program(t, "tidepool"), replay...)
-	stopped.Env = append(os.Environ(), client.ConfigVariable+"="+p.analyst.path)
-	printed := bufio.NewScanner(must(stopped.StderrPipe()))
-	must(0, stopped.Start())
-	for printed.Scan() && !strings.Contains(printed.Text(), "submitted job") {
-		t.Log(printed.Text())
-	}
-	must(0, stopped.Process.Kill())
-	_ = stopped.Wait()
+	p.analyst.stopAfter("submitted job", replay...)
 
 	p.join(fleet.Profile{Agents: 3}, "")
 	for _, want := range []int{1, 2} { // one that has had its verdict is run anew
