@@ -98,7 +98,7 @@ func (d *download) run(ctx context.Context, from origin) error {
 	}
 	if secret := from.Job.frame.GetCacheSecret(); len(secret) > 0 && from.Office.usable() {
 		began := time.Now()
-		err := d.from(ctx, officeSource{from.Office, secret}, withOffice)
+		err := d.from(ctx, &raced{source: officeSource{from.Office, secret}, rival: from.Blobs}, withOffice)
 		switch took := time.Since(began); {
 		case errors.Is(err, errCacheFull): // by the office's word for the size, which only the gateway can refute
 			atGateway := d.fromGateway(ctx, from)
@@ -148,7 +148,7 @@ func (d *download) from(ctx context.Context, source BlobSource, p persistence) e
 		if d.furthest >= before+p.leastBytes || errors.Is(err, errOffline) || errors.Is(err, errPaused) { // an outage must not cost a shard its work
 			failures, waits = 0, backoff{}
 		}
-		if failures == p.attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {
+		if failures == p.attempts || isLocal(err) || errors.Is(err, ErrNoBlob) || errors.Is(err, errOutrun) {
 			return err
 		}
 		if !wait.For(ctx, waits.after(0, err)) {

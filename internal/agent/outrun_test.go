@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A pacedFile is served at one step in each period, as by a gateway or by a cache.
+type pacedFile struct {
+	data   []byte
+	period time.Duration
+	sent   int
+}
+
+type pacedBody struct {
+	*pacedFile
+	ctx  context.Context
+	rest io.Reader
+}
+
+func (b pacedBody) Read(p []byte) (int, error) {
+	p = p[:min(len(p), 1024)]
+	if !wait.For(b.ctx, b.period*time.Duration(len(p))/fetchStepBytes) {
+		return 0, b.ctx.Err()
+	}
+	n, err := b.rest.Read(p)
+	b.sent += n
+	return n, err
+}
+
+func (f *pacedFile) FetchBlob(ctx context.Context, _ contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	return io.NopCloser(pacedBody{f, ctx, bytes.NewReader(f.data[offset:])}), int64(len(f.data)), nil
+}
+
+func (f *pacedFile) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, size, _ := f.FetchBlob(r.Context(), contract.Hash{}, 0)
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: size, Body: body}, nil
+}
+
+func TestASlowCacheIsGoneRoundOnlyIfTheGatewayIsFaster(t *testing.T) {
+	plain, secret := noise(1<<20), wire.CacheSecret("secret")
+	hash, sealed := contract.HashOf(plain), make([]byte, len(plain))
+	secret.Stream(hash, 0).XORKeyStream(sealed, plain)
+	for name, c := range map[string]struct {
+		cache, gateway, within time.Duration
+		mostFromGateway        int
+		stillUsed              bool
+	}{
+		"a sound cache": {cache: time.Second / 2, gateway: time.Millisecond, within: time.Minute, stillUsed: true},
+		"a sick cache":  {cache: 20 * time.Second, gateway: time.Millisecond, within: 2 * time.Minute, mostFromGateway: 2 << 20},
+		"a thin link":   {cache: 20 * time.Second, gateway: 20 * time.Second, within: 25 * time.Minute, mostFromGateway: 1 << 17, stillUsed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				gateway, began := &pacedFile{data: plain, period: c.gateway}, time.Now()
+				office := &OfficeCache{url: "http://cache", client: &http.Client{Transport: &pacedFile{data: sealed, period: c.cache}}, log: slog.New(slog.DiscardHandler)}
+				d := download{path: filepath.Join(t.TempDir(), "part"), hash: hash, maxBytes: 1 << 20, reserve: func(uint64) error { return nil }}
+				shard := Shard{Job: &Job{frame: &wire.Job{CacheSecret: secret}}, Blobs: gateway, Office: office}
+				err := d.run(t.Context(), origin{Shard: shard, turns: make(chan struct{}, 1)})
+				if err != nil || time.Since(began) > c.within || gateway.sent > c.mostFromGateway || office.usable() != c.stillUsed {
+					t.Errorf("after %v: %v, with %d bytes from the gateway, and the cache in use: %v", time.Since(began), err, gateway.sent, office.usable())
+				}
+			})
+		})
+	}
+}
