@@ -8,6 +8,6 @@
 
 **Fix.** It keeps all backers.
 
-**Cost.** A volunteer's catch now costs the vouched machines a run of its old blocks. A recalled block has none of its old votes, so if no vouched machine is left at all, volunteers can dispute it, even if its vouched voter was never banned.
+**Cost.** A volunteer's catch now costs the vouched machines a run of its old blocks. It also [let volunteers dispute such a block](bug-volunteers-dispute-an-archived-vouched-job.md), which is fixed.
 
 **Test.** `archive-of-vouched-job.txt`.

@@ -1,11 +1,14 @@
-# Volunteers can dispute an archived vouched job
+# Volunteers could dispute an archived vouched job
 
-**Found by** the work on [the archive's backers](bug-archive-forgets-volunteers-of-vouched-job.md), which caused it. It is open.
+**Found by** the work on [the archive's backers](bug-archive-forgets-volunteers-of-vouched-job.md), which caused it.
 
-**How it shows.** A vouched job is archived, every vouched machine leaves, and one of its volunteer backers is banned. Three volunteers who are wrong alike then dispute it. Its hash stays right.
+**How it showed.** A vouched job is archived, every vouched machine leaves, and one of its volunteer backers is banned. Three volunteers who are wrong alike then dispute it. Its hash stays right.
 
-**Cause.** A recalled block has none of its old votes, so nothing shows that a vouched one still stands.
+**Cause.** A recalled block had none of its old votes, so nothing showed that a vouched one still stood.
 
-**Fix.** None has been tried. A recall could say whether a vouched backer's vote stands. The fix that caused this stays, since without it a wrong job was never rechecked.
+**Fix.** A vouched job's archive marks which backers were vouched for. The leader gathers those from all its parts, since a block that was rechecked is in several, and a recall gives them to the block.
+While one stands it weighs against a dispute, as in a job that has its votes. It settles nothing: the archive lacks its class, so that would let a bug of one class uphold itself.
 
-**Test.** `TestKnownBug_volunteers_dispute_an_archived_vouched_job`.
+**Cost.** Three or four bytes more for each block of a vouched job's archive, and one more reading of it before a recall. If no vouched machine is left, the recheck waits for one, and `check-seal` shows that.
+
+**Test.** `TestVolunteersDisputeAnArchivedVouchedJobOnlyOnceItsVouchedVotesAreVoid`.

@@ -44,13 +44,6 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 }
 
-func TestKnownBug_volunteers_dispute_an_archived_vouched_job(t *testing.T) {
-	got := play(t, archivedVouchedJob+"leave old\nban vic\nlead\nattach eve mal moe\nstart\nwait 11\nwork eve=wrong mal=wrong moe=wrong\n", false)
-	if strings.Contains(got, "disputed") {
-		t.Errorf("volunteers have disputed a vouched vote that was never void:\n%s", got)
-	}
-}
-
 func TestKnownBug_memory_grows_with_jobs(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
 	each := func(jobs int64, add func()) int64 {

@@ -86,3 +86,33 @@ func TestAJobIsInDoubtBeforeItsVotesAreCountedAgain(t *testing.T) {
 		t.Errorf("%d shards are reopened, and %d in doubt", s.ledger.Job(2).Unsettled(), s.rechecking(2))
 	}
 }
+
+func TestVolunteersDisputeAnArchivedVouchedJobOnlyOnceItsVouchedVotesAreVoid(t *testing.T) {
+	const recheckedByAnn = "vouch ann\nban old\nlead\nattach ann bob cy\nstart\nwait 11\nwork\nsubmit 1\nvote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn\nfinish\nrecount\nrecount\n"
+	for name, c := range map[string]struct{ before, arbiter string }{
+		"it has left":                    {"leave old\n", "old"},
+		"it is no longer vouched for":    {"unvouch old\n", "old"},
+		"it voted in an earlier recheck": {recheckedByAnn + "leave ann\n", "ann"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scriptOf(t, archivedVouchedJob+c.before)
+			if !s.ledger.Job(1).VotesDropped() {
+				t.Fatalf("the job is %s, with %d shards in doubt", describeJob(s.ledger.Job(1)), s.ledger.Job(1).Unsettled())
+			}
+			s.steps("ban vic\nlead\nattach eve mal moe\nstart\nwait 11\nwork eve=wrong mal=wrong moe=wrong\n")
+			if j := s.ledger.Job(1); j.Dispute() != nil || j.Unsettled() == 0 {
+				t.Fatalf("while the vouched vote stands, the job is %s", describeJob(j))
+			}
+			s.dispatcher = nil
+			s.reload()
+			s.steps("job 1\nvote cy 0 wrong drawn awaited\n")
+			if s.ledger.Job(1).Dispute() != nil {
+				t.Fatal("the vouched vote was not stored")
+			}
+			s.steps("ban " + c.arbiter + "\nlead\nstart\nwait 11\n")
+			if s.ledger.Job(1).Dispute() == nil {
+				t.Error("a void vote still overrules the volunteers")
+			}
+		})
+	}
+}

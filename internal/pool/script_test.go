@@ -32,7 +32,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|rests-on|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value] [arbiter-at-hand]
-//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
+//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -145,8 +145,8 @@ func (s *script) step(verb string, args []string) {
 		for _, name := range args {
 			s.apply(&schema.Command{Op: &schema.Command_Leave{Leave: &schema.Leave{Worker: uint32(s.ids[name]), UnixNanos: 1}}})
 		}
-	case "vouch":
-		s.apply(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(s.ids[args[0]]), Vouched: true}}})
+	case "vouch", "unvouch":
+		s.apply(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(s.ids[args[0]]), Vouched: verb == "vouch"}}})
 	case "drop":
 		s.apply(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: []uint32{uint32(s.ids[args[0]])}}}})
 	case "classes":

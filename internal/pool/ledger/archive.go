@@ -58,7 +58,7 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 				span := uint64(pack(spanOf(b)))
 				part.SpanSteps, next = append(part.SpanSteps, span-next), span
 				part.Fingerprints = append(part.Fingerprints, winnerOf(b).Hash[:fingerprintBytes]...)
-				part.Backers = append(book.appendBackers(part.Backers, b, r.Since), 0)
+				book.addBackers(part, j, b)
 			}
 		}
 	}
@@ -75,15 +75,53 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 	book.dropVotes(j) // the search finds again whatever a catch has reopened meanwhile
 }
 
-// appendBackers adds the workers that a block's answer rested on at a log index.
-func (book *workerBook) appendBackers(ids []uint32, b *block, index uint64) []uint32 {
-	for _, v := range b.Votes {
-		w := book.voter(v)
-		if isRight(b, v) && (book.stands(v) || w.voidThrough() >= index) {
-			ids = append(ids, v.Worker)
+// addBackers adds the workers that a block's answer rested on at the part's log index.
+func (book *workerBook) addBackers(part *schema.ArchivePart, j *Job, b *block) {
+	add := func(id uint32, vouched bool) {
+		part.Backers = append(part.Backers, id)
+		if j.record.Order.Vouched {
+			part.Vouched = append(part.Vouched, vouched)
 		}
 	}
-	return ids
+	for _, v := range b.Votes {
+		w := book.voter(v)
+		if isRight(b, v) && (book.stands(v) || w.voidThrough() >= part.Since) {
+			add(v.Worker, v.Vouched || w.Vouched())
+		}
+	}
+	add(0, false)
+}
+
+// vouchedVotes has those of a job's archive, by packed span. A block that has been rechecked is in several parts.
+type vouchedVotes map[uint64]*schema.ArchivedVotes
+
+func (votes vouchedVotes) gather(part *schema.ArchivePart) {
+	span, at := uint64(0), 0
+	for _, step := range part.SpanSteps {
+		span += step
+		if votes[span] == nil {
+			votes[span] = &schema.ArchivedVotes{}
+		}
+		for block := votes[span]; part.Backers[at] != 0; at++ {
+			if at < len(part.Vouched) && part.Vouched[at] {
+				block.Workers, block.Since = append(block.Workers, part.Backers[at]), append(block.Since, part.Since)
+			}
+		}
+		at++
+	}
+}
+
+// archivedArbiters counts the workers whose vouched votes in a recalled block's archive still stand. A newer vouched vote takes that one's place.
+func (book *workerBook) archivedArbiters(b *block) int {
+	arbiters := map[uint32]bool{}
+	for i, id := range b.Vouched.GetWorkers() {
+		w := book.Worker(WorkerID(id))
+		newer := voteBy(b, w)
+		if replaced := newer != nil && (newer.Vouched || w.Vouched()); !replaced && w.voidThrough() < b.Vouched.Since[i] {
+			arbiters[id] = true
+		}
+	}
+	return len(arbiters)
 }
 
 // firstVoidAfter returns the log index of the worker's first catch or ban since another, or zero.

@@ -12,12 +12,13 @@ import (
 // A block is a range of shards that has had a vote. Its first vote logs the
 // cut: from then on, a vote on an overlapping range of another size is void.
 //
-// It is stored as a [schema.PageBlock], which explains the fields. In memory it is one object of 256 bytes with the
+// It is stored as a [schema.PageBlock], which explains the fields. In memory it is one object of 288 bytes with the
 // usual answer and votes inside, since a large job has a million open blocks, and counting waits for each read of memory.
 type block struct {
 	Answers []Answer
 	Votes   []vote
 	Closing *schema.Closing
+	Vouched *schema.ArchivedVotes
 	Start   uint64
 	Winner  uint32
 	Level   uint8
@@ -90,6 +91,7 @@ func hasValue(b *block) bool { return b.Inherited || b.Winner != 0 && winnerOf(b
 func blockFrom(r *schema.PageBlock) *block {
 	b := newBlock(reduce.Block{Start: r.Start, Level: uint8(r.Level)})
 	b.Closing, b.Winner, b.Settled, b.Accepted, b.Screened, b.Inherited = r.Closing, r.Winner, r.Settled, r.Accepted, r.Screened, r.Inherited
+	b.Vouched = r.Vouched
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
@@ -108,7 +110,7 @@ func blockFrom(r *schema.PageBlock) *block {
 // fill makes r the block's record, using again the answers and votes that r had.
 func (b *block) fill(r *schema.PageBlock) {
 	*r = schema.PageBlock{
-		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing,
+		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Vouched: b.Vouched,
 		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited,
 	}
 	for i := range b.Answers {

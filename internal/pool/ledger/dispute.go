@@ -47,7 +47,7 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 // If its own such votes are void, it waits for another, unless no vouched machine is there to give it.
 // Only the leader knows whether one has been seen lately. It says so in each vote, but one from before the loss is out of date.
 func (counter *voteCounter) isOverruled(j *Job, b *block, standing []quorum.Vote, answer uint32) bool {
-	vouched := map[uint32]int{}
+	vouched := map[uint32]int{b.Winner - 1: counter.archivedArbiters(b)}
 	for _, v := range standing {
 		if v.Vouched {
 			vouched[v.Answer]++

@@ -20,6 +20,9 @@ type ArchiveSearch struct {
 	// part is the next of the first job ahead, and found says that some of its blocks have been recalled.
 	part  uint32
 	found bool
+	// vouched has the votes in so many of its parts, if it needs them.
+	vouched  vouchedVotes
+	gathered uint32
 }
 
 // Postponed returns how many jobs are owed a recheck that must wait for others to end.
@@ -50,13 +53,7 @@ func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.
 				return s, nil
 			}
 			if recall := l.suspectsIn(part, j, s.through); len(recall.Spans) > 0 {
-				// A job that is begun is finished, or its first blocks would be recalled again and again.
-				if !s.found && !l.hasRoomToRecall(j) {
-					s.postponed = append(s.postponed, j)
-					return s.nextJob(), nil
-				}
-				s.part, s.found = s.part+1, true
-				return s, recall
+				return l.offerRecall(s, recall)
 			}
 			s.part, budget = s.part+1, budget-readCost-len(part.SpanSteps)
 		case s.found:
@@ -66,6 +63,33 @@ func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.
 		}
 	}
 	return s, nil
+}
+
+// offerRecall takes the suspects in the search's next part. It returns them once they can be recalled.
+func (l *Ledger) offerRecall(s ArchiveSearch, recall *schema.Recall) (ArchiveSearch, *schema.Recall) {
+	j := s.ahead[0]
+	// A job that is begun is finished, or its first blocks would be recalled again and again.
+	if !s.found && !l.hasRoomToRecall(j) {
+		s.postponed = append(s.postponed, j)
+		return s.nextJob(), nil
+	}
+	if j.record.Order.Vouched {
+		if s.vouched == nil {
+			s.vouched = vouchedVotes{}
+		}
+		if s.gathered < j.record.ArchiveParts {
+			if part := l.readArchive(j, s.gathered); part != nil {
+				s.vouched.gather(part)
+				s.gathered++
+			}
+			return s, nil
+		}
+		for _, span := range recall.Spans {
+			recall.Vouched = append(recall.Vouched, s.vouched[span].CloneVT())
+		}
+	}
+	s.part, s.found = s.part+1, true
+	return s, recall
 }
 
 // needsSearch reports whether the job's archive may have blocks that are owed a recheck for a catch or ban up to a log index.
@@ -113,7 +137,7 @@ func (l *Ledger) hasRoomToRecall(j *Job) bool {
 	const spareShare = 16
 	all, alike := 0, 0
 	for _, other := range l.remembered {
-		if other.record.Archived && other.inDoubt() && other.Dispute() == nil {
+		if other != j && other.record.Archived && other.inDoubt() && other.Dispute() == nil {
 			all += other.recheckBlocks
 			if alike*spareShare < l.rules.RecheckBlocks && l.needsNoMore(other, j) {
 				alike += other.recheckBlocks
@@ -130,7 +154,7 @@ func (book *fileBook) needsNoMore(j, another *Job) bool {
 		j.contract.MemoryBytes <= another.contract.MemoryBytes && book.DiskNeeded(j) <= book.DiskNeeded(another)
 }
 
-// recall gives an archived job some of its blocks back, with their sealed answers and no votes.
+// recall gives an archived job some of its blocks back, with their sealed answers and no votes that could settle them.
 func (l *Ledger) recall(recall *schema.Recall) error {
 	j := l.Job(recall.Job)
 	if j == nil || !j.record.Archived || j.archiving() || len(recall.Fingerprints) != len(recall.Spans)*fingerprintBytes {
@@ -144,15 +168,22 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 		l.rememberAgain(j)
 		p := j.pageOf(span.Start)
 		l.thaw(p)
-		if _, free := p.search(span); free {
-			b := p.cut(span)
+		b, free := p.search(span)
+		if free {
+			b = p.cut(span)
 			b.Answers = append(b.Answers, Answer{Hash: hashFrom(recall.Fingerprints[i*fingerprintBytes:][:fingerprintBytes]), Abridged: true})
 			b.Winner, b.Accepted, b.Screened = 1, true, true
 			p.takeFromArchive(b)
 			p.count(b, +1)
 			j.recheckBlocks, l.recheckBlocks = j.recheckBlocks+1, l.recheckBlocks+1
-			l.toReview = append(l.toReview, BlockRef{j, span})
 		}
+		if b == nil {
+			continue
+		}
+		if i < len(recall.Vouched) {
+			b.Vouched = recall.Vouched[i]
+		}
+		l.toReview = append(l.toReview, BlockRef{j, span}) // even if it is here already: one of those votes may now be void
 	}
 	j.record.SearchedThrough = max(j.record.SearchedThrough, recall.SearchedThrough)
 	l.saveJob(j)

@@ -31,9 +31,13 @@ func (book *workerBook) voter(v vote) *Worker { return book.workers[v.Worker-1] 
 // appendVotes adds a block's votes to a list, in the form that they are counted in.
 func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {
 	for _, v := range b.Votes {
+		budget := counter.budgetFor(j, v)
+		if b.Answers[v.Answer].Abridged {
+			budget = 0 // or two of a recalled block's old backers could uphold it between them
+		}
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
-			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: counter.budgetFor(j, v),
+			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: budget,
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 		})

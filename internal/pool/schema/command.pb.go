@@ -2511,8 +2511,10 @@ type Recall struct {
 	Fingerprints []byte   `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Set in their place after the job's last such blocks.
 	SearchedThrough uint64 `protobuf:"varint,4,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each span, if the job asked for vouched votes.
+	Vouched       []*ArchivedVotes `protobuf:"bytes,5,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recall) Reset() {
@@ -2571,6 +2573,13 @@ func (x *Recall) GetSearchedThrough() uint64 {
 		return x.SearchedThrough
 	}
 	return 0
+}
+
+func (x *Recall) GetVouched() []*ArchivedVotes {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
 }
 
 // Starts a pool. It does nothing to one that has started.
@@ -2946,12 +2955,13 @@ const file_command_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"\x7f\n" +
+	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"\xb9\x01\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
-	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\"k\n" +
+	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x128\n" +
+	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -2979,46 +2989,47 @@ func file_command_proto_rawDescGZIP() []byte {
 
 var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_command_proto_goTypes = []any{
-	(*Command)(nil),     // 0: tidepool.schema.Command
-	(*Origin)(nil),      // 1: tidepool.schema.Origin
-	(*Votes)(nil),       // 2: tidepool.schema.Votes
-	(*Vote)(nil),        // 3: tidepool.schema.Vote
-	(*AddBatch)(nil),    // 4: tidepool.schema.AddBatch
-	(*Tail)(nil),        // 5: tidepool.schema.Tail
-	(*Part)(nil),        // 6: tidepool.schema.Part
-	(*Folds)(nil),       // 7: tidepool.schema.Folds
-	(*Fold)(nil),        // 8: tidepool.schema.Fold
-	(*Witness)(nil),     // 9: tidepool.schema.Witness
-	(*Merges)(nil),      // 10: tidepool.schema.Merges
-	(*Merge)(nil),       // 11: tidepool.schema.Merge
-	(*Lose)(nil),        // 12: tidepool.schema.Lose
-	(*Finish)(nil),      // 13: tidepool.schema.Finish
-	(*Fail)(nil),        // 14: tidepool.schema.Fail
-	(*Chunk)(nil),       // 15: tidepool.schema.Chunk
-	(*Submit)(nil),      // 16: tidepool.schema.Submit
-	(*Configure)(nil),   // 17: tidepool.schema.Configure
-	(*Stop)(nil),        // 18: tidepool.schema.Stop
-	(*Enrol)(nil),       // 19: tidepool.schema.Enrol
-	(*Ban)(nil),         // 20: tidepool.schema.Ban
-	(*KeyBan)(nil),      // 21: tidepool.schema.KeyBan
-	(*Leave)(nil),       // 22: tidepool.schema.Leave
-	(*Vouch)(nil),       // 23: tidepool.schema.Vouch
-	(*Close)(nil),       // 24: tidepool.schema.Close
-	(*Recall)(nil),      // 25: tidepool.schema.Recall
-	(*Found)(nil),       // 26: tidepool.schema.Found
-	(*Trim)(nil),        // 27: tidepool.schema.Trim
-	(*Rescue)(nil),      // 28: tidepool.schema.Rescue
-	(*KeeperFault)(nil), // 29: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 30: tidepool.schema.Blob
-	(*Pack)(nil),        // 31: tidepool.schema.Pack
-	(*Account)(nil),     // 32: tidepool.schema.Account
-	(*Invitation)(nil),  // 33: tidepool.schema.Invitation
-	(*Failure)(nil),     // 34: tidepool.schema.Failure
-	(*Object)(nil),      // 35: tidepool.schema.Object
-	(*Subtree)(nil),     // 36: tidepool.schema.Subtree
-	(*Result)(nil),      // 37: tidepool.schema.Result
-	(*Order)(nil),       // 38: tidepool.schema.Order
-	(*Settings)(nil),    // 39: tidepool.schema.Settings
+	(*Command)(nil),       // 0: tidepool.schema.Command
+	(*Origin)(nil),        // 1: tidepool.schema.Origin
+	(*Votes)(nil),         // 2: tidepool.schema.Votes
+	(*Vote)(nil),          // 3: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 4: tidepool.schema.AddBatch
+	(*Tail)(nil),          // 5: tidepool.schema.Tail
+	(*Part)(nil),          // 6: tidepool.schema.Part
+	(*Folds)(nil),         // 7: tidepool.schema.Folds
+	(*Fold)(nil),          // 8: tidepool.schema.Fold
+	(*Witness)(nil),       // 9: tidepool.schema.Witness
+	(*Merges)(nil),        // 10: tidepool.schema.Merges
+	(*Merge)(nil),         // 11: tidepool.schema.Merge
+	(*Lose)(nil),          // 12: tidepool.schema.Lose
+	(*Finish)(nil),        // 13: tidepool.schema.Finish
+	(*Fail)(nil),          // 14: tidepool.schema.Fail
+	(*Chunk)(nil),         // 15: tidepool.schema.Chunk
+	(*Submit)(nil),        // 16: tidepool.schema.Submit
+	(*Configure)(nil),     // 17: tidepool.schema.Configure
+	(*Stop)(nil),          // 18: tidepool.schema.Stop
+	(*Enrol)(nil),         // 19: tidepool.schema.Enrol
+	(*Ban)(nil),           // 20: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 21: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 22: tidepool.schema.Leave
+	(*Vouch)(nil),         // 23: tidepool.schema.Vouch
+	(*Close)(nil),         // 24: tidepool.schema.Close
+	(*Recall)(nil),        // 25: tidepool.schema.Recall
+	(*Found)(nil),         // 26: tidepool.schema.Found
+	(*Trim)(nil),          // 27: tidepool.schema.Trim
+	(*Rescue)(nil),        // 28: tidepool.schema.Rescue
+	(*KeeperFault)(nil),   // 29: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 30: tidepool.schema.Blob
+	(*Pack)(nil),          // 31: tidepool.schema.Pack
+	(*Account)(nil),       // 32: tidepool.schema.Account
+	(*Invitation)(nil),    // 33: tidepool.schema.Invitation
+	(*Failure)(nil),       // 34: tidepool.schema.Failure
+	(*Object)(nil),        // 35: tidepool.schema.Object
+	(*Subtree)(nil),       // 36: tidepool.schema.Subtree
+	(*Result)(nil),        // 37: tidepool.schema.Result
+	(*Order)(nil),         // 38: tidepool.schema.Order
+	(*Settings)(nil),      // 39: tidepool.schema.Settings
+	(*ArchivedVotes)(nil), // 40: tidepool.schema.ArchivedVotes
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -3068,14 +3079,15 @@ var file_command_proto_depIdxs = []int32{
 	38, // 44: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
 	39, // 45: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
 	39, // 46: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	32, // 47: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	31, // 48: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	31, // 49: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	40, // 47: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	32, // 48: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	31, // 49: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	31, // 50: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

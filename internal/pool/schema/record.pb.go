@@ -2567,7 +2567,9 @@ type ArchivePart struct {
 	// The first bytes of each sealed answer's hash.
 	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Each block's backers, and then a zero.
-	Backers       []uint32 `protobuf:"varint,4,rep,packed,name=backers,proto3" json:"backers,omitempty"`
+	Backers []uint32 `protobuf:"varint,4,rep,packed,name=backers,proto3" json:"backers,omitempty"`
+	// In a job that asked for vouched votes, whether each item of backers gave one.
+	Vouched       []bool `protobuf:"varint,5,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2630,6 +2632,67 @@ func (x *ArchivePart) GetBackers() []uint32 {
 	return nil
 }
 
+func (x *ArchivePart) GetVouched() []bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
+// The vouched votes that an archive has for a block's sealed answer.
+type ArchivedVotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each worker, a log index at which its vote stood.
+	Workers       []uint32 `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	Since         []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedVotes) Reset() {
+	*x = ArchivedVotes{}
+	mi := &file_record_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedVotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedVotes) ProtoMessage() {}
+
+func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
+func (*ArchivedVotes) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ArchivedVotes) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *ArchivedVotes) GetSince() []uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the root's encoded value.
@@ -2643,7 +2706,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2718,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2731,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2703,7 +2766,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2778,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2791,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2761,7 +2824,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2836,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2849,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2824,19 +2887,21 @@ type PageBlock struct {
 	Answers []*PageAnswer          `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
 	Votes   []*PageVote            `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// One more than the place in answers of the one that last won, or zero.
-	Winner        uint32   `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
-	Settled       bool     `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Accepted      bool     `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Screened      bool     `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
-	Inherited     bool     `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Closing       *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
+	Winner    uint32   `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
+	Settled   bool     `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Accepted  bool     `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Screened  bool     `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
+	Inherited bool     `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Closing   *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
+	// Set if it was recalled in a job that asked for vouched votes. These settle nothing, but weigh against a dispute.
+	Vouched       *ArchivedVotes `protobuf:"bytes,150,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2913,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2926,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2934,6 +2999,13 @@ func (x *PageBlock) GetClosing() *Closing {
 	return nil
 }
 
+func (x *PageBlock) GetVouched() *ArchivedVotes {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 // A block's answer won with so many backers, when no other owner could vote.
 type Closing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2950,7 +3022,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3034,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3047,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -3035,7 +3107,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3119,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3132,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -3154,7 +3226,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3238,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3251,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -3312,7 +3384,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3396,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3409,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3599,13 +3671,17 @@ const file_record_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
-	"\aarchive\x18\x05 \x01(\bR\aarchive\"\x80\x01\n" +
+	"\aarchive\x18\x05 \x01(\bR\aarchive\"\x9a\x01\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
 	"span_steps\x18\x02 \x03(\x04R\tspanSteps\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x18\n" +
-	"\abackers\x18\x04 \x03(\rR\abackers\"D\n" +
+	"\abackers\x18\x04 \x03(\rR\abackers\x12\x18\n" +
+	"\avouched\x18\x05 \x03(\bR\avouched\"?\n" +
+	"\rArchivedVotes\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\rR\aworkers\x12\x14\n" +
+	"\x05since\x18\x02 \x03(\x04R\x05since\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -3618,7 +3694,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\xdb\x02\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\x96\x03\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -3629,7 +3705,8 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
+	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
@@ -3700,42 +3777,43 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_record_proto_goTypes = []any{
-	(Role)(0),           // 0: tidepool.schema.Role
-	(Assurance)(0),      // 1: tidepool.schema.Assurance
-	(State)(0),          // 2: tidepool.schema.State
-	(*Pool)(nil),        // 3: tidepool.schema.Pool
-	(*KeeperFault)(nil), // 4: tidepool.schema.KeeperFault
-	(*Period)(nil),      // 5: tidepool.schema.Period
-	(*Account)(nil),     // 6: tidepool.schema.Account
-	(*Request)(nil),     // 7: tidepool.schema.Request
-	(*Invitation)(nil),  // 8: tidepool.schema.Invitation
-	(*Owner)(nil),       // 9: tidepool.schema.Owner
-	(*Worker)(nil),      // 10: tidepool.schema.Worker
-	(*Doubt)(nil),       // 11: tidepool.schema.Doubt
-	(*Verdict)(nil),     // 12: tidepool.schema.Verdict
-	(*Blob)(nil),        // 13: tidepool.schema.Blob
-	(*Pack)(nil),        // 14: tidepool.schema.Pack
-	(*Extent)(nil),      // 15: tidepool.schema.Extent
-	(*Object)(nil),      // 16: tidepool.schema.Object
-	(*Batch)(nil),       // 17: tidepool.schema.Batch
-	(*Subtree)(nil),     // 18: tidepool.schema.Subtree
-	(*Upload)(nil),      // 19: tidepool.schema.Upload
-	(*Order)(nil),       // 20: tidepool.schema.Order
-	(*Settings)(nil),    // 21: tidepool.schema.Settings
-	(*Columns)(nil),     // 22: tidepool.schema.Columns
-	(*Job)(nil),         // 23: tidepool.schema.Job
-	(*Recount)(nil),     // 24: tidepool.schema.Recount
-	(*ArchivePart)(nil), // 25: tidepool.schema.ArchivePart
-	(*Result)(nil),      // 26: tidepool.schema.Result
-	(*Failure)(nil),     // 27: tidepool.schema.Failure
-	(*Page)(nil),        // 28: tidepool.schema.Page
-	(*PageBlock)(nil),   // 29: tidepool.schema.PageBlock
-	(*Closing)(nil),     // 30: tidepool.schema.Closing
-	(*PageAnswer)(nil),  // 31: tidepool.schema.PageAnswer
-	(*PageVote)(nil),    // 32: tidepool.schema.PageVote
-	(*AuditEntry)(nil),  // 33: tidepool.schema.AuditEntry
+	(Role)(0),             // 0: tidepool.schema.Role
+	(Assurance)(0),        // 1: tidepool.schema.Assurance
+	(State)(0),            // 2: tidepool.schema.State
+	(*Pool)(nil),          // 3: tidepool.schema.Pool
+	(*KeeperFault)(nil),   // 4: tidepool.schema.KeeperFault
+	(*Period)(nil),        // 5: tidepool.schema.Period
+	(*Account)(nil),       // 6: tidepool.schema.Account
+	(*Request)(nil),       // 7: tidepool.schema.Request
+	(*Invitation)(nil),    // 8: tidepool.schema.Invitation
+	(*Owner)(nil),         // 9: tidepool.schema.Owner
+	(*Worker)(nil),        // 10: tidepool.schema.Worker
+	(*Doubt)(nil),         // 11: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 12: tidepool.schema.Verdict
+	(*Blob)(nil),          // 13: tidepool.schema.Blob
+	(*Pack)(nil),          // 14: tidepool.schema.Pack
+	(*Extent)(nil),        // 15: tidepool.schema.Extent
+	(*Object)(nil),        // 16: tidepool.schema.Object
+	(*Batch)(nil),         // 17: tidepool.schema.Batch
+	(*Subtree)(nil),       // 18: tidepool.schema.Subtree
+	(*Upload)(nil),        // 19: tidepool.schema.Upload
+	(*Order)(nil),         // 20: tidepool.schema.Order
+	(*Settings)(nil),      // 21: tidepool.schema.Settings
+	(*Columns)(nil),       // 22: tidepool.schema.Columns
+	(*Job)(nil),           // 23: tidepool.schema.Job
+	(*Recount)(nil),       // 24: tidepool.schema.Recount
+	(*ArchivePart)(nil),   // 25: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 26: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 27: tidepool.schema.Result
+	(*Failure)(nil),       // 28: tidepool.schema.Failure
+	(*Page)(nil),          // 29: tidepool.schema.Page
+	(*PageBlock)(nil),     // 30: tidepool.schema.PageBlock
+	(*Closing)(nil),       // 31: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 32: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 33: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 34: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	5,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -3752,21 +3830,22 @@ var file_record_proto_depIdxs = []int32{
 	20, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
 	21, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 13: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	26, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	27, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	27, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	28, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	12, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
 	24, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	29, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	31, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	32, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	30, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	27, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	16, // 23: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	30, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	32, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	33, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	31, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	26, // 22: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	28, // 23: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	16, // 24: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3775,14 +3854,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[20].OneofWrappers = []any{}
-	file_record_proto_msgTypes[24].OneofWrappers = []any{}
+	file_record_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
