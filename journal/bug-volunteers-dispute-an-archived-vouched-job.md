@@ -11,4 +11,4 @@ While one stands it weighs against a dispute, as in a job that has its votes. It
 
 **Cost.** Three or four bytes more for each block of a vouched job's archive, and one more reading of it before a recall. If no vouched machine is left, the recheck waits for one, and `check-seal` shows that.
 
-**Test.** `TestVolunteersDisputeAnArchivedVouchedJobOnlyOnceItsVouchedVotesAreVoid`.
+**Tests.** `TestVolunteersDisputeAnArchivedVouchedJobOnlyOnceItsVouchedVotesAreVoid` and `TestEachRecalledBlockHasItsOwnVouchedVote`.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -114,5 +115,22 @@ func TestVolunteersDisputeAnArchivedVouchedJobOnlyOnceItsVouchedVotesAreVoid(t *
 				t.Error("a void vote still overrules the volunteers")
 			}
 		})
+	}
+}
+
+func TestEachRecalledBlockHasItsOwnVouchedVote(t *testing.T) {
+	const shards, newcomers = 40, 17
+	s := scriptOf(t, fmt.Sprintf("rule RecheckBlocks 1\nrule RecountBudget 7\nnovice old new vic eve mal moe\nvouch old\nvouch new\nsubmit %d vouched\n", shards))
+	for shard := range shards {
+		arbiter := map[bool]string{false: "old", true: "new"}[shard == newcomers]
+		s.steps(fmt.Sprintf("vote vic %d right\nvote %s %[1]d right drawn\n", shard, arbiter))
+	}
+	s.steps("finish\nleave old new\nlead\nattach eve mal moe\nstart\nwait 11\nban vic\nwait 5\nwork eve=wrong mal=wrong moe=wrong\n")
+	if j := s.ledger.Job(1); j.Snapshot().ArchiveParts < 2 || j.Dispute() != nil || j.Unsettled() != shards {
+		t.Fatalf("the job is %s, with %d shards in doubt and an archive of %d parts", describeJob(j), j.Unsettled(), j.Snapshot().ArchiveParts)
+	}
+	s.steps("ban new\nwait 5\nwork eve=wrong mal=wrong moe=wrong\n")
+	if dispute := s.ledger.Job(1).Dispute(); dispute.GetStart() != newcomers {
+		t.Errorf("the dispute is %v", dispute)
 	}
 }

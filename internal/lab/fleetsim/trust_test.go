@@ -111,9 +111,14 @@ func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
 // well as hundreds of attacks do. The plotters are what a dispatcher likes best at the end of a job.
 func TestPlottersConfirmNoMoreThanTheirShareOfLooks(t *testing.T) {
 	t.Parallel()
+	t.Run("eight classes", func(t *testing.T) { checkPlottersLooks(t, 8, false) })
+	t.Run("one class, in a job that began before version 4", func(t *testing.T) { checkPlottersLooks(t, 1, true) })
+}
+
+func checkPlottersLooks(t *testing.T, classes int, anyPairs bool) {
 	trial := trialOf(Standard, fleet.Plotter, 0.02)
 	trial.Agents, trial.Shards, trial.Tactics = 2000, 2000, Tactics{Speed: 16, Slots: 8, From: math.Inf(1)}
-	trial.Day.Fleet.Platforms = 8
+	trial.Day.Fleet.Platforms, trial.Rules.AnyPairs = classes, anyPairs
 	blocks, theirs := 0, 0
 	for seed := range int64(3) {
 		c, err := trial.cast(seed)

@@ -79,19 +79,28 @@ func TestABlockKeepsEveryFieldOfItsRecord(t *testing.T) {
 // setFields gives every field of a message, at any depth, a random value.
 func setFields(m protoreflect.Message, random *rand.Rand) {
 	for i := range m.Descriptor().Fields().Len() {
-		switch f, small := m.Descriptor().Fields().Get(i), 1+random.Uint32N(200); {
+		switch f := m.Descriptor().Fields().Get(i); {
 		case f.IsList():
 			for range random.IntN(4) {
-				setFields(m.Mutable(f).List().AppendMutable().Message(), random)
+				if list := m.Mutable(f).List(); f.Message() != nil {
+					setFields(list.AppendMutable().Message(), random)
+				} else {
+					list.Append(randomLike(list.NewElement(), random))
+				}
 			}
 		case f.Message() != nil:
 			setFields(m.Mutable(f).Message(), random)
 		default:
-			values := map[reflect.Kind]any{
-				reflect.Bool: small%2 == 0, reflect.Uint32: small, reflect.Uint64: random.Uint64(), reflect.Float32: float32(small),
-				reflect.String: "text", reflect.Slice: bytes.Repeat([]byte{byte(small)}, 32),
-			}
-			m.Set(f, protoreflect.ValueOf(values[reflect.TypeOf(f.Default().Interface()).Kind()]))
+			m.Set(f, randomLike(f.Default(), random))
 		}
 	}
+}
+
+func randomLike(zero protoreflect.Value, random *rand.Rand) protoreflect.Value {
+	small := 1 + random.Uint32N(200)
+	values := map[reflect.Kind]any{
+		reflect.Bool: small%2 == 0, reflect.Uint32: small, reflect.Uint64: random.Uint64(), reflect.Float32: float32(small),
+		reflect.String: "text", reflect.Slice: bytes.Repeat([]byte{byte(small)}, 32),
+	}
+	return protoreflect.ValueOf(values[reflect.TypeOf(zero.Interface()).Kind()])
 }
