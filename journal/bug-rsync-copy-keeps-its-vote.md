@@ -18,6 +18,6 @@ Real tools were tried once each on two copies, one of a stopped and one of a run
 
 **What stays.** If the settings' folder goes back with the data, [only a peer or a receipt finds that out](bug-rollback-undoes-revocation.md).
 
-**Cost.** One more file, and a write of 40 bytes to it for each sync of the log. `chmod` or a hard link on the newest segment now also has a coordinator rejoin, as it did on the format file.
+**Cost.** One more file, and two small writes to it for each sync of the log. `chmod` or a hard link on the newest segment now also has a coordinator rejoin, as it did on the format file.
 
 **Test.** `TestCopiesAreNoticed`, in `internal/replica/wal`. `TestAFolderThatWentBackInPlaceIsFoundOutByItsTally` and `TestATallyThatLagsOrIsAnothersAccusesNobody`, in `internal/replica`.

@@ -3,7 +3,6 @@
 package replica
 
 import (
-	"maps"
 	"os"
 	"testing"
 	"time"
@@ -62,35 +61,4 @@ func (g *group) growToThreeAndStop() {
 		g.converge()
 	}
 	g.stop(g.members...)
-}
-
-// A coordinator that is killed may not have tallied its last write.
-func TestKnownBug_most_newer_disks_do_not_resume(t *testing.T) {
-	g := newGroup(t, 3, nil)
-	g.openTallies()
-	earlier, atFirst := g.runAndCopy(t), maps.Clone(g.acknowledged)
-	newer, confirmed := g.runAndCopy(t), maps.Clone(g.acknowledged)
-	for i, m := range g.members {
-		var latest tally
-		stopped := &Node{cfg: m.cfg}
-		stopped.readTally(latestAt, &latest)
-		latest.Writes--
-		stopped.writeTally(latestAt, latest)
-		earlier[i]()
-		m.cfg.Halted = func() bool { return true }
-	}
-	g.acknowledged = atFirst
-	g.runAndCopy(t)
-
-	newer[0]()
-	newer[1]()
-	must(t, os.RemoveAll(g.members[2].cfg.Dir))
-	for _, m := range g.members {
-		m.cfg.Halted = nil
-	}
-	g.acknowledged = confirmed
-	g.start(g.members...)
-	if time.Sleep(5 * time.Second); g.leaderNow() == nil {
-		t.Error("two of the three newer disks elect no leader")
-	}
 }

@@ -16,17 +16,27 @@ type TallyFile interface {
 }
 
 // A tally is stored as little-endian u64, in the order of its fields.
-type tally struct{ Group, AdmittedAt, ID, Boots, Writes uint64 }
+type tally struct {
+	Group, AdmittedAt, ID, Boots, Writes uint64
+	// Writing is the count that the log is about to store. A member that is killed then may have either, and has acknowledged only Writes.
+	Writing uint64
+}
 
-func tallyOf(s state) tally { return tally{s.Group, s.AdmittedAt, s.ID, s.Boots, s.Writes} }
+func tallyOf(s state) tally { return tally{s.Group, s.AdmittedAt, s.ID, s.Boots, s.Writes, s.Writes} }
+
+// endsAt reports that the state is the last one that was tallied.
+func (t tally) endsAt(s state) bool {
+	return t.Group == s.Group && t.AdmittedAt == s.AdmittedAt && t.ID == s.ID && t.Boots == s.Boots &&
+		(s.Writes == t.Writes || s.Writes == max(t.Writes, t.Writing))
+}
 
 // The file's parts start at these offsets. One that is missing reads as zeros.
 const (
-	latestAt = 0
+	latestAt, writingAt = 0, 40
 	// leftAt has how far the member had come when its folder last went back in time.
-	leftAt = 40
+	leftAt = 48
 	// haltedAt has one byte, which says whether the machine was halted when it last ran.
-	haltedAt = 80
+	haltedAt = 96
 )
 
 func (n *Node) readTally(offset int64, part any) {
@@ -56,7 +66,7 @@ func (n *Node) checkTally() (behind bool) {
 		return false
 	}
 	behind = latest.AdmittedAt > s.AdmittedAt || latest.ID == s.ID && (latest.Boots > s.Boots || latest.Writes > s.Writes)
-	if n.returned = n.talliedHalt && left == tallyOf(s); behind && !n.returned {
+	if n.returned = n.talliedHalt && left.endsAt(s); behind && !n.returned {
 		n.writeTally(leftAt, latest)
 	}
 	return behind
@@ -69,8 +79,11 @@ func (n *Node) keepTally(s state) {
 	}
 }
 
-// tallyHalt is for a member that is in Raft.
+// tallyHalt is for a member that is in Raft. One that has returned needs the copy's halt at each start, until it has promised something.
 func (n *Node) tallyHalt() {
+	if n.returned && n.state.Writes == n.writesAtBoot {
+		return
+	}
 	if halted := n.cfg.Halted != nil && n.cfg.Halted(); halted != n.talliedHalt {
 		n.talliedHalt = halted
 		n.addChore(func() error { n.writeTally(haltedAt, halted); return nil })
