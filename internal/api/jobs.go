@@ -108,7 +108,7 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	}
 	switch job.State {
 	case client.Running:
-		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], d.Waiting(j.ID()))
+		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], s.lostFiles(l, j), d.Waiting(j.ID()))
 		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
 			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
 		}
@@ -137,6 +137,14 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 		job.Waiting, job.Failure = hideSource(l, reader, job.Waiting), hideSource(l, reader, job.Failure)
 	}
 	return job
+}
+
+// lostFiles says "may", since gateways and agents can have copies in their caches.
+func (s *server) lostFiles(l *ledger.Ledger, j *ledger.Job) string {
+	if s.node.Objects().Inventory.Counts().Lost == 0 || !l.FilesAreLost(j, s.files.IsLost) {
+		return ""
+	}
+	return "the pool has lost some of its files, so it may not finish: submit it again, which uploads them for both jobs"
 }
 
 var namedSource = regexp.MustCompile(`rests on job ([0-9a-f]{16})`)

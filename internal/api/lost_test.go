@@ -146,3 +146,20 @@ func TestSubmissionsOutliveTheDeletionOfJobsWithTheSameFiles(t *testing.T) {
 	}
 	loops.Wait()
 }
+
+func TestARunningJobSaysThatItsFilesAreLost(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	submit := []string{"submit", writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})}
+	job := p.analyst.job(submit...)
+	saysLost := func() bool { return strings.Contains(p.analyst.job("status", job.ID).Waiting, "lost some of its files") }
+	if saysLost() {
+		t.Error("nothing is lost yet")
+	}
+	must(0, os.RemoveAll(filepath.Join(p.Nodes[0].Data, objects.FolderName)))
+	p.operator.refused("has lost", "backup", filepath.Join(p.Dir, "lacking.backup")) // so the leader notices
+	pooltest.Eventually(t, "it named the loss", saysLost)
+	pooltest.Eventually(t, "a new submission mended it", func() bool {
+		pooltest.Run(t, p.analyst.path, submit...) // the leader may not have noticed every loss yet
+		return !saysLost()
+	})
+}
