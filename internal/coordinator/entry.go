@@ -53,12 +53,12 @@ func decodeCommand(entry []byte) (*schema.Command, error) {
 }
 
 // RestoreEntries returns the first entries of a restored pool. They raise the epoch, and add the account unless it is nil.
-func RestoreEntries(added *schema.Account) [][]byte {
+func RestoreEntries(added *schema.Account, date time.Time) [][]byte {
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
-	entries := [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())}
+	entries := [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, date)}
 	if added != nil {
-		entries = append(entries, encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, time.Now()))
+		entries = append(entries, encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, date))
 	}
 	return entries
 }

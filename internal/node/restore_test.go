@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
@@ -123,5 +125,23 @@ func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 	plant()
 	if err := p.restore("c1", cut); err == nil || count() == 0 {
 		t.Fatalf("%v, and it has deleted what no restore wrote", err)
+	}
+}
+
+// Gateways follow the latest epoch, which is a date.
+func TestARestoreIsLaterThanTheLastThoughItsHostsClockIsBehind(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.stop("c1")
+	p.empty("c1")
+	last := time.Now().Add(time.Hour).Unix()
+	must(0, os.WriteFile(filepath.Join(p.Folder("c1"), "members.toml"), fmt.Appendf(nil, "restored_at = %d\n", last), 0o600))
+	must(0, p.restore("c1", backup))
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	if epoch := must(p.operator(0).Pool(t.Context())).Epoch; epoch <= uint64(last) {
+		t.Errorf("the epoch is %d, and the last restore's was %d", epoch, last)
 	}
 }

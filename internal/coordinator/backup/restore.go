@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,9 @@ import (
 // Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
 // The restored pool also has the account added, unless that is nil.
 func Restore(ctx context.Context, config coordinator.Config, from string, added *schema.Account) error {
-	member, first := config.Replica, coordinator.RestoreEntries(added)
+	// The date becomes the epoch, and gateways refuse one that is earlier than the last restore's.
+	date := time.Unix(max(time.Now().Unix(), config.Replica.Noted.RestoredAt+1), 0)
+	member, first := config.Replica, coordinator.RestoreEntries(added, date)
 	if info, err := os.Stat(from); err == nil && info.IsDir() {
 		member.RestoreRest = func() error { return restoreObjects(ctx, config, objectsOfFolder(ctx, from)) }
 		return replica.Salvage(member, from, first...)
