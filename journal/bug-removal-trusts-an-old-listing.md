@@ -8,6 +8,6 @@
 
 **Fix.** It lists its folder when a removal asks.
 
-**Cost.** One listing on each coordinator for each round of the check. A file that is there but damaged still counts until it is read.
+**Cost.** One listing on each coordinator for each round of the check. A file that is there but damaged still counts until it is read, [unless only one coordinator stays](bug-removal-counts-damaged-copy.md).
 
 **Test.** `TestALeaverIsKeptForACopyThatHasGoneFromAnothersDiskUnseen`.

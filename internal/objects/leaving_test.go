@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 )
@@ -91,5 +92,19 @@ func TestALeaverIsKeptForACopyThatHasGoneFromAnothersDiskUnseen(t *testing.T) {
 	}
 	if err := stayer.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, Up: true}); err == nil && !stayer.has(name) {
 		t.Error("the last copy may leave")
+	}
+}
+
+func TestTheLastSoundCopyDoesNotLeaveWithTheLastButOneCoordinator(t *testing.T) {
+	for stays := range 2 {
+		holders := startHolders(t, 2, nil)
+		leader, stayer, leaver, name := holders[0], holders[stays], holders[1-stays], keepEverywhere(t, holders, []byte("depths"))
+		if err := os.WriteFile(stayer.Folder.path(name), []byte("deaths"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "the other may leave", func() bool { return leader.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, Up: true}) == nil })
+		if kept := must(os.ReadFile(stayer.Folder.path(name))); string(kept) != "depths" {
+			t.Errorf("%s is left alone with %q", stayer.Name, kept)
+		}
 	}
 }

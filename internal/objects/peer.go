@@ -23,11 +23,12 @@ import (
 //	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
+//	GET proved                    has it read all its objects, unless it just has, and says in JSON whether that is done
 //	POST dead                     takes a list of names, and gives those that no ledger will want again, in gob
 //	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"
 
-const reportName, heldName, pinName, partsName, deadName = "report", "held", "pin", "parts", "dead"
+const reportName, heldName, pinName, partsName, deadName, provedName = "report", "held", "pin", "parts", "dead", "proved"
 
 // The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
@@ -51,6 +52,9 @@ func (s *Store) newRoutes() *http.ServeMux {
 		for _, name := range names {
 			fmt.Fprintln(w, name)
 		}
+	})
+	routes.HandleFunc("GET "+PathPrefix+provedName, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(s.proof.ask()) // the peer asks again
 	})
 	routes.Handle("POST "+PathPrefix+partsName, peer.Handler(func(r *http.Request, parts []Part) ([][]byte, error) {
 		return s.readOwnParts(r.Context(), parts), nil

@@ -61,6 +61,7 @@ type Store struct {
 	pace      Pace
 
 	claim         claim
+	proof         proof
 	writes, reads watchdog
 
 	mu       sync.Mutex

@@ -34,7 +34,7 @@ func (s *Store) Run(ctx context.Context) {
 	if s.Bucket != nil {
 		rounds = append(rounds, s.markFloor, s.dropSpentForward, s.fillBucket)
 	} else if s.Folder != nil {
-		rounds = append(rounds, s.makeRoom)
+		rounds = append(rounds, s.makeRoom, s.proveIfAsked)
 	}
 	for _, round := range rounds {
 		loops.Go(func() {
