@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"time"
 )
 
 // NodeKeys says which of the pool's keys a running node has.
@@ -18,6 +19,11 @@ type NodeKeys struct {
 // NodeKeysList has every coordinator, and the gateways and keepers that the leader hears.
 type NodeKeysList struct {
 	Nodes []NodeKeys `json:"nodes"`
+	// Now is by the leader's clock. So are the others, unless a seal's date lies beyond them:
+	// the leader's key has signed nothing before NewFrom, and no other key anything after OldUntil.
+	Now      time.Time `json:"now"`
+	NewFrom  time.Time `json:"new_from"`
+	OldUntil time.Time `json:"old_until"`
 }
 
 // NodeKeys tells how far a replacement of the pool's keys has come.

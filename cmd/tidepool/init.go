@@ -108,10 +108,11 @@ func newReplaceKeysCommand() *cobra.Command {
 		func(cmd *cobra.Command, args []string) error {
 			step := (*pki.Authority).Replace
 			if finish {
-				step = (*pki.Authority).Retire
-				if err := node.CheckKeysArrived(args[0], func() (client.NodeKeysList, error) { return askNodeKeys(cmd.Context(), args[0]) }); err != nil {
+				pool, err := node.CheckKeysArrived(args[0], func() (client.NodeKeysList, error) { return askNodeKeys(cmd.Context(), args[0]) })
+				if err != nil {
 					return err
 				}
+				step = node.RetireAsDatedBy(pool)
 			}
 			plan, err := node.ChangeKeys(args[0], step)
 			if err != nil {

@@ -1,17 +1,42 @@
 package api
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
 
 func (s *server) getNodeKeys(*call) (any, error) {
-	return client.NodeKeysList{Nodes: s.nodeKeys()}, nil
+	seals, err := read(s, func(l *ledger.Ledger) (seals [][]byte, _ error) {
+		for _, j := range l.Jobs() {
+			seals = append(seals, bytes.Clone(j.Result().GetSeal()))
+		}
+		return seals, nil
+	})
+	now := time.Now().UTC()
+	list := client.NodeKeysList{Nodes: s.nodeKeys(), Now: now, NewFrom: now, OldUntil: now}
+	for _, signed := range seals {
+		seal, unsealed := bundle.Verify(signed)
+		if unsealed != nil {
+			continue
+		}
+		isNew := bytes.Equal(seal.PoolKey, s.SigningKey.Public().(ed25519.PublicKey))
+		if isNew && seal.SealedAt.Before(list.NewFrom) {
+			list.NewFrom = seal.SealedAt
+		} else if !isNew && seal.SealedAt.After(list.OldUntil) {
+			list.OldUntil = seal.SealedAt
+		}
+	}
+	return list, err
 }
 
 // nodeKeys has the pool's coordinators, heard or not, and no node that has been removed or revoked.

@@ -19,7 +19,7 @@ import (
 const nextKeysDir = ".next-keys"
 
 // ChangeKeys takes the plan in dir one step through replacing its keys, and rewrites its hosts' folders.
-// step is [pki.Authority.Replace] or [pki.Authority.Retire]. If the last call was cut short, it finishes that one instead.
+// step is [pki.Authority.Replace] or from [RetireAsDatedBy]. If the last call was cut short, it finishes that one instead.
 func ChangeKeys(dir string, step func(*pki.Authority, time.Time) (*pki.Authority, error)) (*Plan, error) {
 	pending := filepath.Join(dir, nextKeysDir)
 	next, err := pki.LoadAuthority(pending)
@@ -64,16 +64,15 @@ func prepareKeys(dir, pending string, step func(*pki.Authority, time.Time) (*pki
 
 // CheckKeysArrived asks the pool whether its nodes have the keys that are in the plan in dir. Retiring the
 // old ones before that would date their end while they still sign. Nothing needs asking if no step is left to take.
-func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) error {
+func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) (list client.NodeKeysList, err error) {
 	p, err := LoadPlan(dir)
 	if _, noneCutShort := os.Stat(filepath.Join(dir, nextKeysDir)); noneCutShort == nil || err == nil && !p.authority.Replacing() {
-		return nil
+		return list, nil
 	} else if err != nil {
-		return err
+		return list, err
 	}
-	list, err := ask()
-	if err != nil {
-		return fmt.Errorf("cannot ask the pool whether every node has the new keys: %w", err)
+	if list, err = ask(); err != nil {
+		return list, fmt.Errorf("cannot ask the pool whether every node has the new keys: %w", err)
 	}
 	var old, silent []string
 	hosts := slices.Concat(p.Gateways, p.Keepers)
@@ -88,12 +87,26 @@ func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) error
 		}
 	}
 	if len(old) > 0 {
-		return fmt.Errorf("the new keys have not reached %s: copy *.pem, *.key and keys.toml from each one's folder in %s into its settings, and restart it",
+		return list, fmt.Errorf("the new keys have not reached %s: copy *.pem, *.key and keys.toml from each one's folder in %s into its settings, and restart it",
 			strings.Join(slices.Compact(slices.Sorted(slices.Values(old))), ", "), dir)
 	} else if len(silent) > 0 {
-		return fmt.Errorf("the leader does not hear %s, which may lack the new keys: start or remove it", strings.Join(silent, ", "))
+		return list, fmt.Errorf("the leader does not hear %s, which may lack the new keys: start or remove it", strings.Join(silent, ", "))
 	}
-	return nil
+	return list, nil
+}
+
+// RetireAsDatedBy returns the second step for [ChangeKeys]. It takes the keys' periods from the pool, whose clocks date the seals, as this host's may be wrong.
+func RetireAsDatedBy(pool client.NodeKeysList) func(*pki.Authority, time.Time) (*pki.Authority, error) {
+	return func(a *pki.Authority, now time.Time) (*pki.Authority, error) {
+		next, err := a.Retire(pool.OldUntil)
+		if err != nil {
+			return nil, err
+		}
+		from := &next.History[len(next.History)-1].From
+		byPoolsClock := from.Add(pool.Now.Sub(now)) // for the seals of deleted jobs, which the pool no longer has
+		*from = slices.MinFunc([]time.Time{*from, byPoolsClock, pool.NewFrom}, time.Time.Compare).UTC().Truncate(time.Second)
+		return next, nil
+	}
 }
 
 // Keys returns the pool's signing keys, and whether the last two both count.

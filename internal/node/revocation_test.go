@@ -63,7 +63,7 @@ func TestNoRevokedOrMadeUpGatewayKeepsTheOldKeysInForce(t *testing.T) {
 	p.start("c1", "g1")
 	p.awaitReady("g1")
 	time.Sleep(time.Second) // g2 dials twice a second
-	p.check(node.CheckKeysArrived(p.dir, func() (client.NodeKeysList, error) {
+	must(node.CheckKeysArrived(p.dir, func() (client.NodeKeysList, error) {
 		list, err := p.operator(0).NodeKeys(t.Context())
 		list.Nodes = append(list.Nodes, client.NodeKeys{Name: "thief", Role: string(pki.Gateway), Keys: p.authority.KeysID()})
 		return list, err
