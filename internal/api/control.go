@@ -210,6 +210,9 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 		for j := l.JobByKey(order.Analyst, order.Key); j != nil && j.Deleted(); j = l.JobByKey(order.Analyst, order.Key) {
 			order.Key = fmt.Sprintf("stop:%s:%d:after:%s", job.view.ID, shards, ledger.JobName(j.ID()))
 		}
+		if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
+			order.Assurance = earlier.Order().Assurance // the longer job may have been sealed since
+		}
 		return nil
 	})
 	if err != nil {

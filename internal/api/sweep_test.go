@@ -77,6 +77,17 @@ func TestASealedJobCanBeCutAgainOnceItsShorterJobIsDeleted(t *testing.T) {
 	}
 }
 
+func TestAStopOfAScreenedJobCanBeRepeatedOnceThatIsSealed(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	long := p.analyst.job("wait", p.analyst.submit(kernels.Job{Shards: 4, Assurance: "screening"}).ID)
+	short := p.analyst.job("stop", long.ID, "--shards", "2")
+	p.analyst.run("seal", long.ID)
+	p.analyst.await(long.ID, func(job client.Job) bool { return job.State == client.Sealed })
+	if again := p.analyst.job("stop", long.ID, "--shards", "2"); again.ID != short.ID {
+		t.Errorf("it made job %s, and then %s", short.ID, again.ID)
+	}
+}
+
 func TestAStoppedJobIsDisputedOnceItsVotersAreOutvoted(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
