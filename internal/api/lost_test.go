@@ -151,7 +151,9 @@ func TestARunningJobSaysThatItsFilesAreLost(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	submit := []string{"submit", writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})}
 	job := p.analyst.job(submit...)
-	saysLost := func() bool { return strings.Contains(p.analyst.job("status", job.ID).Waiting, "lost some of its files") }
+	saysLost := func() bool {
+		return strings.Contains(p.analyst.job("status", job.ID).Waiting, "lost some of its files")
+	}
 	if saysLost() {
 		t.Error("nothing is lost yet")
 	}

@@ -19,7 +19,7 @@ import (
 // A's and B's disks hold writes. B's goes back unseen, and B and C go on so far that A would be sent a snapshot.
 func TestAWitnessTakesNoSnapshot(t *testing.T) {
 	t.Parallel()
-	g := newCrashableGroup(t, 3)
+	g := newCrashableGroup(t)
 	a, b, c := g.members[0], g.members[1], g.members[2]
 	g.start(a, b, c)
 	g.converge()
@@ -267,7 +267,7 @@ func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.
 // A's later disk passes for sound, and runs alone for a while. B's does not, since its copy was started once more.
 func TestANewerDiskThatRunsAloneStillCountsAsReturned(t *testing.T) {
 	t.Parallel()
-	g := newCrashableGroup(t, 3)
+	g := newCrashableGroup(t)
 	a, b, c := g.members[0], g.members[1], g.members[2]
 	g.openTallies()
 	earlier, atFirst := g.runAndKeep(3, snapshotOf), maps.Clone(g.acknowledged)

@@ -20,7 +20,7 @@ func TestKnownBug_differing_coordinator_answers(t *testing.T) {
 
 // A snapshot of a whole host takes the tally back too. So does rsync --inplace over both of its folders.
 func TestKnownBug_rollback_undoes_revocation(t *testing.T) {
-	g := newCrashableGroup(t, 3)
+	g := newCrashableGroup(t)
 	g.loseAWriteToASnapshot()
 	if time.Sleep(5 * time.Second); g.leaderNow() != nil {
 		t.Error("B and C go on without a confirmed write")

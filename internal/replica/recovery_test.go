@@ -240,8 +240,8 @@ func snapshotOf(m *member) (goBack func()) {
 	return func() { m.cfg.FS = earlier }
 }
 
-func newCrashableGroup(t *testing.T, size int) *group {
-	return newGroup(t, size, func() vfs.FS { return vfs.NewCrashableMem() })
+func newCrashableGroup(t *testing.T) *group {
+	return newGroup(t, 3, func() vfs.FS { return vfs.NewCrashableMem() })
 }
 
 // loseAWriteToASnapshot leaves only A with a write that A and B have confirmed, and starts B and C.
@@ -262,7 +262,7 @@ func (g *group) loseAWriteToASnapshot() (a, b *member) {
 
 func TestAFolderThatWentBackInPlaceIsFoundOutByItsTally(t *testing.T) {
 	t.Parallel()
-	g := newCrashableGroup(t, 3)
+	g := newCrashableGroup(t)
 	g.openTallies()
 	a, b := g.loseAWriteToASnapshot()
 	if time.Sleep(2 * time.Second); g.leaderNow() != nil {

@@ -114,7 +114,9 @@ func (book *fileBook) BlobIsLost(blob *schema.Blob, isLost func(*schema.Object) 
 // FilesAreLost reports whether any of the kernel and inputs of a job that has not ended is.
 func (book *fileBook) FilesAreLost(j *Job, isLost func(*schema.Object) bool) bool {
 	return slices.ContainsFunc(j.Order().Packs, func(id uint64) bool { return book.pack(id) != nil && isLost(book.pack(id).Object) }) ||
-		slices.ContainsFunc(j.sources(), func(hash contract.Hash) bool { return book.blobs[hash] != nil && book.BlobIsLost(book.blobs[hash], isLost) })
+		slices.ContainsFunc(j.sources(), func(hash contract.Hash) bool {
+			return book.blobs[hash] != nil && book.BlobIsLost(book.blobs[hash], isLost)
+		})
 }
 
 // PlacesOf returns the chunks that extents stand for, or false if some are gone.
