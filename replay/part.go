@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/bundle"
@@ -46,6 +47,9 @@ func Merge(export *bundle.Export, paths []string) error {
 		matched := false
 		for _, record := range records {
 			for _, hash := range record[subtree.Block] {
+				if hash == noValue {
+					return &Mismatch{Subtree: subtree, Failure: errors.New("a record says that its shards give none")}
+				}
 				if hash != subtree.Hash {
 					return &Mismatch{Subtree: subtree, Computed: hash}
 				}

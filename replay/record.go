@@ -31,6 +31,9 @@ const (
 	anyEngine      = ""
 )
 
+// noValue, all zeros, is the hash in the line of a subtree whose shards failed.
+var noValue contract.Hash
+
 // Record is a replayer's own note of the subtrees that it has recomputed.
 // Anyone could write one from the export, so it proves nothing to others.
 type Record struct {
@@ -96,6 +99,9 @@ func (r *Record) Left(subtrees []bundle.Subtree) []bundle.Subtree {
 }
 
 func (r *Record) add(block reduce.Block, hash contract.Hash) error {
+	if r == nil {
+		return nil
+	}
 	_, err := fmt.Fprintf(r.file, "%s %d %d %v\n", r.engine, block.Start, block.Level, hash)
 	return err
 }

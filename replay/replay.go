@@ -93,10 +93,8 @@ func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record
 	err := runner.Blocks(ctx, blocks, func(i int, value *reduce.Value) error {
 		next = i + 1
 		computed := contract.HashOf(value.Encode())
-		if record != nil {
-			if err := record.add(blocks[i], computed); err != nil {
-				return err
-			}
+		if err := record.add(blocks[i], computed); err != nil {
+			return err
 		}
 		if computed != subtrees[i].Hash {
 			return &Mismatch{Subtree: subtrees[i], Computed: computed}
@@ -104,7 +102,7 @@ func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record
 		return nil
 	})
 	if errors.As(err, new(*compute.Failure)) || errors.Is(err, reduce.ErrOverflow) {
-		return &Mismatch{Subtree: subtrees[next], Failure: err}
+		return errors.Join(&Mismatch{Subtree: subtrees[next], Failure: err}, record.add(blocks[next], noValue))
 	}
 	return err
 }

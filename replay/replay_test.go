@@ -194,6 +194,17 @@ func TestALaterLineOfARecordHidesNoMismatch(t *testing.T) {
 	}
 }
 
+func TestARecordKeepsAShardThatFailed(t *testing.T) {
+	export, path := newJob(6, nil).Open(t), filepath.Join(t.TempDir(), "record")
+	_, err := resume(t, fakeRunner{export, &compute.Failure{Shard: 2, Reason: "trapped"}, 2}, export.Subtrees, path)
+	wantError(t, err, "MISMATCH")
+	wantError(t, replay.Merge(export, []string{path}), "MISMATCH: the first subtree that differs is shard 2")
+	if _, err := resume(t, fakeRunner{export: export}, export.Subtrees, path); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, replay.Merge(export, []string{path}), "the export has a value, but a record says")
+}
+
 func FuzzRecord(f *testing.F) {
 	export := newJob(2, nil).Open(f)
 	f.Add(fmt.Sprintf("wasmtime-48 0 0 %v\nwasmtime-48 1 0 %v\n", export.Subtrees[0].Hash, export.Subtrees[1].Hash))
