@@ -53,7 +53,7 @@ func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answe
 	if !r.proves(s, answer, &found) {
 		return
 	}
-	if answer.Kind == wire.Answer_KIND_TIMED_OUT && answer.TimeoutMs < r.ledger.Job(block.Job).Order().TimeoutMs {
+	if answer.Kind == wire.Answer_KIND_TIMED_OUT && answer.TimeoutMs < r.dispatcher.TimeoutMs(r.ledger.Job(block.Job)) {
 		// The agent was told a shorter limit than the job has, so this says nothing of the shard.
 		r.returnLease(now, s, block)
 		return

@@ -113,13 +113,14 @@ func (c *Core) greet(l *Link) {
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != j.Order().TimeoutMs {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) {
 		l.announceAfresh(j)
 	}
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {
-	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs, CacheSecret: l.core.reign.cacheSecret(j.Order().Group)}
+	r := l.core.reign
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(j.Order().Group)}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()

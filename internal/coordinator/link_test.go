@@ -29,6 +29,24 @@ func TestANewTimeoutReachesAGatewayThatWasToldOfThePausedJob(t *testing.T) {
 	}
 }
 
+func TestAGatewayIsToldARechecksLongerTimeout(t *testing.T) {
+	const timeoutMs = 3e6
+	r := newRig(t, 1, 1)
+	for _, change := range []*schema.Configure{{Settings: &schema.Settings{Paused: true}}, {TimeoutMs: timeoutMs}} {
+		change.Job, change.Fields = testJob, []string{"paused"}
+		r.do(&schema.Command{Op: &schema.Command_Configure{Configure: change}})
+	}
+	r.join(1, 2, 3)
+	r.work(1, 1, 2, 3)
+	r.join(4)
+	link := r.core.OpenLink(func() {})
+	r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
+	r.tick()
+	if jobs := link.Take().GetJobs(); len(jobs) == 0 || jobs[len(jobs)-1].TimeoutMs != 16*timeoutMs {
+		t.Errorf("it was told %v", jobs)
+	}
+}
+
 func TestAGatewayIsToldOfEveryJobWhoseLeasesGoOn(t *testing.T) {
 	for name, relink := range map[string]func(*rig){
 		"a new leader": (*rig).succeed,

@@ -202,7 +202,7 @@ func (d *Dispatcher) tend(w *work, elapsed, shareOfChecks float64) {
 		w.uncut.skipTo = 0
 	}
 	if source := w.job.SourceInDoubt(); source != nil {
-		d.wake(source.ID())
+		d.awaitRecheck(w, source)
 	}
 	d.advanceSearches(w)
 	d.giveUpIfHopeless(w)

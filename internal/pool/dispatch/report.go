@@ -106,10 +106,16 @@ func (d *Dispatcher) Waiting(job uint64) string {
 
 func (d *Dispatcher) waitsForRecheck(j, source *ledger.Job) string {
 	why := fmt.Sprintf("it rests on job %s, and waits for %d shards of that to be checked again", d.ledger.SourceName(j.Order().Analyst, source.ID()), source.Unsettled())
-	if w := d.workByID[source.ID()]; w != nil && len(w.waiting) > 0 {
-		why += " by agents of other owners"
+	w := d.workByID[source.ID()]
+	if w == nil || len(w.waiting) == 0 {
+		return why
 	}
-	return why
+	for _, t := range w.firstWaiting() {
+		if t.place >= 0 && t.trouble.abstainers() > 0 {
+			return fmt.Sprintf("%s; so far %s", why, t.trouble)
+		}
+	}
+	return why + " by agents of other owners"
 }
 
 const mustTryAgain = "a shard crashed or ran out of time on a machine whose owner's vote it needs, so that owner must try it again"

@@ -106,6 +106,9 @@ func (w *work) removeTask(t *task) {
 	if w.hopeless == t {
 		w.hopeless = nil
 	}
+	if w.stuck == t {
+		w.stuck = nil
+	}
 }
 
 func (d *Dispatcher) dropTask(t *task) {

@@ -56,6 +56,11 @@ func (t *trouble) abstainers() int {
 	return len(t.abstained)
 }
 
+// String says why its owners abstained. There must be some.
+func (t *trouble) String() string {
+	return fmt.Sprintf("%s, on the machines of %d owners", t.failure.Text, len(t.abstained))
+}
+
 func (t *trouble) bars(a *trust.Machine) bool {
 	return t != nil && (slices.Contains(t.released, a.ID()) || slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner()))
 }
@@ -118,8 +123,12 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 // noteIfHopeless follows each try at a task, since the last may be a vote that nobody is left to confirm.
 func (d *Dispatcher) noteIfHopeless(t *task) {
 	w := t.work
-	if t.trouble.abstainers() > 0 && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) && d.isHopeless(t) {
+	switch {
+	case t.trouble.abstainers() == 0:
+	case w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) && d.isHopeless(t):
 		w.hopeless = t
+	case w.job.Sealed() && !w.isStuck() && d.isHopeless(t):
+		w.stuck = t
 	}
 }
 
@@ -166,7 +175,7 @@ func (d *Dispatcher) giveUpIfHopeless(w *work) {
 		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
 		return
 	}
-	d.fail(w, t.trouble.failure.Shard, fmt.Sprintf("%s, on the machines of %d owners", t.trouble.failure.Text, len(t.trouble.abstained)))
+	d.fail(w, t.trouble.failure.Shard, t.trouble.String())
 }
 
 // fail ends a job, which keeps its work and can be resumed.

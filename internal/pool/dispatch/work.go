@@ -62,6 +62,12 @@ type work struct {
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
 	retired  bool
+
+	// awaits is the recheck that a running job last had to wait for.
+	awaits *work
+	// For a recheck: the longest timeout of the jobs that have waited for it, and a task that would be hopeless in a running job.
+	lentMs uint64
+	stuck  *task
 }
 
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
