@@ -24,4 +24,8 @@ On mixed fleets it is 0.1 to 0.3%, and up to 0.5%, and an office with an accompl
 We counted eight classes again under the last rules, at ten times the colluders' share: 2 jobs of 200 were won by two votes and 5 by three, as before. That is a real risk of 0.13%.
 
 **Why no vote among strangers reaches zero.** A colluder behaves as an honest machine does until it lies, so any draw that can pick an honest machine can pick it. A rule that ends with q voters is then beaten with a chance of at least about f^(q−1) for each gamble.
-Only a voter who is known to be honest removes that, which is `vouched = true`, or a replay. `TestKnownBug_colluders_win` shows the bug.
+Only a voter who is known to be honest removes that, which is `vouched = true`, or a replay. So would a quorum of more owners than collude, but the pool cannot know that number, and 80 colluders would take 81 runs a shard.
+
+This shows that the risk cannot be zero, and not that it cannot be lower. Three votes on every block, as at `strict`, would end the wins by two, and three candidates halved the wins by three. We left both out of `standard` for what they cost in runs and in time.
+
+`TestKnownBug_colluders_win` shows the bug.

@@ -22,7 +22,10 @@ Two more were weighed on paper.
 | A third class decides when two disagree | A class is only claimed. Colluders who claim a rare one would be drawn for every quarrel that they start, and win it. |
 | Stop the job when a whole class dissents | A few liars who claim a class could stop any job, and so would each bug of a small class. |
 
-**Why no vote can tell.** Take two classes that disagree on a shard. The votes are the same whether the large class or the small one has the bug, so any rule that seals is wrong in one of the two cases.
+**What no vote can tell.** Take two classes that disagree on a shard. The votes are the same whether the large class or the small one has the bug, so any rule that seals is wrong in one of the two cases.
 On a fleet of one class there is not even a dissent. It takes knowledge from outside: a replay on another kind of machine, or `vouched = true` with vouched machines of another class.
+
+So no fix is possible on one class. On a mixed fleet the argument rules out only that every job ends rightly. A rule can still refuse to seal, and the full rule above sealed none of those wrong jobs.
+There the bug stays open because that attempt caused other bugs, among them six times the colluders' wins.
 
 `TestKnownBug_largest_class_confirms_its_bug` shows it.
