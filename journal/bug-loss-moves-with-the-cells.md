@@ -23,6 +23,8 @@ The table shows an error that halves with the cells or faster, so that factor is
 The rule was chosen on 25 made-up towns, with straight and winding rivers, levees and noise. It was then tried on 24 others with a loss, each against the same study on cells a third of the size, which moved the loss by up to 36%.
 The stated error covered that in 22, and fell short by 0.2 and 1.1 points in the others. The old one covered it in 5, and gave no figure in 5. Of the first towns, one that was noisy moved by 8.5% where about 6% was stated.
 
+The town of `flood init --basin` states 69%, and that is no false alarm: its channel is one or two cells wide. Over 100 years it loses $65,157 a year, $41,940 on cells of half the size, and $38,578 on a third.
+
 **Still so.** It is an estimate, and no bound. A study with a sub-grid or over 1.5 million cells states none and says so, since three split floods would take longer than all its others, or over 1 GiB.
 Breaches stay shut in those floods. The split cells also showed [a flood that never ended](bug-flood-never-ends.md).
 

@@ -89,12 +89,16 @@ func (j *jointRefits) reweigh(s *Scenario) (averages []float64, periodLosses [][
 	}
 	slices.SortStableFunc(byLoss, func(a, b int32) int { return cmp.Compare(s.yearLoss[b], s.yearLoss[a]) })
 	fitted := j.densities(func(gauge *refits) []float64 { return gauge.marks })
+	simulated := j.sharesOf(slices.Repeat([]float64{1}, len(j.groups)))
 	periodLosses = make([][]float64, len(s.Losses))
 	for refit := range j.gauges[0].chances {
 		weights := j.densities(func(gauge *refits) []float64 { return gauge.chances[refit] })
-		var total, loss float64
 		for group := range weights {
 			weights[group] /= fitted[group]
+		}
+		j.rake(weights, j.sharesUnder(refit, *simulated))
+		var total, loss float64
+		for group := range weights {
 			total, loss = total+float64(weights[group]*j.counts[group]), loss+float64(weights[group]*sums[group])
 		}
 		averages = append(averages, loss/total)
