@@ -42,6 +42,19 @@ Each misses about half and refuses some sound land, with no way past the refusal
 **The land beside a seam** [finds a third to a half of those](bug-tile-in-feet-on-even-slope.md) and refuses none of the sound terrains. It misses small tiles, such as the test's.
 On level ground no fix is possible: a tile that covers one side of the grid is, cell for cell, a terrace that is 3.3 times as high and as rough. A rule that found 99 of 100 such tiles refused 6% of made-up terraces.
 
+**Rounded heights were tried.** On a smooth plain whose heights are rounded to 0.1 m, most steps from cell to cell are none, so the land beside a seam shows no unit. Where that is so, I compared steps over 150 m instead.
+
+| Terrain, rounded to 0.1 of its unit | Refused now | With longer steps |
+|---|---|---|
+| A tile on a plain with 6 mm of noise | 0 of 400 | 398 |
+| The same with 3 cm of noise | 371 of 400 | 386 |
+| A tile on a lowered Muncie | 382 of 400 | 382 |
+| Sound: straight terraces with a step of 1 to 8 m, and any slopes | 6 of 2,000 | 9 |
+| Sound: smooth straight terraces that are about 3.3 times as high as the land below | 3 of 400 | 51 |
+
+It finds no more on real land, and refuses more sound land with no way past the refusal. So it was not kept.
+The check as it stands also refuses some of those made-up terraces: unrounded, 5 of the 2,000 and 50 of the 400. It refused none of 1,200 shifted and rounded copies of Muncie and Charleston.
+
 **Cost.** About 0.07 s for each million cells.
 
 **Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.
