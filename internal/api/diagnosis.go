@@ -37,7 +37,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			s.checkHalt(l), checkCoordinators(coordinators, status.Lost), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
+			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
 			checkResults(l, d.PostponedRechecks()),
 		}}, nil
@@ -58,7 +58,7 @@ func (s *server) checkHalt(l *ledger.Ledger) client.Finding {
 	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
 }
 
-func checkCoordinators(coordinators []client.Coordinator, lost string) client.Finding {
+func checkCoordinators(coordinators []client.Coordinator, status replica.Status) client.Finding {
 	var down, learning []string
 	for _, c := range coordinators {
 		if !c.Reachable {
@@ -69,8 +69,11 @@ func checkCoordinators(coordinators []client.Coordinator, lost string) client.Fi
 	}
 	spare := (len(coordinators) - 1) / 2
 	switch {
-	case lost != "":
-		return finding(client.Problem, "coordinators", "%s", lost)
+	case status.Lost != "":
+		return finding(client.Problem, "coordinators", "%s", status.Lost)
+	case status.Stray != "":
+		return finding(client.Problem, "coordinators", "%s is up, but on data from before a restore, or from a restore that the pool does not use: "+
+			"move its data folder away, so that it rejoins", status.Stray)
 	case len(down) > 0:
 		return finding(client.Problem, "coordinators", "the leader does not hear from %s: start or replace it", strings.Join(down, ", "))
 	case len(learning) > 0:

@@ -60,11 +60,11 @@ type Config struct {
 
 // A Note is what a member keeps of its group outside its folder.
 type Note struct {
-	Group uint64
+	Group uint64 `json:"group"`
 	// Members are addresses, by name.
-	Members map[string]string
+	Members map[string]string `json:"members"`
 	// RestoredAt is as in [Roster].
-	RestoredAt int64
+	RestoredAt int64 `json:"restored_at,omitempty"`
 }
 
 // Sizes bound the log on disk and in memory.

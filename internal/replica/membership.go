@@ -128,6 +128,9 @@ func (n *Node) nextRoster() *Roster {
 	if r.joint() {
 		return new(r.leavingJoint())
 	}
+	if next, yields := n.yieldToRivals(r); yields {
+		return next
+	}
 	for o := &n.office; len(o.requests) > 0; {
 		request := o.requests[0]
 		next, err := request.step(r)

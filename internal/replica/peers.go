@@ -90,7 +90,7 @@ func (n *Node) tellMembers() {
 		return
 	}
 	n.told = n.newest.At
-	note := Note{n.state.Group, n.newest.addresses(), n.newest.RestoredAt}
+	note := n.newest.note(n.state.Group)
 	n.addChore(func() error { n.cfg.OnNote(note); return nil })
 }
 

@@ -135,8 +135,9 @@ func (n *Node) checkStillMember() {
 		n.condemn(errReplaced)
 	}
 	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing.
+	// Any other group has admitted its member, who stays, though an unused restore leads beside it.
 	for _, p := range n.peers {
-		if n.raft == nil || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
+		if n.raft == nil || n.newest.At != founding || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
 			continue
 		}
 		if p.hello.Roster.holds(n.state.ID) {

@@ -177,7 +177,7 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 		return err
 	}
 	if c.OnNote != nil { // or it could wait for former members
-		c.OnNote(Note{s.Group, at.Roster.addresses(), at.Roster.RestoredAt})
+		c.OnNote(at.Roster.note(s.Group))
 	}
 	return nil
 }

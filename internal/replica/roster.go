@@ -20,6 +20,8 @@ type Roster struct {
 	Seats   []Seat `json:"seats"` // by name
 	// Restored holds back a restored group until a majority of its seats vote.
 	Restored bool `json:"restored,omitempty"`
+	// OvertakenBy is the group that was seen at work in its place. It is then held back for good.
+	OvertakenBy *Note `json:"overtaken_by,omitempty"`
 	// RestoredAt orders the groups of one pool. It is the Unix time of the restore that made this one, or zero.
 	RestoredAt int64 `json:"restored_at,omitempty"`
 	// Presumed says that the restore was taken for the pool's own only because it left out no coordinator that
@@ -37,6 +39,8 @@ type Seat struct {
 	Outgoing uint64 `json:"outgoing,omitempty"`
 	// Leaving seats go when that change ends.
 	Leaving bool `json:"leaving,omitempty"`
+	// Rival says that its coordinator was last heard on a disk of another group. That holds back a restore.
+	Rival bool `json:"rival,omitempty"`
 }
 
 func (s Seat) holds(id uint64) bool {
@@ -68,6 +72,14 @@ func (r Roster) addresses() map[string]string {
 		addresses[s.Name] = s.Address
 	}
 	return addresses
+}
+
+// note leads a coordinator that is emptied back to the group, or to the one that has overtaken it.
+func (r Roster) note(group uint64) Note {
+	if r.OvertakenBy != nil {
+		return *r.OvertakenBy
+	}
+	return Note{group, r.addresses(), r.RestoredAt}
 }
 
 // lacks lists those of some coordinators that have no seat at their address, or returns "".

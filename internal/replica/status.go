@@ -62,6 +62,8 @@ type Status struct {
 	Idle bool `json:"idle,omitempty"`
 	// Lost says which member holds confirmed writes that the group lacks, if one does.
 	Lost string `json:"lost,omitempty"`
+	// Stray names a member that is up, but on a disk of another group, if one is.
+	Stray string `json:"stray,omitempty"`
 	// Why says in words what the member waits for, if anything.
 	Why string `json:"why,omitempty"`
 }
@@ -102,9 +104,12 @@ func (n *Node) Status() Status {
 		s.Role = Follower
 	}
 	if (s.Role == Leader || s.Role == Follower) && n.applied.Roster.Restored {
-		s.Idle, s.Why = true, "it was restored from a backup, and waits for most coordinators to catch up"+n.aboutPeers()
+		s.Idle, s.Why = true, n.whyHeldBack()
 	}
 	for _, p := range n.peers {
+		if n.strays(p) {
+			s.Stray = p.name
+		}
 		if n.fellow(p, Unfit) && p.hello.Witness {
 			s.Lost = p.name + " says that " + errWitness.Error()
 			if s.Role == Waiting && !n.witness() {

@@ -1,0 +1,64 @@
+package replica
+
+import "slices"
+
+// A restore that is held back would take any empty disk, and with a majority the place of the pool. But the pool may be
+// alive: on its other disks, or on another restore. One replaced disk must not then undo all since the backup.
+// So the restore keeps in its roster what it has seen of them, since they may be down when that disk comes.
+
+// strays reports that the peer has a seat here, and runs there on a disk of another group.
+func (n *Node) strays(p *peer) bool {
+	i := n.newest.find(p.name)
+	return i >= 0 && n.heardLately(p) && p.hello.Address == n.newest.Seats[i].Address && p.group != 0 && p.group != n.state.Group
+}
+
+// isRival reports a stray whose disk may yet serve.
+func (n *Node) isRival(p *peer) bool {
+	return n.strays(p) && p.hello.Standing != Unfit && !p.hello.Roster.Restored
+}
+
+// yieldToRivals reports whether a restore must admit nobody just now, and returns its next roster if it has news to keep.
+func (n *Node) yieldToRivals(r Roster) (next *Roster, yields bool) {
+	if !r.Restored || r.OvertakenBy != nil {
+		return nil, r.Restored
+	}
+	for i, s := range r.Seats {
+		p := n.peerNamed(s.Name)
+		if !n.heardLately(p) {
+			yields = yields || s.Rival || s.Name != n.cfg.Name && n.now < callTicks
+			continue
+		}
+		rival := n.isRival(p)
+		if leader := n.leaderOf(p.group); rival && leader != nil {
+			r.OvertakenBy = new(leader.hello.Roster.note(leader.group))
+			return &r, true
+		}
+		if rival != s.Rival {
+			return new(r.edited(i, func(s *Seat) { s.Rival = rival })), true
+		}
+		yields = yields || rival
+	}
+	return nil, yields
+}
+
+func (n *Node) leaderOf(group uint64) *peer {
+	for _, p := range n.peers {
+		if n.heardLately(p) && p.group == group && p.hello.Leads {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) whyHeldBack() string {
+	r := n.applied.Roster
+	if r.OvertakenBy != nil {
+		return "it was restored from a backup, but the pool has worked without it since: move its data folder away, so that it rejoins. " +
+			"To use the backup after all, stop all coordinators, move their data folders away, and restore again"
+	}
+	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Rival }); i >= 0 {
+		return "it was restored from a backup, but " + r.Seats[i].Name + " has run on other data since, which may be newer: " +
+			"restore from that folder instead, or give it up by starting " + r.Seats[i].Name + " on an empty one. If that host is gone, restore again"
+	}
+	return "it was restored from a backup, and waits for most coordinators to catch up" + n.aboutPeers()
+}
