@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -54,6 +56,24 @@ func TestARepeatedRemovalIsAnsweredWithThePool(t *testing.T) {
 	if status, body := p.answerTo(http.MethodDelete, path, "second"); status != http.StatusNotFound {
 		t.Errorf("another request got %d: %s", status, body)
 	}
+}
+
+func TestACoordinatorWithADamagedLogIsNotLeftAlone(t *testing.T) {
+	p := newPool(t, 3, "c1", "c2", "c3", "g1")
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	p.remove("c3")
+	segment := must(os.OpenFile(must(filepath.Glob(filepath.Join(p.config("c1").Data, "log", "*.log")))[0], os.O_WRONLY, 0))
+	defer segment.Close()
+	must(segment.WriteAt([]byte("rot"), 20))
+	p.eventually("the damage is named", func() bool {
+		status, body := p.ask(http.MethodDelete, "/coordinators/c2", "")
+		if status == http.StatusOK {
+			t.Fatal("the last sound log has left")
+		}
+		return strings.Contains(body, ".log is damaged")
+	})
+	p.remove("c1")
 }
 
 func TestARemovalWhoseCallerHangsUpIsNotTakenForRefused(t *testing.T) {

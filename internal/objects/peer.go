@@ -23,7 +23,7 @@ import (
 //	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
-//	GET proved                    has it read all its objects, unless it just has, and says in JSON whether that is done
+//	GET proved                    has it read all that it stores, unless it just has, and says in JSON how that went
 //	POST dead                     takes a list of names, and gives those that no ledger will want again, in gob
 //	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"

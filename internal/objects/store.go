@@ -43,6 +43,8 @@ type Config struct {
 	Group     func() Group
 	// Lead returns nil once this coordinator's inventory is known to have all that any leader had committed before the call.
 	Lead func(context.Context) error
+	// CheckLedger, if set, reads all else that this coordinator stores, and returns any damage.
+	CheckLedger func(context.Context) error
 	// TLS is for dialling the others. Without it, they are dialled in the clear.
 	TLS    *tls.Config
 	Logger *slog.Logger

@@ -27,14 +27,14 @@ const (
 // Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	rounds := []func(context.Context){s.gatherReports}
+	rounds := []func(context.Context){s.gatherReports, s.proveIfAsked}
 	if s.Folder != nil {
 		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
 	}
 	if s.Bucket != nil {
 		rounds = append(rounds, s.markFloor, s.dropSpentForward, s.fillBucket)
 	} else if s.Folder != nil {
-		rounds = append(rounds, s.makeRoom, s.proveIfAsked)
+		rounds = append(rounds, s.makeRoom)
 	}
 	for _, round := range rounds {
 		loops.Go(func() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -30,4 +31,12 @@ func (h *Host) scrub() {
 			return h.ctx.Err()
 		})
 	}
+}
+
+// CheckDisk reads the whole log and store at once, and returns any damage.
+func (h *Host) CheckDisk(ctx context.Context) error {
+	if err := h.node.log.Check(); err != nil {
+		return err
+	}
+	return h.Store().Scan(nil, func(_, _ []byte) error { return ctx.Err() })
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -145,6 +146,45 @@ func TestEveryFlippedByteIsFoundOrHarmless(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart(t *testing.T) {
+	for number := range 3 {
+		path := fmt.Sprintf("/log/%012d.log", number+1)
+		for at, size := 0, 1; at < size; at++ {
+			fs := vfs.NewMem()
+			written(t, fs, "/log")
+			l, _, err := Open(fs, "/log", small)
+			must(t, errors.Join(err, l.Check()))
+			rewrite(t, fs, path, func(data []byte) []byte { size = len(data); data[at] ^= 0x10; return data })
+			checked := l.Check()
+			if _, found, _ := Open(fs, "/log", small); (found.Damage == nil) != (checked == nil) {
+				t.Fatalf("byte %d of %s: the check says %v, and a start %v", at, path, checked, found.Damage)
+			}
+		}
+	}
+}
+
+func TestASoundLogPassesItsCheckBesideTheWriter(t *testing.T) {
+	l, _, err := Open(vfs.NewMem(), "/log", small)
+	must(t, errors.Join(err, l.Rotate(nil)))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	checked := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && ctx.Err() == nil {
+			err = l.Check()
+		}
+		checked <- err
+	}()
+	m, random := model{}, rand.New(rand.NewPCG(1, 0))
+	for term := range uint64(2000) {
+		m, err = m.step(random, l, term+1)
+		must(t, err)
+	}
+	stop()
+	must(t, <-checked)
 }
 
 func TestMissingSegmentIsNamed(t *testing.T) {
