@@ -167,7 +167,14 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if job.record.Result != nil && stop.Shards > 0 && stop.Shards < job.contract.Shards {
+	// A screened job loses its result while it is being sealed. A stop from before that must not cancel it when repeated.
+	repeated, err := read(s, func(l *ledger.Ledger) (bool, error) {
+		return l.JobByKey(job.record.Order.Analyst, rerunKey(job, stop.Shards)) != nil, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if (repeated || job.record.Result != nil) && stop.Shards > 0 && stop.Shards < job.contract.Shards {
 		return s.runAgainShorter(c, job, stop.Shards)
 	}
 	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
@@ -201,14 +208,18 @@ func checkLoss(j *ledger.Job) error {
 	return nil
 }
 
+func rerunKey(job snapshot, shards uint64) string {
+	return fmt.Sprintf("stop:%s:%d", job.view.ID, shards)
+}
+
 // runAgainShorter is for a job that ended before it could be stopped. It has dropped the values that a shorter one needs.
 func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, error) {
 	terms, order := *job.contract, job.record.Order
-	terms.Shards, order.Key, order.Extends = shards, fmt.Sprintf("stop:%s:%d", job.view.ID, shards), 0
+	terms.Shards, order.Key, order.Extends = shards, rerunKey(job, shards), 0
 	// The key of a deleted job is spent, so each rerun that was deleted gives the next one its key.
 	err := s.check(func(l *ledger.Ledger) error {
 		for j := l.JobByKey(order.Analyst, order.Key); j != nil && j.Deleted(); j = l.JobByKey(order.Analyst, order.Key) {
-			order.Key = fmt.Sprintf("stop:%s:%d:after:%s", job.view.ID, shards, ledger.JobName(j.ID()))
+			order.Key = rerunKey(job, shards) + ":after:" + ledger.JobName(j.ID())
 		}
 		if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
 			order.Assurance = earlier.Order().Assurance // the longer job may have been sealed since
@@ -219,6 +230,6 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 		return nil, err
 	}
 	settings := job.record.Settings
-	settings.Report, settings.PrivateReport = nil, nil
+	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
 	return s.submit(c, &terms, order, settings)
 }

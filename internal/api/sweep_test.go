@@ -88,6 +88,28 @@ func TestAStopOfAScreenedJobCanBeRepeatedOnceThatIsSealed(t *testing.T) {
 	}
 }
 
+func TestARepeatedStopLeavesAJobThatIsBeingSealed(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	long := p.analyst.job("wait", p.analyst.submit(kernels.Job{Shards: 4, Assurance: "screening"}).ID)
+	stop := []string{"stop", long.ID, "--shards", "2"}
+	short := p.analyst.job("wait", p.analyst.job(stop...).ID)
+	for _, id := range []string{"1", "2", "3"} {
+		p.operator.run("worker", "ban", id) // so that the sealing lasts
+	}
+	p.analyst.run("seal", long.ID)
+	if again := p.analyst.job(stop...); again.ID != short.ID {
+		t.Errorf("it made job %s, and then %s", short.ID, again.ID)
+	}
+	p.analyst.run("job", "pause", long.ID)
+	p.analyst.run("job", "delete", short.ID)
+	if anew := p.analyst.job(stop...); anew.State != client.Running {
+		t.Errorf("in place of the deleted job it gave %+v", anew)
+	}
+	if now := p.analyst.job("status", long.ID); now.State != client.Paused {
+		t.Errorf("the long job is %s", now.State)
+	}
+}
+
 func TestAStoppedJobIsDisputedOnceItsVotersAreOutvoted(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
