@@ -108,3 +108,32 @@ func TestAClickThatWaitsItsTurnIsNotOvertaken(t *testing.T) {
 		t.Errorf("the job is shared with %v", readers)
 	}
 }
+
+func TestOneTabsLateChangeUndoesNoneOfAnothers(t *testing.T) {
+	p, first := startPool(t, smallPool(0)), openBrowser(t)
+	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
+	p.addAccount("reviewer")
+	link := &stallingLink{pool: web.Handler(p.analyst.Proxy())}
+	server := httptest.NewServer(link)
+	t.Cleanup(server.Close)
+	first.do(chromedp.Navigate(server.URL + "/#job=" + job))
+	first.signIn(p.Analyst.Token)
+	first.shows("Manage")
+	link.stalled.Store(true)
+	first.submit("share", "reviewer")
+	first.shows("got no answer")
+	ctx, closeTab := chromedp.NewContext(first.ctx)
+	t.Cleanup(closeTab)
+	second := browser{t, ctx}
+	second.do(chromedp.Navigate(server.URL + "/#job=" + job))
+	second.submit("pause", "")
+	second.shows("was not sent, because")
+	link.stalled.Store(false)
+	second.submit("share", "reviewer")
+	second.submit("unshare", "")
+	second.finds(`document.querySelector("[data-action=unshare]")`, "null")
+	link.deliverLate()
+	if readers := must(p.analyst.Status(t.Context(), job)).SharedWith; len(readers) > 0 {
+		t.Fatalf("the job is shared with %v", readers)
+	}
+}
