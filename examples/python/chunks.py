@@ -14,6 +14,9 @@ LARGE_FILE_BITS, SMALL_FILE_BITS, WINDOW_BYTES = 17, 14, 64
 CLUTTER = {".DS_Store", "Thumbs.db", "desktop.ini"}
 GEAR = [int.from_bytes(hashlib.sha256(bytes([byte])).digest()[:8]) for byte in range(256)]
 
+# Each file's size, and when it was last written.
+Listing = dict[Path, tuple[int, int]]
+
 
 def files_in(path: Path) -> list[Path]:
     if not path.is_dir():
@@ -22,23 +25,33 @@ def files_in(path: Path) -> list[Path]:
     return [file for name in names for file in files_in(path / name)]
 
 
-def read(path: Path, sizes: Iterable[int]) -> Iterator[bytes]:
+def listing(path: Path) -> Listing:
+    return {file: ((status := file.stat()).st_size, status.st_mtime_ns) for file in files_in(path)}
+
+
+def changed(path: Path) -> OSError:
+    return OSError(f"{path} changed while it was being read: try again once nothing is writing to it")
+
+
+def read(files: Listing, sizes: Iterable[int]) -> Iterator[bytes]:
     """Yield pieces of those sizes from the files, joined end to end."""
-    blocks, left = blocks_of(files_in(path)), bytearray()
+    blocks, left = blocks_of(files), bytearray()
     for size in sizes:
         while len(left) < size:
-            block = next(blocks, b"")
-            if not block:
-                raise OSError(f"{path} changed while it was being read")
-            left += block
+            left += next(blocks)
         yield bytes(left[:size])
         del left[:size]
 
 
-def blocks_of(files: list[Path]) -> Iterator[bytes]:
-    for file in files:
+def blocks_of(files: Listing) -> Iterator[bytes]:
+    """Take from each file its listed size, so that a change in one cannot shift the others."""
+    for file, (left, _) in files.items():
         with file.open("rb") as stream:
-            while block := stream.read(MAX_CHUNK_BYTES):
+            while left:
+                block = stream.read(min(left, MAX_CHUNK_BYTES))
+                if not block:
+                    raise changed(file)
+                left -= len(block)
                 yield block
 
 
@@ -69,12 +82,11 @@ def cut(span: bytes, bits: int) -> Iterator[bytes]:
         start = end
 
 
-def index(path: Path) -> tuple[bytes, list[int]]:
+def index(path: Path, files: Listing) -> tuple[bytes, list[int]]:
     """Return the index of a folder or a file, and the sizes of its chunks."""
-    files = {file: file.stat().st_size for file in files_in(path)}
-    listed = {file.relative_to(path).as_posix().encode(): size for file, size in files.items() if file != path}
-    runs = spans(list(files.values()))
-    pieces = zip(read(path, (size for size, _ in runs)), (bits for _, bits in runs))
+    listed = {file.relative_to(path).as_posix().encode(): size for file, (size, _) in files.items() if file != path}
+    runs = spans([size for size, _ in files.values()])
+    pieces = zip(read(files, (size for size, _ in runs)), (bits for _, bits in runs))
     chunks = [(hashlib.sha256(chunk).digest(), len(chunk)) for span, bits in pieces for chunk in cut(span, bits)]
     parts = [b"tidepool/2/index/", len(listed).to_bytes(8)]
     parts += [len(name).to_bytes(8) + name + size.to_bytes(8) for name, size in listed.items()]

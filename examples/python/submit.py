@@ -8,6 +8,7 @@ It needs only the standard library of Python 3.11, TIDEPOOL_CONFIG, and chunks.p
 """
 
 import collections
+import functools
 import hashlib
 import http.client
 import json
@@ -19,6 +20,7 @@ import tomllib
 import urllib.error
 import urllib.request
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +32,15 @@ Json = dict[str, Any]
 PASSING = {429, 502, 503, 504}
 PATIENCE_SECONDS, QUICK_SECONDS = 60, 5
 MAX_BATCH_BYTES, MAX_BATCH_CHUNKS = 8 << 20, 1024
+UPLOAD_ROUNDS = 3
+
+
+class Missing(OSError):
+    """The pool lacks files of a job. It clears unused ones after about an hour, which a large input can take."""
+
+    def __init__(self, refusal: Json) -> None:
+        super().__init__(refusal["error"])
+        self.hashes: list[str] = refusal["missing"]
 
 
 class Pool:
@@ -53,7 +64,10 @@ class Pool:
                     return answer
             except urllib.error.HTTPError as error:
                 from_pool = error.headers.get_content_type() == "application/json"  # a proxy answers in HTML
-                problem = json.load(error)["error"] if from_pool else f"{gateway}: {error}"
+                refusal = json.load(error) if from_pool else {"error": f"{gateway}: {error}"}
+                if "missing" in refusal:
+                    raise Missing(refusal) from None
+                problem = refusal["error"]
                 if error.code not in PASSING:
                     break
             except (OSError, http.client.HTTPException) as error:
@@ -70,11 +84,13 @@ class Pool:
         self.call("PUT", f"/blobs/{digest}", data)
         return digest
 
-    def upload_in_chunks(self, path: Path) -> str:
+    def upload_file(self, path: Path) -> str:
+        return self.upload(path.read_bytes())
+
+    def upload_in_chunks(self, files: chunks.Listing, index: bytes, sizes: list[int]) -> str:
         """Upload an index, and then its chunks. Return the index's hash."""
-        index, sizes = chunks.index(path)
         digest, batch, count = self.upload(index), bytearray(), 0
-        for chunk in chunks.read(path, sizes):
+        for chunk in chunks.read(files, sizes):
             if len(batch) + 4 + len(chunk) > MAX_BATCH_BYTES or count == MAX_BATCH_CHUNKS:
                 self.call("POST", f"/blobs/{digest}/chunks", bytes(batch))
                 batch, count = bytearray(), 0
@@ -87,19 +103,41 @@ class Pool:
     def submit(self, job_file: Path) -> Json:
         """A submission is a job file, with hashes in place of paths."""
         job = read_toml(job_file)
-        job["kernel"] = self.upload((job_file.parent / job["kernel"]).read_bytes())
-        whole, job["input_kinds"] = job.pop("whole_inputs", False), {}
+        paths = {}
         for name, source in job.get("inputs", {}).items():
             if not isinstance(source, str):
                 sys.exit(f"the input {name} is an earlier result, which only `tidepool submit` can read")
-            path = job_file.parent / source
+            paths[name] = job_file.parent / source
+        listings = {path: chunks.listing(path) for path in paths.values()}
+        uploads: dict[str, Callable[[], str]] = {}
+
+        def send(upload: Callable[[], str]) -> str:
+            digest = upload()
+            uploads[digest] = upload
+            return digest
+
+        job["kernel"] = send(functools.partial(self.upload, (job_file.parent / job["kernel"]).read_bytes()))
+        whole, job["input_kinds"] = job.pop("whole_inputs", False), {}
+        for name, path in paths.items():
             if path.is_dir() or path.stat().st_size > chunks.MAX_WHOLE_BYTES and not whole:
                 job["input_kinds"][name] = "folder" if path.is_dir() else "chunked"
-                job["inputs"][name] = self.upload_in_chunks(path)
+                files = listings[path]
+                job["inputs"][name] = send(functools.partial(self.upload_in_chunks, files, *chunks.index(path, files)))
             else:
-                job["inputs"][name] = self.upload(path.read_bytes())
+                job["inputs"][name] = send(functools.partial(self.upload_file, path))
         job["key"] = str(uuid.uuid4())  # so that a retry makes no second job
-        return self.call("POST", "/jobs", json.dumps(job).encode())
+        rounds = 1
+        while True:
+            for path, files in listings.items():
+                if chunks.listing(path) != files:
+                    raise chunks.changed(path)
+            try:
+                return self.call("POST", "/jobs", json.dumps(job).encode())
+            except Missing as missing:
+                if (rounds := rounds + 1) > UPLOAD_ROUNDS:
+                    raise
+                for digest in uploads.keys() & missing.hashes:
+                    uploads[digest]()
 
     def wait(self, job: Json) -> Json:
         while job["state"] in ("running", "paused"):

@@ -214,6 +214,66 @@ func TestThePythonExampleGetsPastAFrozenGatewayAndFailsOnADispute(t *testing.T) 
 	}
 }
 
+func TestThePythonExampleMakesNoJobOfAnInputThatChanges(t *testing.T) {
+	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
+		t.Skip("Python 3.11 is not installed")
+	}
+	// Each change comes once the folder's index has been uploaded.
+	const script = `
+import submit, sys, pathlib
+job = pathlib.Path(sys.argv[1])
+data = job.parent / "data"
+class Pool(submit.Pool):
+    def __init__(self): pass
+    def call(self, method, path, body=None):
+        if body.startswith(b"tidepool/2/index/"): (data / sys.argv[2]).write_text(sys.argv[3])
+        print(method, path)
+Pool().submit(job)`
+	for _, change := range [][]string{{"a", "a longer text"}, {"a", ""}, {"b", "rate=0.031"}, {"c", "new"}} {
+		path := writeJob(t, kernels.Job{Shards: 1, Input: []byte("terrain")})
+		writeFile(t, path, strings.Replace(string(must(os.ReadFile(path))), "[inputs]\n", "[inputs]\ndata = 'data'\n", 1))
+		data := filepath.Join(filepath.Dir(path), "data")
+		must(0, os.Mkdir(data, 0o700))
+		writeFile(t, filepath.Join(data, "a"), "notes")
+		writeFile(t, filepath.Join(data, "b"), "rate=0.03")
+		python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, path, change[0], change[1])
+		python.Dir = "../../examples/python"
+		if output, _ := python.CombinedOutput(); strings.Contains(string(output), "POST /jobs") || !strings.Contains(string(output), "changed while it was being read") {
+			t.Errorf("after writing %q: %s", change, output)
+		}
+	}
+}
+
+func TestThePythonExampleUploadsAgainWhatThePoolLacks(t *testing.T) {
+	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
+		t.Skip("Python 3.11 is not installed")
+	}
+	// Uploads before the first submission are dropped, as if the pool had cleared them away.
+	const script = `
+import submit, sys
+call, submitted = submit.Pool.call, False
+def forgetful(self, method, path, body=None):
+    global submitted
+    submitted |= path == "/jobs"
+    return call(self, method, path, body) if submitted or path.startswith("/blobs/") and method == sys.argv[3] else {}
+submit.Pool.call = forgetful
+submit.Pool.wait = lambda self, job: job | {"outputs": {}}
+sys.exit(submit.main(*sys.argv[1:3]))`
+	p, authority := startPool(t, smallPool(0)), filepath.Join(t.TempDir(), "ca.pem")
+	writeFile(t, authority, p.analyst.run("ca"))
+	for _, kept := range []string{"nothing", http.MethodPut} {
+		path := writeJob(t, kernels.Job{Shards: 1, Input: []byte("terrain")})
+		writeFile(t, path, strings.Replace(string(must(os.ReadFile(path))), "[inputs]\n", "[inputs]\ndata = 'data'\n", 1))
+		must(0, os.Mkdir(filepath.Join(filepath.Dir(path), "data"), 0o700))
+		writeFile(t, filepath.Join(filepath.Dir(path), "data", "notes"), kept)
+		python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, authority, path, kept)
+		python.Dir, python.Env = "../../examples/python", append(os.Environ(), client.ConfigVariable+"="+p.analyst.path, "no_proxy=*")
+		if output, err := python.CombinedOutput(); err != nil {
+			t.Errorf("with %s kept: %v: %s", kept, err, output)
+		}
+	}
+}
+
 func TestThePythonExampleGetsTheHashOfRun(t *testing.T) {
 	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
 		t.Skip("Python 3.11 is not installed")
