@@ -91,9 +91,15 @@ func (v Variant) CheckParameters() error {
 
 // Sweep returns the newest job of each variant, in order and without outputs, and how many variants the sweep should have.
 func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, total int, err error) {
+	variants, _, total, err = c.sweep(ctx, id)
+	return variants, total, err
+}
+
+// sweep also returns the earlier jobs of variants that are unfinished, as one is after its base was extended again.
+func (c *Client) sweep(ctx context.Context, id string) (variants, superseded []Variant, total int, err error) {
 	jobs, err := c.sweepJobs(ctx, id)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
 	newest := map[int]Variant{}
 	for _, job := range slices.Backward(jobs) {
@@ -106,16 +112,42 @@ func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, tota
 			}
 		}
 		if v.Number > 0 {
-			before := newest[v.Number]
+			before, replaces := newest[v.Number]
+			if replaces && before.unfinished() {
+				superseded = append(superseded, before)
+			}
 			ranAgainShorter := before.Shards > v.Shards && v.Extends == "" // as a job does that ended before it could be stopped
 			v.stopped = v.StoppedFrom != "" || before.StoppedAs == v.ID || ranAgainShorter
 			newest[v.Number] = v
 		}
 	}
 	if len(newest) == 0 {
-		return nil, 0, fmt.Errorf("there is no sweep %.80q: `tidepool job list` shows each sweep's id after %q", id, sweepLabel)
+		return nil, nil, 0, fmt.Errorf("there is no sweep %.80q: `tidepool job list` shows each sweep's id after %q", id, sweepLabel)
 	}
-	return slices.SortedFunc(maps.Values(newest), func(a, b Variant) int { return cmp.Compare(a.Number, b.Number) }), total, nil
+	return slices.SortedFunc(maps.Values(newest), func(a, b Variant) int { return cmp.Compare(a.Number, b.Number) }), superseded, total, nil
+}
+
+func (v Variant) unfinished() bool { return !v.State.Ended() || v.WorkKept }
+
+// CancelSweep cancels every unfinished job of a sweep. It returns the variants, and how many of them had such a job.
+func (c *Client) CancelSweep(ctx context.Context, id string) (variants []Variant, cancelled int, err error) {
+	variants, superseded, _, err := c.sweep(ctx, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	numbers := map[int]bool{}
+	for _, jobs := range [][]Variant{superseded, variants} {
+		for i, v := range jobs {
+			if !v.unfinished() {
+				continue
+			}
+			if jobs[i].Job, err = c.Cancel(ctx, v.ID); err != nil {
+				return nil, 0, err
+			}
+			numbers[v.Number] = true
+		}
+	}
+	return variants, len(numbers), nil
 }
 
 // sweepJobs returns one analyst's jobs, since anybody can share a job that has the sweep's label.
@@ -149,8 +181,9 @@ func (c *Client) sweepJobs(ctx context.Context, id string) ([]Job, error) {
 
 // StopSweep cuts every variant that has not failed or been cancelled to the same first shards. If shards
 // is zero, that is as many as the slowest has done. After an error, a second call finishes the work.
+// An earlier extension of a variant that is longer than that, and unfinished, is cancelled.
 func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (variants []Variant, kept uint64, err error) {
-	variants, _, err = c.Sweep(ctx, id)
+	variants, superseded, _, err := c.sweep(ctx, id)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -168,6 +201,14 @@ func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (varia
 		at := slices.IndexFunc(variants, func(other Variant) bool { return other.Number == v.Number })
 		if variants[at].Job, err = c.Stop(ctx, v.ID, Stop{Shards: shards}); err != nil {
 			return nil, 0, fmt.Errorf("variant %d: %w", v.Number, err)
+		}
+	}
+	for _, v := range superseded {
+		if v.Extends == "" || v.Shards <= shards {
+			continue
+		}
+		if _, err := c.Cancel(ctx, v.ID); err != nil {
+			return nil, 0, fmt.Errorf("an earlier job of variant %d: %w", v.Number, err)
 		}
 	}
 	return variants, shards, nil

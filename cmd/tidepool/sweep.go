@@ -127,14 +127,7 @@ func newSweepStopCommand() *cobra.Command {
 func newSweepCancelCommand() *cobra.Command {
 	return poolCommand("cancel SWEEP", "Stop every unfinished variant for good", "tidepool sweep cancel levees",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			variants, _, err := pool.Sweep(cmd.Context(), args[0])
-			cancelled := 0
-			for i := 0; i < len(variants) && err == nil; i++ {
-				if v := &variants[i]; !v.State.Ended() || v.WorkKept {
-					v.Job, err = pool.Cancel(cmd.Context(), v.ID)
-					cancelled++
-				}
-			}
+			variants, cancelled, err := pool.CancelSweep(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

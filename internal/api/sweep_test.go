@@ -200,3 +200,29 @@ func TestAnotherAnalystCanNeitherStopASweepNorSlipAJobIntoIt(t *testing.T) {
 		t.Errorf("the sweep is %+v: %v", variants, err)
 	}
 }
+
+func TestEndingASweepLeavesNoEarlierExtensionRunning(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	for _, command := range [][]string{{"sweep", "cancel", "first"}, {"sweep", "stop", "second", "--shards", "8"}} {
+		id := command[2]
+		variants := must(p.analyst.SubmitSweep(t.Context(), id, must(jobfile.LoadSweep(writeSweep(t, 4)))[:2], client.SubmitOptions{}))
+		p.analyst.run("sweep", "table", id, "--wait")
+		for _, v := range variants {
+			for _, shards := range []string{"100000000", "200000000"} {
+				p.analyst.run("job", "pause", p.analyst.job("job", "extend", v.ID, "--shards", shards).ID)
+			}
+		}
+		p.analyst.run(command...)
+		for _, job := range must(p.analyst.Jobs(t.Context(), client.JobFilter{Label: "sweep:" + id})).Jobs {
+			if long := job.Shards > 8; long != (job.State == client.Cancelled) {
+				t.Errorf("after %v, a job of %d shards is %s", command, job.Shards, job.State)
+			}
+		}
+	}
+	for _, job := range must(p.analyst.Jobs(t.Context(), client.JobFilter{Label: "sweep:first", State: client.Cancelled})).Jobs {
+		p.analyst.run("job", "delete", job.ID)
+	}
+	if variants, _, err := p.analyst.Sweep(t.Context(), "first"); err != nil || variants[0].State != client.Sealed {
+		t.Errorf("without its cancelled extensions, the sweep is %+v: %v", variants, err)
+	}
+}
