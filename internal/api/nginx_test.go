@@ -7,16 +7,20 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -112,6 +116,38 @@ func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
 		})
 		must(0, syscall.Kill(node.PID, syscall.SIGCONT))
 	}
+}
+
+func TestSignsOfLifeLeaveNoDeadConnectionBehindTheGuidesProxy(t *testing.T) {
+	p, address := startPool(t, smallPool(0)), must(loopback.FreeAddress())
+	lines := strings.Replace(nginxLines("operating.md", p.Analyst.Gateways...), "443 ssl", address, 1)
+	runNginx(t, regexp.MustCompile(`(ssl_certificate|proxy_ssl_verify|proxy_ssl_trusted).*;`).ReplaceAllString(lines, ""), address)
+	front := http.Client{Timeout: pooltest.Patience, Transport: new(http.Transport)}
+	defer front.CloseIdleConnections()
+	// The first call's body ends only once the pool has shown life.
+	body, slowly := io.Pipe()
+	go func() { _, _ = io.WriteString(slowly, `{"chunks": [`+strings.Repeat(" ", 64<<10)) }()
+	endBody := sync.OnceFunc(func() { _, _ = io.WriteString(slowly, "]}"); slowly.Close() })
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { go endBody(); return nil },
+	})
+	ask := func(method, path string, body io.Reader) (closed bool) {
+		request := must(http.NewRequestWithContext(ctx, method, "http://"+address+client.Prefix+path, body))
+		request.Header = http.Header{"Authorization": {"Bearer " + p.Analyst.Token}, client.LifeHeader: {"yes"}}
+		response, err := front.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if text := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusOK {
+			t.Fatalf("%s: %s", response.Status, text)
+		}
+		return response.Close
+	}
+	if !ask(http.MethodPost, "/blobs/missing", body) {
+		t.Fatal("the connection is kept, though nginx may read no further request from it")
+	}
+	ask(http.MethodGet, "/me", nil)
 }
 
 func TestAnOfficeBehindNginxFetchesAnInputOnce(t *testing.T) {

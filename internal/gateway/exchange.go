@@ -20,6 +20,8 @@ type exchange struct {
 	limits  *limits
 	in, out pace
 	stalled atomic.Bool // the request's body did
+	// showedLife is set once an interim 102 has been sent.
+	showedLife atomic.Bool
 
 	mu sync.Mutex
 	// over keeps a late call from setting a deadline after an abort, or on the connection's next request.
@@ -49,8 +51,14 @@ func (e *exchange) Write(p []byte) (int, error) {
 	return e.out.time(func() (int, error) { return e.ResponseWriter.Write(p) })
 }
 
-// WriteHeader may pass on a coordinator's sign of life, long after the server's own time-out.
+// WriteHeader may pass on a coordinator's sign of life, long after the server's own time-out. nginx takes
+// that for the start of an answer which lasts until the connection ends, and reads no further request, so it must end.
 func (e *exchange) WriteHeader(status int) {
+	if status == http.StatusProcessing {
+		e.showedLife.Store(true)
+	} else if status >= http.StatusOK && e.showedLife.Load() {
+		e.Header().Set("Connection", "close")
+	}
 	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
 	e.ResponseWriter.WriteHeader(status)
 }
