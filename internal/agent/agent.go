@@ -10,6 +10,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"log/slog"
@@ -37,6 +38,8 @@ type Config struct {
 	Member bool
 	// Farewell, if set, tells the pool that the machine has left it. The pool then refuses the agent.
 	Farewell *wire.Farewell
+	// Instance, unless it is zero, lets this agent take the place of an earlier one that had the same, and not pass for its clone.
+	Instance uint64
 	// Name and Version are labels for the pool's operator.
 	Name, Version string
 	Capacity      Capacity
@@ -123,7 +126,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config:   config,
-		instance: rand.Uint64(),
+		instance: cmp.Or(config.Instance, rand.Uint64()),
 		capacity: config.Capacity,
 		enrolled: config.Invitation == nil,
 		welcomed: make(chan struct{}),

@@ -55,9 +55,9 @@ type daemon struct {
 }
 
 func (d *daemon) open(ctx context.Context) (err error) {
-	fresh := false
+	fresh, instance := false, uint64(0)
 	if invite := d.options.Invite; invite != nil {
-		if err := d.home.followKeys(ctx, *invite); err != nil {
+		if instance, err = d.home.recognise(ctx, *invite); err != nil {
 			return err
 		}
 		d.membership, fresh, err = d.home.accept(*invite)
@@ -80,7 +80,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 	d.decision = d.decide()
 
 	config := d.home.agentConfig(d.membership, d.network)
-	d.wasMember = config.Member
+	d.wasMember, config.Instance = config.Member, instance
 	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
 		return err
 	}

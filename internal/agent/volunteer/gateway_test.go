@@ -131,6 +131,10 @@ func TestJoiningTrustsOnlyThePinnedPool(t *testing.T) {
 	if _, err := home.Join(t.Context(), wrong, asTheyAre); err == nil || !strings.Contains(err.Error(), "another pool") {
 		t.Fatalf("joining a second pool gave %v", err)
 	}
+	right.CAPin = pki.WebPKI
+	if _, err := home.Join(t.Context(), right, asTheyAre); err == nil || !strings.Contains(err.Error(), "the same kind of pin") {
+		t.Fatalf("an invitation without the pin gave %v", err)
+	}
 }
 
 func TestAFolderWithItsOwnersSpoolOrCacheIsRefused(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"net/url"
 	"os"
 	"runtime"
@@ -82,11 +83,39 @@ func (h Home) gotIn(m membership) bool {
 	return m.Invitation == nil || m.Proof != nil || h.lastStatus().Owner != ""
 }
 
+func (h Home) errAnotherPool() error {
+	return fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
+}
+
+// recognise does the asking that [Home.accept] needs to tell the machine's own pool from another.
+// The agent that connects next must have the instance that it returns.
+func (h Home) recognise(ctx context.Context, invite pki.Invite) (instance uint64, err error) {
+	if invite.CAPin != pki.WebPKI {
+		return 0, h.followKeys(ctx, invite)
+	}
+	// Every pool behind a proxy has this pin. The machine's own has an address that it knows, or else knows its key.
+	m, err := h.membership()
+	if err != nil || m.CAPin != pki.WebPKI || !h.gotIn(m) ||
+		slices.ContainsFunc(invite.Gateways, func(gateway string) bool { return slices.Contains(m.Gateways, gateway) }) {
+		return 0, nil //nolint:nilerr // accept judges such a folder
+	}
+	config := h.agentConfig(m, h.network())
+	config.Gateways, config.Invitation, config.FormerProof, config.Instance = invite.Gateways, nil, nil, mathrand.Uint64()
+	_, err = introduce(ctx, config)
+	switch refusal, refused := errors.AsType[*agent.Refusal](err); {
+	case err == nil, refused && (refusal.Reason == wire.Refusal_REASON_BANNED || refusal.Reason == wire.Refusal_REASON_CLONE):
+		return config.Instance, nil
+	case refused && refusal.Reason == wire.Refusal_REASON_NOT_INVITED:
+		return 0, h.errAnotherPool()
+	}
+	return 0, fmt.Errorf("cannot tell whether the invitation is from another pool, or from this machine's own at a new address: %w", err)
+}
+
 // followKeys finds out whether an invitation with another pin is from the machine's own pool, which has replaced
 // its keys in between. Both pins then lead to the one that its gateways show today.
 func (h Home) followKeys(ctx context.Context, invite pki.Invite) error {
 	m, err := h.membership()
-	if err != nil || m.knows(invite.CAPin) || m.CAPin == pki.WebPKI || invite.CAPin == pki.WebPKI {
+	if err != nil || m.knows(invite.CAPin) || m.CAPin == pki.WebPKI {
 		return nil //nolint:nilerr // accept judges such a folder
 	}
 	for _, gateway := range invite.Gateways {
@@ -128,8 +157,11 @@ func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 		_, _ = rand.Read(m.KeySeed) // never fails
 	case err != nil:
 		return m, false, err
+	case !samePool && (m.CAPin == pki.WebPKI || invite.CAPin == pki.WebPKI):
+		return m, false, fmt.Errorf("%s joined with the pin %s, and the invitation has %s: if it is from the same pool, ask for one with the same kind of pin. "+
+			"If it is from another pool, run tidepool leave first, or choose another --dir", h, m.CAPin, invite.CAPin)
 	case !samePool:
-		return m, false, fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
+		return m, false, h.errAnotherPool()
 	}
 	// A group's invitation knows nothing of the machine's office.
 	m.Gateways, m.Cache, m.Invitation = invite.Gateways, cmp.Or(invite.Cache, m.Cache), invite.Secret
@@ -213,7 +245,8 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		return Joined{}, err
 	}
 	defer lock.release()
-	if err := h.followKeys(ctx, invite); err != nil {
+	instance, err := h.recognise(ctx, invite)
+	if err != nil {
 		return Joined{}, err
 	}
 	before, _ := h.membership() // accept meets any error again
@@ -224,7 +257,9 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err != nil {
 		return Joined{}, err
 	}
-	welcome, err := introduce(ctx, h.agentConfig(m, h.network()))
+	config := h.agentConfig(m, h.network())
+	config.Instance = instance
+	welcome, err := introduce(ctx, config)
 	if err != nil {
 		h.noteFailedJoin(before, fresh, err)
 		return Joined{}, err
