@@ -160,6 +160,31 @@ func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
 	eventually(t, "it is back", func() bool { return !holders[2].CutOff() && holders[2].Report().Trouble == "" })
 }
 
+func TestALeaderThatMayNotWriteIsCutOffUntilItMay(t *testing.T) {
+	t.Parallel()
+	bucket := startMockBucket(t)
+	leader := startHoldersOf(t, bucket.config("pool"))[0]
+	failPuts := func(status int) {
+		bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut {
+				w.WriteHeader(status)
+			}
+			return r.Method == http.MethodPut
+		})
+		if leader.Put(t.Context(), NameOf(1, nil), nil) == nil {
+			t.Fatalf("a put has passed in spite of status %d", status)
+		}
+	}
+	failPuts(http.StatusInsufficientStorage)
+	if err := leader.retryDeniedWrite(t.Context()); err != nil {
+		t.Errorf("a full bucket counts against its leader: %v", err)
+	}
+	failPuts(http.StatusForbidden)
+	eventually(t, "the leader is cut off", leader.CutOff)
+	bucket.SetFault(nil)
+	eventually(t, "it is back, with no put to show that", func() bool { return !leader.CutOff() })
+}
+
 func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {
 	bucket := startMockBucket(t)
 	leader := startHoldersOf(t, bucket.config("pool"))[0]

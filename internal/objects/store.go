@@ -61,6 +61,8 @@ type Store struct {
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
 	pace      Pace
+	// writeDenied is set from a write that the bucket denies, until a probe may write.
+	writeDenied atomic.Bool
 
 	claim         claim
 	proof         proof
@@ -286,6 +288,8 @@ func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	if err == nil {
 		s.setDamaged(name, false)
 		s.Inventory.setHeldIn(epoch, name)
+	} else if denied(err) {
+		s.writeDenied.Store(true)
 	}
 	s.noteTrouble(writing, err)
 	return err
