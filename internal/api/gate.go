@@ -62,6 +62,7 @@ func (s *server) admit(c *call) error {
 
 	var halted, lost string
 	var epoch uint64
+	var shown []shownPromise
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		halted, epoch = l.Pool().Halted, l.Pool().Epoch
@@ -70,10 +71,11 @@ func (s *server) admit(c *call) error {
 	})
 	// Receipts come first: a rollback may have taken their holder's account too.
 	if err == nil && halted == "" {
-		lost, err = s.findLost(promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys()), account != nil)
+		shown = promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys())
+		lost, err = s.findLost(shown, account != nil)
 	}
 	if err == nil && lost != "" {
-		halted, err = s.haltForRollback(c.Context(), "A client", lost)
+		halted, err = s.haltForRollback(c.Context(), "A client", lost, shown)
 	}
 	switch {
 	case err != nil:

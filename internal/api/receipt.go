@@ -207,10 +207,24 @@ func (r receipt) lostBy(l *ledger.Ledger) string {
 }
 
 // haltForRollback stops the pool, and returns the reason.
-func (s *server) haltForRollback(ctx context.Context, holder, lost string) (string, error) {
+func (s *server) haltForRollback(ctx context.Context, holder, lost string, shown []shownPromise) (string, error) {
 	reason := "it was rolled back to an earlier state. " + holder + " holds its receipt for " + lost +
 		". An operator must restore the newer disks, or accept the loss with `tidepool pool new-epoch`"
 	s.Logger.Error("halting the pool", "reason", reason)
-	_, err := s.node.Do(ctx, &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}})
+	halt, err := read(s, func(l *ledger.Ledger) (*schema.Command, error) { return haltCommand(l, reason, shown), nil })
+	if err == nil {
+		_, err = s.node.Do(ctx, halt)
+	}
 	return reason, err
+}
+
+// haltCommand names the latest epoch that was shown. It may come from a clock that was ahead, and the next must pass it to void its receipts.
+func haltCommand(l *ledger.Ledger, reason string, shown []shownPromise) *schema.Command {
+	halt := &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}}
+	for _, p := range shown {
+		if l.RulesVersion() >= 4 && p.epoch() > l.Pool().Epoch {
+			halt.ShownEpoch = max(halt.ShownEpoch, p.epoch())
+		}
+	}
+	return halt
 }

@@ -94,7 +94,7 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 	case !heeds:
 		return "", nil
 	case lost != "":
-		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost)
+		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost, shown)
 		return "", err
 	case own.Index == 0:
 		return "", nil

@@ -145,3 +145,31 @@ func TestARestoreIsLaterThanTheLastThoughItsHostsClockIsBehind(t *testing.T) {
 		t.Errorf("the epoch is %d, and the last restore's was %d", epoch, last)
 	}
 }
+
+func TestANewEpochVoidsTheReceiptsOfARestoreWhoseClockWasAhead(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	restoreAfter := func(last int64) {
+		p.stop("c1", "g1")
+		p.empty("c1")
+		p.empty("g1")
+		must(0, os.Remove(filepath.Join(p.Folder("g1"), "founded.v1")))
+		must(0, os.WriteFile(filepath.Join(p.Folder("c1"), "members.toml"), fmt.Appendf(nil, "restored_at = %d\n", last), 0o600))
+		must(0, p.restore("c1", backup))
+		p.start("c1", "g1")
+		p.awaitReady("c1", "g1")
+	}
+	restoreAfter(time.Now().Add(10 * time.Hour).Unix())
+	holder := p.operator(0)
+	must(holder.SetHeartbeat(t.Context(), time.Second))
+	restoreAfter(0)
+	if must(holder.Pool(t.Context())).Halted == "" {
+		t.Fatal("the receipt has not halted the pool")
+	}
+	must(p.operator(0).NewEpoch(t.Context()))
+	if halted := must(holder.Pool(t.Context())).Halted; halted != "" {
+		t.Errorf("after a new epoch: %s", halted)
+	}
+}

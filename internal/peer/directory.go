@@ -117,7 +117,8 @@ var (
 		"restore the pool, or empty that coordinator's data folder while the others run")
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
 		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them. " +
-		"If it was restored last, its host's clock was behind that of the restore before: set the clock, and restore it again")
+		"If it was restored last, its host's clock was behind that of the restore before: set the clock, and restore it again, " +
+		"or if the earlier clock was the wrong one, delete those files")
 	errLeavesOut = errors.New("a coordinator leads a restored copy that leaves out coordinators which the pool has had, and may be a drill: " +
 		"if it is the pool, delete " + addressesFile + " in the settings' and data folders of this node, and restart it")
 )

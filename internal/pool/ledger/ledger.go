@@ -184,7 +184,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_ForgotWorkers:
 		l.pool.ForgotWorkers = true
 	case *schema.Command_Halt:
-		l.pool.Halted = op.Halt
+		l.pool.Halted, l.pool.ShownEpoch = op.Halt, max(l.pool.ShownEpoch, min(command.ShownEpoch, maxShownEpoch))
 	case *schema.Command_RevokeGateway:
 		if !slices.Contains(l.pool.RevokedGateways, op.RevokeGateway) {
 			l.pool.RevokedGateways = append(l.pool.RevokedGateways, op.RevokeGateway)
@@ -319,9 +319,12 @@ func (c *clerk) raiseEpoch(secret []byte) error {
 	}
 	c.pool.Secret, c.pool.Halted = secret, ""
 	// With the date in it, restoring one backup twice gives two epochs.
-	c.pool.Epoch = max(c.pool.Epoch+1, uint64(max(c.time, 0)))
+	c.pool.Epoch = max(c.pool.Epoch+1, c.pool.ShownEpoch+1, uint64(max(c.time, 0)))
 	return nil
 }
+
+// maxShownEpoch is beyond any clock's date. It keeps a receipt that was forged with a stolen key from using up the epochs.
+const maxShownEpoch = 1 << 40
 
 // SecretBytes is the size of the pool's secret.
 const SecretBytes = 32

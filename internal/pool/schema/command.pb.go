@@ -30,6 +30,8 @@ type Command struct {
 	// The account that asked, for the audit log. Empty for the pool's own commands.
 	Actor  string  `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	Origin *Origin `protobuf:"bytes,110,opt,name=origin,proto3" json:"origin,omitempty"`
+	// With a halt, the latest epoch of the receipts that caused it.
+	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Votes
@@ -131,6 +133,13 @@ func (x *Command) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Command) GetShownEpoch() uint64 {
+	if x != nil {
+		return x.ShownEpoch
+	}
+	return 0
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -2772,11 +2781,13 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xfa\x0f\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x9c\x10\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
-	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12.\n" +
+	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12 \n" +
+	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
+	"shownEpoch\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +

@@ -190,7 +190,9 @@ type Pool struct {
 	// Encrypts tickets and picks spot checks.
 	Secret []byte `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Why the pool has stopped, if it has.
-	Halted      string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The latest epoch of a receipt that has halted it. The next epoch is later, whatever the clock says.
+	ShownEpoch  uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
 	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// The log index of the last command.
 	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -287,6 +289,13 @@ func (x *Pool) GetHalted() string {
 		return x.Halted
 	}
 	return ""
+}
+
+func (x *Pool) GetShownEpoch() uint64 {
+	if x != nil {
+		return x.ShownEpoch
+	}
+	return 0
 }
 
 func (x *Pool) GetHeartbeatMs() uint32 {
@@ -3437,14 +3446,16 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xcd\x05\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xef\x05\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_epoch\x18< \x01(\x04R\n" +
 	"firstEpoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
-	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
+	"\x06halted\x18\x04 \x01(\tR\x06halted\x12 \n" +
+	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
+	"shownEpoch\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
 	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12\x1f\n" +

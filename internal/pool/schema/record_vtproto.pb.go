@@ -31,6 +31,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.Epoch = m.Epoch
 	r.FirstEpoch = m.FirstEpoch
 	r.Halted = m.Halted
+	r.ShownEpoch = m.ShownEpoch
 	r.HeartbeatMs = m.HeartbeatMs
 	r.Applied = m.Applied
 	r.CountsHash = m.CountsHash
@@ -1024,6 +1025,13 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShownEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownEpoch))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LastVoid != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVoid))
@@ -4055,6 +4063,9 @@ func (m *Pool) SizeVT() (n int) {
 	if m.LastVoid != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVoid))
 	}
+	if m.ShownEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5738,6 +5749,25 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVoid |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownEpoch", wireType)
+			}
+			m.ShownEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13426,6 +13456,25 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVoid |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownEpoch", wireType)
+			}
+			m.ShownEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShownEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
