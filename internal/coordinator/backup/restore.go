@@ -20,8 +20,10 @@ import (
 // Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
 // The restored pool also has the account added, unless that is nil.
 func Restore(ctx context.Context, config coordinator.Config, from string, added *schema.Account) error {
-	// The date becomes the epoch, and gateways refuse one that is earlier than the last restore's.
-	date := time.Unix(max(time.Now().Unix(), config.Replica.Noted.RestoredAt+1), 0)
+	date, err := restoreDate(ctx, config)
+	if err != nil {
+		return err
+	}
 	member, first := config.Replica, coordinator.RestoreEntries(added, date)
 	if info, err := os.Stat(from); err == nil && info.IsDir() {
 		member.RestoreRest = func() error { return restoreObjects(ctx, config, objectsOfFolder(ctx, from)) }
@@ -46,6 +48,23 @@ func Restore(ctx context.Context, config coordinator.Config, from string, added 
 		}
 	}
 	return replica.Restore(member, backup, first...)
+}
+
+// restoreDate is the least that the epoch becomes. Gateways refuse one that is earlier than the last restore's,
+// and two pools with the same one would delete from the same folder of their bucket.
+func restoreDate(ctx context.Context, config coordinator.Config) (time.Time, error) {
+	date := max(time.Now().Unix(), config.Replica.Noted.RestoredAt+1)
+	if config.Bucket != nil {
+		bucket, err := objects.OpenBucket(*config.Bucket)
+		if err != nil {
+			return time.Time{}, err
+		}
+		// A data folder can be restored while the bucket is down, and a right clock needs no listing.
+		if date, err = bucket.FirstUnusedEpoch(ctx, date); err != nil {
+			slog.Warn("the bucket cannot be listed, so only the clock keeps this restore from an earlier one's folder", "error", err)
+		}
+	}
+	return time.Unix(date, 0), nil
 }
 
 type takeObject = func(name objects.Name, data []byte, interim bool) error
