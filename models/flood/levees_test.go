@@ -52,6 +52,51 @@ scenario = [{ name = "wall", levee = [{ line = [[1, %v], [399, %v]], crest = 20 
 	}
 }
 
+// surveyed returns a plain whose scenario has a wall through a table's rows of x and y.
+func surveyed(houses string, rows []string) brook.Site {
+	return madeUp(20, 12, 20, func(x, _ float64) float64 { return 10 - 0.002*x }, houses, westToEast+`inflow = { edge = "west", from = 0, to = 80 }
+scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).Append("wall.csv", "x,y\n"+strings.Join(rows, "\n"))
+}
+
+func TestALeveeOfPointsInAnyOrderPartsTheBuildings(t *testing.T) {
+	t.Parallel()
+	draw := rand.New(rand.NewPCG(3, 4))
+	for trial := range 40 {
+		middle, bend, phase, step := 140+20*draw.Float64(), 30*draw.Float64(), 6*draw.Float64(), []float64{0.3, 2, 5, 15}[trial%4]
+		wallAt := func(x float64) float64 { return middle + bend*math.Sin(phase+x/60) }
+		var rows []string
+		for x := 1.0; x < 400; x += step {
+			rows = append(rows, fmt.Sprintf("%v,%v", x, wallAt(x)+0.2*draw.Float64()))
+		}
+		draw.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
+		var houses strings.Builder
+		for i := range 60 {
+			x := 45 + 310*draw.Float64()
+			fmt.Fprintf(&houses, "h%d,%v,%v,RES,0,1,0\n", i, x, wallAt(x)+float64(i%2*2-1)*(1+8*draw.Float64()))
+		}
+		s := load(t, surveyed(houses.String(), rows), nil)
+		for i, depth := range s.Scenarios[1].Site.Solve(20).Depths()[1:] {
+			if house := s.Buildings[i]; (depth > 0) != (house.Y < wallAt(house.X)) {
+				t.Fatalf("in trial %d, with points every %v m, the house at (%v, %v) has %v m of water", trial, step, house.X, house.Y, depth)
+			}
+		}
+	}
+}
+
+func TestAnOpeningBetweenALeveesPointsStaysOpen(t *testing.T) {
+	t.Parallel()
+	var rows []string
+	for x := 1; x < 400; x += 3 {
+		if x < 200 || x > 220 {
+			rows = append(rows, fmt.Sprintf("%d,145", x))
+		}
+	}
+	s := load(t, surveyed("behind,250,190,RES,0,1,0\n", rows), nil)
+	if depth := s.Scenarios[1].Site.Solve(20).Depths()[1]; depth <= 0 {
+		t.Errorf("the house behind the opening has %v m of water", depth)
+	}
+}
+
 func TestNoInflowFallsOnOrBehindAScenariosLevee(t *testing.T) {
 	t.Parallel()
 	for name, inflow := range map[string]string{

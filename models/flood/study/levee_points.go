@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// cellsListed returns the cells under a table's points, which are not joined.
+// cellsListed returns the cells under a table's points, and those that the levee crosses between neighbouring ones.
 func (l *loader) cellsListed(f levee) ([]int, error) {
 	t, at, err := l.readPlaces("cells", f.Cells)
 	if err != nil {
@@ -33,7 +33,10 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 			cells, points[cell] = append(cells, cell), append(points[cell], p)
 		}
 	}
-	return cells, cmp.Or(l.checkJoined(f.Cells, cells), l.checkNoCellIsSkipped(f.Cells, points))
+	if err := cmp.Or(l.checkJoined(f.Cells, cells), l.checkNoCellIsSkipped(f.Cells, points)); err != nil {
+		return nil, err
+	}
+	return append(cells, l.joinPoints(points)...), nil
 }
 
 // checkJoined refuses points that are too far apart to make a levee, as those of a coarser grid are. A few may each close a gap.

@@ -20,16 +20,17 @@ func (p point) distance(to point) float64 {
 type earthworks struct {
 	levees    []levee
 	land, bed []float64
+	joins     map[int][][][]float64 // the lines between listed points, by the cell where each starts
 }
 
 func (e earthworks) raises(cell int) bool { return e.levees != nil && e.bed[cell] != e.land[cell] }
 
 func (e earthworks) haveLines() bool {
-	return slices.ContainsFunc(e.levees, func(f levee) bool { return f.Line != nil })
+	return len(e.joins) > 0 || slices.ContainsFunc(e.levees, func(f levee) bool { return f.Line != nil })
 }
 
-func (e earthworks) part(from, to point) bool {
-	return slices.ContainsFunc(e.levees, func(f levee) bool { return meets(f.Line, from, to) })
+func (l *loader) leveeParts(from, to point) bool {
+	return slices.ContainsFunc(l.built.levees, func(f levee) bool { return meets(f.Line, from, to) }) || len(l.built.joins) > 0 && l.crossesJoin(from, to)
 }
 
 // besideLevees gives each building in a raised cell the water of its own side. It keeps its ground.
@@ -44,8 +45,8 @@ func (l *loader) besideLevees(site *sim.Site) {
 		switch {
 		case home == plot.Cell:
 			cell = l.onOwnSide(at, home)
-		case l.built.raises(plot.Cell) || l.built.part(at, l.centreOf(plot.Cell)): // a block, which is cut off from its nearest foot
-			cell = l.footAmong(&land, home, func(foot int) bool { return !l.built.raises(foot) && !l.built.part(at, l.centreOf(foot)) })
+		case l.built.raises(plot.Cell) || l.leveeParts(at, l.centreOf(plot.Cell)): // a block, which is cut off from its nearest foot
+			cell = l.footAmong(&land, home, func(foot int) bool { return !l.built.raises(foot) && !l.leveeParts(at, l.centreOf(foot)) })
 		default:
 			continue
 		}
@@ -58,7 +59,7 @@ func (l *loader) besideLevees(site *sim.Site) {
 // onOwnSide returns a point's cell, or if a levee raises that, the nearest other on the point's side.
 // One that is on the levee's very line stays on the crest.
 func (l *loader) onOwnSide(at point, home int) int {
-	// Listed cells have no line, so their levee is taken to pass through their centres.
+	// Cells that are listed by their centres have no line, so their levee is taken to pass through those.
 	if !l.built.raises(home) || at == l.centreOf(home) && !l.built.haveLines() {
 		return home
 	}
@@ -66,7 +67,7 @@ func (l *loader) onOwnSide(at point, home int) int {
 	for cell := range around(l.Frame, home) {
 		to := l.centreOf(cell)
 		open := !l.built.raises(cell) && l.built.land[cell] <= l.built.bed[home] // higher ground would be dry after the crest is topped
-		if distance := at.distance(to); open && distance < nearest && !l.built.part(at, to) {
+		if distance := at.distance(to); open && distance < nearest && !l.leveeParts(at, to) {
 			best, nearest = cell, distance
 		}
 	}
@@ -76,7 +77,7 @@ func (l *loader) onOwnSide(at point, home int) int {
 // clearOfLevees lengthens a culvert or a breach that crosses a levee's line, until its ends are out of the raised cells.
 func (l *loader) clearOfLevees(ends [][]float64) [][]float64 {
 	const furthest = 4 // half cells
-	if !areEnds(ends) || !l.built.part(point{ends[0][0], ends[0][1]}, point{ends[1][0], ends[1][1]}) {
+	if !areEnds(ends) || !l.leveeParts(point{ends[0][0], ends[0][1]}, point{ends[1][0], ends[1][1]}) {
 		return ends
 	}
 	cleared := slices.Clone(ends)
@@ -86,7 +87,7 @@ func (l *loader) clearOfLevees(ends [][]float64) [][]float64 {
 			if cell, inside := l.cellAt(at); inside && !l.built.raises(cell) {
 				home, onTerrain := l.cellAt(point{end[0], end[1]})
 				staysInBed := onTerrain && l.built.land[cell] <= l.built.land[home]+lowestRoad
-				if halves > 0 && staysInBed && !l.built.part(l.beyond(ends[1-i], end, 1e-6), at) {
+				if halves > 0 && staysInBed && !l.leveeParts(l.beyond(ends[1-i], end, 1e-6), at) {
 					cleared[i] = []float64{at.x, at.y}
 				}
 				break
