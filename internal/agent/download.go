@@ -97,8 +97,8 @@ func (d *download) run(ctx context.Context, from origin) error {
 		return ctx.Err()
 	}
 	if secret := from.Job.frame.GetCacheSecret(); len(secret) > 0 && from.Office.usable() {
-		began := time.Now()
-		err := d.from(ctx, &raced{source: officeSource{from.Office, secret}, rival: from.Blobs}, withOffice)
+		began, race := time.Now(), &raced{source: officeSource{from.Office, secret}, rival: from.Blobs}
+		err := d.from(ctx, race, withOffice)
 		switch took := time.Since(began); {
 		case errors.Is(err, errCacheFull): // by the office's word for the size, which only the gateway can refute
 			atGateway := d.fromGateway(ctx, from)
@@ -108,6 +108,9 @@ func (d *download) run(ctx context.Context, from origin) error {
 			return atGateway
 		case ctx.Err() != nil || isLocal(err):
 			return err
+		case err == nil && !d.paused.IsClosed() && from.Office.relay.isOutrun(ctx, race, d.hash):
+			from.Office.judge(errOutrun, lapTime)
+			return nil
 		default:
 			if from.Office.judge(err, took); err == nil {
 				return nil

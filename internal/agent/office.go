@@ -27,6 +27,7 @@ type OfficeCache struct {
 	url    string
 	client *http.Client
 	log    *slog.Logger
+	relay  relay
 
 	mu       sync.Mutex
 	failedAt time.Time

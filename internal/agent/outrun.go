@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -42,7 +43,7 @@ type racedBody struct {
 func (b *racedBody) Read(p []byte) (int, error) {
 	r := b.race
 	if r.waited >= lapTime {
-		outrun := sprint(b.ctx, r.rival, b.hash, max(r.bytes, fetchStepBytes))
+		outrun := sprint(b.ctx, r.rival, b.hash, max(r.bytes, fetchStepBytes), sprintTime)
 		if r.waited, r.bytes = 0, 0; outrun {
 			return 0, errOutrun
 		}
@@ -53,9 +54,55 @@ func (b *racedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// sprint reports whether a source sends so many bytes of a file, or all of it, within sprintTime.
-func sprint(ctx context.Context, source BlobSource, hash contract.Hash, bytes int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, sprintTime)
+const (
+	// shortestSprint spares a cache that takes about a second for a file, as nginx does while another agent's request holds its lock.
+	shortestSprint = 100 * time.Millisecond
+	// mostLapDoublings keeps a relay's lap to about an hour.
+	mostLapDoublings = 6
+)
+
+// A relay is the race over many files that each take under a lap, as the chunks of a large input do.
+// Each sprint that the gateway loses doubles the lap, or a large office's sprints would fill its thin link.
+type relay struct {
+	mu        sync.Mutex
+	waited    time.Duration
+	bytes     int64
+	doublings int
+}
+
+// isOutrun adds a finished download to the lap. If that ends it, the rival is timed on the same file.
+func (l *relay) isOutrun(ctx context.Context, last *raced, hash contract.Hash) bool {
+	within := l.add(last.waited, last.bytes)
+	if within == 0 || !sprint(ctx, last.rival, hash, last.bytes, within) {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.doublings = 0
+	return true
+}
+
+// add returns the time for a sprint, or zero if none is due. It goes by the faster of the file and
+// the whole lap, so that one late file does not condemn a sound cache.
+func (l *relay) add(waited time.Duration, bytes int64) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waited, l.bytes = l.waited+waited, l.bytes+bytes
+	if l.waited < lapTime<<l.doublings || bytes == 0 {
+		return 0
+	}
+	usual := time.Duration(float64(l.waited) * float64(bytes) / float64(l.bytes))
+	within := min(waited, usual) / (lapTime / sprintTime)
+	if l.waited, l.bytes = 0, 0; within < shortestSprint {
+		return 0
+	}
+	l.doublings = min(l.doublings+1, mostLapDoublings)
+	return within
+}
+
+// sprint reports whether a source sends so many bytes of a file, or all of it, in time.
+func sprint(ctx context.Context, source BlobSource, hash contract.Hash, bytes int64, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	body, size, err := source.FetchBlob(ctx, hash, 0)
 	if err != nil {

@@ -3,9 +3,11 @@ package agent
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -70,6 +72,39 @@ func TestASlowCacheIsGoneRoundOnlyIfTheGatewayIsFaster(t *testing.T) {
 				err := d.run(t.Context(), origin{Shard: shard, turns: make(chan struct{}, 1)})
 				if err != nil || time.Since(began) > c.within || gateway.sent > c.mostFromGateway || office.usable() != c.stillUsed {
 					t.Errorf("after %v: %v, with %d bytes from the gateway, and the cache in use: %v", time.Since(began), err, gateway.sent, office.usable())
+				}
+			})
+		})
+	}
+}
+
+func TestACacheThatIsSlowOverManyChunksIsGoneRoundOnlyIfTheGatewayIsFaster(t *testing.T) {
+	const chunkBytes, chunks = 256 << 10, 128
+	plain, secret := noise(chunkBytes), wire.CacheSecret("secret")
+	hash, sealed := contract.HashOf(plain), make([]byte, len(plain))
+	secret.Stream(hash, 0).XORKeyStream(sealed, plain)
+	for name, c := range map[string]struct {
+		cache, gateway, within time.Duration
+		mostFromGateway        int
+		stillUsed              bool
+	}{
+		"a sound cache": {cache: 60 * time.Millisecond, gateway: time.Millisecond, within: 3 * time.Minute, stillUsed: true},
+		"a sick cache":  {cache: time.Second, gateway: time.Millisecond, within: 2 * time.Minute, mostFromGateway: chunks * chunkBytes},
+		"a thin link":   {cache: time.Second, gateway: time.Second, within: 35 * time.Minute, mostFromGateway: chunkBytes / 2, stillUsed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				gateway, began, dir := &pacedFile{data: plain, period: c.gateway}, time.Now(), t.TempDir()
+				office := &OfficeCache{url: "http://cache", client: &http.Client{Transport: &pacedFile{data: sealed, period: c.cache}}, log: slog.New(slog.DiscardHandler)}
+				shard := Shard{Job: &Job{frame: &wire.Job{CacheSecret: secret}}, Blobs: gateway, Office: office}
+				for range chunks {
+					d := download{path: filepath.Join(dir, "part"), hash: hash, maxBytes: chunkBytes, reserve: func(uint64) error { return nil }}
+					if err := errors.Join(d.run(t.Context(), origin{Shard: shard, turns: make(chan struct{}, 1)}), os.Remove(d.path)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if time.Since(began) > c.within || gateway.sent > c.mostFromGateway || office.usable() != c.stillUsed {
+					t.Errorf("after %v, with %d bytes from the gateway, the cache is in use: %v", time.Since(began), gateway.sent, office.usable())
 				}
 			})
 		})
