@@ -61,6 +61,29 @@ func TestAnObjectSurvivesACoordinatorWithAnotherBucket(t *testing.T) {
 	}
 }
 
+func TestWhatTheBucketLacksIsLostWhileAMinorityIsDownButStillSought(t *testing.T) {
+	holders, data := startHolders(t, 3, startMockBucket(t).config("pool")), []byte("depths")
+	leader, name := holders[0], NameOf(1, data)
+	holders[1].down.Store(true)
+	holders[2].down.Store(true)
+	if err := holders[2].Folder.Write(t.Context(), name, data); err != nil {
+		t.Fatal(err)
+	}
+	follow(holders, Change{Added: []Name{name}})
+	if leader.fetch(t.Context(), name); leader.Inventory.IsLost(name) {
+		t.Fatal("it is lost, though most have not been asked")
+	}
+	holders[1].down.Store(false)
+	if leader.fetch(t.Context(), name); !leader.Inventory.IsLost(name) {
+		t.Fatal("the leader waits for one that is down")
+	}
+	holders[2].down.Store(false)
+	eventually(t, "the last copy was taken in", func() bool {
+		leader.fetch(t.Context(), name)
+		return leader.has(name) && !leader.Inventory.IsLost(name)
+	})
+}
+
 func TestOneWriteServesAllWhoShareABucket(t *testing.T) {
 	holders := startHolders(t, 3, startMockBucket(t).config("pool"))
 	holders[0].gatherReports(t.Context())

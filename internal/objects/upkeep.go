@@ -151,7 +151,9 @@ func (s *Store) tryFetch(ctx context.Context, name Name) error {
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
 		return ErrFull
 	}
-	data, err := s.readOthers(ctx, s.passingTheSilent(unhurried(transferPatience)), name, name.Whole(), ErrNotFound, false)
+	// What is not in the bucket was put on most disks, if on any. So its leader, like a read, waits for no minority.
+	minorityMayFail := s.Bucket != nil && s.Group().Leading
+	data, err := s.readOthers(ctx, s.passingTheSilent(unhurried(transferPatience)), name, name.Whole(), ErrNotFound, minorityMayFail)
 	if errors.Is(err, ErrNotFound) {
 		s.Inventory.SetLost(name)
 	} else if err == nil {
