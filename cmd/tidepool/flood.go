@@ -130,6 +130,9 @@ func newFloodRunCommand() *cobra.Command {
 // compute runs the study, writes its results, and attaches its report to the pool's jobs.
 // The analyst sees the whole report with each scenario's job, and anyone else only that scenario's.
 func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
+	if err := report.CheckFolder(run.dir, run.study); err != nil {
+		return nil, err
+	}
 	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
 	if err != nil {
 		return nil, err

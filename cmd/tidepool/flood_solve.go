@@ -75,14 +75,20 @@ func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
 		}
 	}
 	dir := cmp.Or(o.dir, strings.TrimSuffix(path, filepath.Ext(path))+"-flood")
+	files := floodFiles{Depths: filepath.Join(dir, "depth.tif"), Levels: filepath.Join(dir, "level.tif"), Speeds: filepath.Join(dir, "speed.tif")}
+	history, read := filepath.Join(dir, "history.csv"), append(slices.Clip(s.Sources), study.Source{Name: "--points", Path: o.points})
+	for _, result := range []string{files.Depths, files.Levels, files.Speeds, history} {
+		if err := study.CheckNotReplaced(read, result); err != nil {
+			return err
+		}
+	}
 	one, err := flood.Solve(cmd.Context(), s, scenario, event, points, dir, flood.Local{})
 	if err != nil {
 		return err
 	}
-	files := floodFiles{Depths: filepath.Join(dir, "depth.tif"), Levels: filepath.Join(dir, "level.tif"), Speeds: filepath.Join(dir, "speed.tif")}
 	err = errors.Join(writeGrid(files.Depths, s, one.Depths), writeGrid(files.Levels, s, one.Levels), writeGrid(files.Speeds, s, one.Speeds))
 	if len(points)+len(one.Breaches)+len(one.Culverts) > 0 {
-		files.History = filepath.Join(dir, "history.csv")
+		files.History = history
 		err = errors.Join(err, writeHistory(files.History, s, one))
 	}
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // filesAtOnce hides the waits for the disk.
@@ -22,6 +25,9 @@ const filesAtOnce = 4
 
 // Write writes every result under dir, and deletes the results of earlier runs that it does not replace. Other files stay.
 func Write(dir string, results *flood.Results) error {
+	if err := CheckFolder(dir, results.Study); err != nil {
+		return err
+	}
 	files := Files(results)
 	if err := removeEarlier(dir, files); err != nil {
 		return fmt.Errorf("an earlier run's results cannot be deleted: %w", err)
@@ -32,6 +38,24 @@ func Write(dir string, results *flood.Results) error {
 		group.Go(func() error { return WriteFile(filepath.Join(dir, name), write) })
 	}
 	return group.Wait()
+}
+
+// CheckFolder refuses a folder in which [Write] would replace or delete one of the study's own files.
+func CheckFolder(dir string, s *study.Study) error {
+	folders, _ := os.ReadDir(filepath.Join(dir, ScenariosFolder)) // a first run has none
+	for _, folder := range folders {
+		// Some file systems ignore case.
+		isRun := slices.ContainsFunc(s.Scenarios, func(one study.Scenario) bool { return strings.EqualFold(one.Name, folder.Name()) })
+		if !isRun && !flood.HasRun(dir, folder.Name()) {
+			continue
+		}
+		for _, name := range resultNames() {
+			if err := study.CheckNotReplaced(s.Sources, filepath.Join(dir, ScenariosFolder, folder.Name(), name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // resultNames returns the name of every file that a run may write for a scenario.

@@ -46,3 +46,28 @@ func TestAResultsFolderHoldsOneRunAndTheAnalystsOwnFiles(t *testing.T) {
 		t.Error("a dropped scenario keeps its folder")
 	}
 }
+
+func TestResultsReplaceNoneOfTheStudysOwnFiles(t *testing.T) {
+	for _, name := range []string{"scenarios/baseline/buildings.csv", "scenarios/before/buildings.csv"} {
+		path := brook.Mapped("depth").Replace("study.toml", "buildings.csv", name).Write(t)
+		dir := filepath.Dir(path)
+		input, earlier := filepath.Join(dir, name), filepath.Join(dir, "jobs/before-years")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(input), 0o755), os.Rename(filepath.Join(dir, "buildings.csv"), input),
+			os.MkdirAll(earlier, 0o755), os.WriteFile(filepath.Join(earlier, "job.toml"), nil, 0o644)); err != nil {
+			t.Fatal(err)
+		}
+		before, _ := os.ReadFile(input)
+		s, err := study.Load(path, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		results, err := flood.Run(t.Context(), s, t.TempDir(), flood.Local{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = report.Write(dir, results)
+		if after, _ := os.ReadFile(input); err == nil || !slices.Equal(before, after) {
+			t.Errorf("%s had %d bytes, and has %d: %v", name, len(before), len(after), err)
+		}
+	}
+}

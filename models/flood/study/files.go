@@ -33,6 +33,20 @@ type Source struct {
 	Path string
 }
 
+// CheckNotReplaced refuses to have a result written at, or deleted from, the path of any of the sources.
+func CheckNotReplaced(sources []Source, result string) error {
+	there, err := os.Stat(result)
+	if err != nil {
+		return nil // nothing is there to lose
+	}
+	for _, source := range sources {
+		if read, err := os.Stat(source.Path); err == nil && os.SameFile(read, there) {
+			return fmt.Errorf("the results would replace %s, which is read as %s: choose another folder with -o", result, source.Name)
+		}
+	}
+	return nil
+}
+
 // folder opens the files that a study names, and lists them. Every file is read through
 // it, so that an export holds all of them, and its check reads no other.
 type folder struct {
