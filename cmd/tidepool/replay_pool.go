@@ -22,6 +22,9 @@ import (
 // poolReplayTimeout stands in for no limit, which a pool does not offer.
 const poolReplayTimeout = 7 * 24 * time.Hour
 
+// limitInFlux stands for the limit in a replay's note while that is changed, so that a pause then is known as the replay's own.
+const limitInFlux = "changing"
+
 // replayOnPool submits an export's contract as a new job, and compares every subtree of the two.
 func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration, group string, everyone bool) (client.Job, error) {
 	file, err := replay.Job(export)
@@ -69,7 +72,7 @@ func groupOfSealedJob(ctx context.Context, pool *client.Client, export *bundle.E
 // startOnPool returns the id of the replay's job. The file at notePath keeps it and its time limit, so that a stopped replay goes on with that job.
 func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, notePath string) (id string, err error) {
 	limit := file.Timeout.String()
-	note := func(id string) {
+	note := func(id, limit string) {
 		if err := os.WriteFile(notePath, []byte(id+" "+limit), 0o600); err != nil {
 			cmd.PrintErrf("warning: this replay cannot be resumed: %v\n", err)
 		}
@@ -82,10 +85,14 @@ func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, not
 		}
 		same := err == nil && job.ContractHash == file.Contract.Hash() && job.Group == file.Group && job.Dispute == nil
 		if same && limit != formerLimit && (!job.State.Ended() || job.WorkKept) {
-			if job, err = changeTimeout(cmd.Context(), pool, job, limit); err != nil {
+			staysPaused := job.State == client.Paused && formerLimit != limitInFlux
+			if !staysPaused {
+				note(id, limitInFlux)
+			}
+			if job, err = changeTimeout(cmd.Context(), pool, job, limit, staysPaused); err != nil {
 				return "", fmt.Errorf("changing the time limit of job %s: %w", id, err)
 			}
-			note(id)
+			note(id, limit)
 		}
 		if same && job.Err() == nil {
 			cmd.PrintErrf("going on with job %s\n", id)
@@ -100,18 +107,18 @@ func startOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, not
 		_, _ = pool.Cancel(cmd.Context(), job.ID)
 		return "", errors.New("the pool admits this kernel differently, so it cannot run this contract: replay without --pool")
 	}
-	note(job.ID)
+	note(job.ID, limit)
 	cmd.PrintErrf("submitted job %s\n", job.ID)
 	return job.ID, nil
 }
 
-// changeTimeout pauses a running job for a moment, as the pool requires. One that was paused stays so.
-func changeTimeout(ctx context.Context, pool *client.Client, job client.Job, limit string) (changed client.Job, err error) {
+// changeTimeout pauses a running job for a moment, as the pool requires.
+func changeTimeout(ctx context.Context, pool *client.Client, job client.Job, limit string, staysPaused bool) (changed client.Job, err error) {
 	if job.State == client.Running {
 		_, err = pool.Change(ctx, job.ID, client.Change{Paused: new(true)})
 	}
 	if err == nil {
-		changed, err = pool.Change(ctx, job.ID, client.Change{Paused: new(job.State == client.Paused), Timeout: limit})
+		changed, err = pool.Change(ctx, job.ID, client.Change{Paused: &staysPaused, Timeout: limit})
 	}
 	if err != nil {
 		if now, unknown := pool.Status(ctx, job.ID); unknown == nil && now.State == client.Sealed {
