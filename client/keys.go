@@ -28,5 +28,5 @@ type NodeKeysList struct {
 
 // NodeKeys tells how far a replacement of the pool's keys has come.
 func (c *Client) NodeKeys(ctx context.Context) (NodeKeysList, error) {
-	return call[NodeKeysList](ctx, c, request{method: http.MethodGet, path: "/pool/keys"})
+	return call[NodeKeysList](ctx, c, request{method: http.MethodGet, path: "/pool/keys", lively: true})
 }

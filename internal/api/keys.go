@@ -15,7 +15,8 @@ import (
 
 func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
 
-func (s *server) getNodeKeys(*call) (any, error) {
+func (s *server) getNodeKeys(c *call) (any, error) {
+	defer c.showLife()() // 10,000 seals take a second
 	seals, err := read(s, func(l *ledger.Ledger) (seals [][]byte, _ error) {
 		for _, j := range l.Jobs() {
 			seals = append(seals, bytes.Clone(j.Result().GetSeal()))
@@ -25,6 +26,9 @@ func (s *server) getNodeKeys(*call) (any, error) {
 	now := time.Now().UTC()
 	list := client.NodeKeysList{Nodes: s.nodeKeys(), Now: now, NewFrom: now, OldUntil: now}
 	for _, signed := range seals {
+		if err := c.Context().Err(); err != nil {
+			return nil, err
+		}
 		seal, unsealed := bundle.Verify(signed)
 		if unsealed != nil {
 			continue
