@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestNodeKeysWaitsForAPoolThatReadsManySeals` failed without the fix. `bugs/fixed/many-jobs-block-new-keys.py` shows the leader's half, on 35,000 jobs.
+**Test.** `TestTheLeaderShowsLifeWhileItReadsSealsAndStopsWithItsCaller` failed without the fix. `bugs/fixed/many-jobs-block-new-keys.py` shows it on 35,000 jobs. A first test, of the client alone, passed without the fix, and was dropped.

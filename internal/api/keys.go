@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"crypto/ed25519"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -16,31 +17,41 @@ import (
 func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
 
 func (s *server) getNodeKeys(c *call) (any, error) {
-	defer c.showLife()() // 10,000 seals take a second
 	seals, err := read(s, func(l *ledger.Ledger) (seals [][]byte, _ error) {
 		for _, j := range l.Jobs() {
 			seals = append(seals, bytes.Clone(j.Result().GetSeal()))
 		}
 		return seals, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	list, err := dateKeys(c, slices.Values(seals), s.SigningKey.Public().(ed25519.PublicKey))
+	list.Nodes = s.nodeKeys()
+	return list, err
+}
+
+// dateKeys finds when the new key first signed, and any other last did.
+func dateKeys(c *call, seals iter.Seq[[]byte], newKey ed25519.PublicKey) (client.NodeKeysList, error) {
+	defer c.showLife()() // 10,000 seals take a second
 	now := time.Now().UTC()
-	list := client.NodeKeysList{Nodes: s.nodeKeys(), Now: now, NewFrom: now, OldUntil: now}
-	for _, signed := range seals {
+	list := client.NodeKeysList{Now: now, NewFrom: now, OldUntil: now}
+	for signed := range seals {
 		if err := c.Context().Err(); err != nil {
-			return nil, err
+			return list, err
 		}
 		seal, unsealed := bundle.Verify(signed)
 		if unsealed != nil {
 			continue
 		}
-		isNew := bytes.Equal(seal.PoolKey, s.SigningKey.Public().(ed25519.PublicKey))
+		isNew := bytes.Equal(seal.PoolKey, newKey)
 		if isNew && seal.SealedAt.Before(list.NewFrom) {
 			list.NewFrom = seal.SealedAt
 		} else if !isNew && seal.SealedAt.After(list.OldUntil) {
 			list.OldUntil = seal.SealedAt
 		}
 	}
-	return list, err
+	return list, nil
 }
 
 // nodeKeys has the pool's coordinators, heard or not, and no node that has been removed or revoked.

@@ -35,10 +35,7 @@ type Source struct {
 
 // CheckNotReplaced refuses to have a result written at, or deleted from, the path of any of the sources.
 func CheckNotReplaced(sources []Source, result string) error {
-	there, err := os.Stat(result)
-	if err != nil {
-		return nil // nothing is there to lose
-	}
+	there, _ := os.Stat(result) // no file is the same as none
 	for _, source := range sources {
 		if read, err := os.Stat(source.Path); err == nil && os.SameFile(read, there) {
 			return fmt.Errorf("the results would replace %s, which is read as %s: choose another folder with -o", result, source.Name)
