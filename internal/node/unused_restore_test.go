@@ -24,7 +24,8 @@ func restoreBesideThePool(t *testing.T) (p *pool, backup string) {
 	return p, backup
 }
 
-func (p *pool) staysOutside(name string) {
+func (p *pool) thirdStaysOutside() {
+	const name = "c3"
 	p.t.Helper()
 	p.says(name, "its disk is empty")
 	time.Sleep(5 * time.Second) // a restore first waits 3 s for silent peers
@@ -45,7 +46,7 @@ func TestARestoreThatSawThePoolWorkTakesNoDisk(t *testing.T) {
 	aside := p.config("c3").Data + ".aside"
 	p.check(os.Rename(p.config("c3").Data, aside))
 	p.start("c1", "c3")
-	p.staysOutside("c3")
+	p.thirdStaysOutside()
 
 	p.stop("c1", "c3")
 	p.empty("c1", "c3")
@@ -64,10 +65,10 @@ func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
 	p.start("c2", "c1")
 	p.says("c1", "c2 has run on other data")
 	p.start("c3")
-	p.staysOutside("c3")
+	p.thirdStaysOutside()
 	p.stop("c1", "c2")
 	p.start("c1")
-	p.staysOutside("c3")
+	p.thirdStaysOutside()
 	p.empty("c2")
 	p.start("c2")
 	p.awaitReady("c1", "c2", "c3", "g1")
@@ -90,22 +91,40 @@ func TestAnEmptiedCoordinatorRejoinsThePoolBesideAnUnusedRestore(t *testing.T) {
 	p.awaitReady("c5")
 }
 
-// Both admit the same empty disk, which must stay with the first that it joins.
-func TestOneOfTwoRestoresBecomesThePool(t *testing.T) {
+func TestTwoRestoresWaitUntilOneIsGivenUp(t *testing.T) {
 	p, backup := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.empty("c2", "c3")
 	p.check(p.restore("c2", backup))
-	p.start("c1", "c2", "c3")
-	p.awaitReady("c3", "g1")
-	unused := "c1"
-	p.eventually("one of them serves", func() bool { return p.isReady("c1") || p.isReady("c2") })
-	if p.isReady("c1") {
-		unused = "c2"
-	}
-	p.says(unused, "the pool has worked without it")
-	p.stop(unused)
-	p.empty(unused)
-	p.start(unused)
+	p.start("c1", "c2")
+	p.says("c1", "c2 runs on another restore")
+	p.says("c2", "c1 runs on another restore")
+	p.start("c3")
+	p.thirdStaysOutside()
+	p.stop("c1")
+	p.empty("c1")
+	p.start("c1")
 	p.awaitReady("c1", "c2", "c3", "g1")
+}
+
+func TestARestoreGoesOnWaitingWhenItsRivalIsRestored(t *testing.T) {
+	p, _ := restoreBesideThePool(t)
+	newer := p.backUp()
+	p.stop("c2", "c3")
+	p.empty("c3")
+	p.start("c2", "c1")
+	p.says("c1", "c2 has run on other data")
+	p.start("c3")
+	p.stop("c2")
+	p.empty("c2")
+	p.check(p.restore("c2", newer))
+	p.start("c2")
+	p.thirdStaysOutside()
+	p.stop("c1")
+	p.empty("c1")
+	p.start("c1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	if accounts := must(p.operator(0).Accounts(t.Context())).Accounts; len(accounts) != 2 {
+		t.Errorf("the accounts are %v", accounts)
+	}
 }

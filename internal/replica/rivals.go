@@ -12,10 +12,9 @@ func (n *Node) strays(p *peer) bool {
 	return i >= 0 && n.heardLately(p) && p.hello.Address == n.newest.Seats[i].Address && p.group != 0 && p.group != n.state.Group
 }
 
-// isRival reports a stray whose disk may yet serve.
-func (n *Node) isRival(p *peer) bool {
-	return n.strays(p) && p.hello.Standing != Unfit && !p.hello.Roster.Restored
-}
+// isRival reports a stray whose disk may yet serve. Two restores that wait are each other's
+// rivals: neither their clocks nor their indexes prove which has the newer data.
+func (n *Node) isRival(p *peer) bool { return n.strays(p) && p.hello.Standing != Unfit }
 
 // yieldToRivals reports whether a restore must admit nobody just now, and returns its next roster if it has news to keep.
 func (n *Node) yieldToRivals(r Roster) (next *Roster, yields bool) {
@@ -41,9 +40,10 @@ func (n *Node) yieldToRivals(r Roster) (next *Roster, yields bool) {
 	return nil, yields
 }
 
+// leaderOf returns the leader of a group that serves.
 func (n *Node) leaderOf(group uint64) *peer {
 	for _, p := range n.peers {
-		if n.heardLately(p) && p.group == group && p.hello.Leads {
+		if n.heardLately(p) && p.group == group && p.hello.Leads && !p.hello.Roster.Restored {
 			return p
 		}
 	}
@@ -57,8 +57,12 @@ func (n *Node) whyHeldBack() string {
 			"To use the backup after all, stop all coordinators, move their data folders away, and restore again"
 	}
 	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Rival }); i >= 0 {
-		return "it was restored from a backup, but " + r.Seats[i].Name + " has run on other data since, which may be newer: " +
-			"restore from that folder instead, or give it up by starting " + r.Seats[i].Name + " on an empty one. If that host is gone, restore again"
+		rival := r.Seats[i].Name
+		if p := n.peerNamed(rival); n.heardLately(p) && p.hello.Roster.Restored {
+			return "it was restored from a backup, but " + rival + " runs on another restore: keep the one with the newer data, and start the other on an empty data folder"
+		}
+		return "it was restored from a backup, but " + rival + " has run on other data since, which may be newer: " +
+			"move this data folder away and restore from that one, or give that up by starting " + rival + " on an empty one. If that host is gone, restore again"
 	}
 	return "it was restored from a backup, and waits for most coordinators to catch up" + n.aboutPeers()
 }
