@@ -10,4 +10,4 @@
 
 **Cost.** That removal waits for the reading, which is not slowed down as the daily one is.
 
-**Test.** `TestACoordinatorWithADamagedLogIsNotLeftAlone` failed without the fix. `TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart` flips each byte. The tester's script passes, with and without its control. No test damages the store in this step.
+**Test.** `TestACoordinatorWithADamagedLogIsNotLeftAlone` failed without the fix. `TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart` flips each byte. The tester's script passes, with and without its control. The store was at first [read from its cache](bug-removal-reads-store-from-cache.md).

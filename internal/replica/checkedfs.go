@@ -29,7 +29,7 @@ type checkedFS struct {
 	checkRewrites atomic.Pointer[func() error]
 }
 
-const blobSuffix = ".blob"
+const blobSuffix, tableSuffix = ".blob", ".sst"
 
 var errMissing = errors.New("it is missing")
 

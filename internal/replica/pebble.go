@@ -20,7 +20,9 @@ import (
 // crash takes it back to its last flushed table, which is a whole number of batches.
 type pebbleStore struct {
 	pebbleReader
-	db *pebble.DB
+	db      *pebble.DB
+	options *pebble.Options
+	files   *summingFS
 	// stuck is closed once background work has failed, so a flush may never end.
 	stuck chan struct{}
 	err   error
@@ -132,6 +134,8 @@ func failureListener(fail func(error)) *pebble.EventListener {
 }
 
 func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
+	s.options, s.files = options, &summingFS{FS: options.FS, sums: map[string]*fileSum{}}
+	options.FS = s.files
 	if fs := guard(options, dir); options.ErrorIfNotExists {
 		err = fs.findBlobs(options)
 	} else {

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+func unpaced(int) error { return nil }
+
+func TestACheckFindsDamageThatTheCacheHides(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*", "OPTIONS-*"} {
+		for name, harm := range harms {
+			t.Run(pattern+" "+name, func(t *testing.T) {
+				dir := t.TempDir()
+				store, err := openTestStore(dir, smallSizes, true)
+				must(t, err)
+				values := storeValues(t, store, 40)
+				must(t, store.Close())
+				store, err = openTestStore(dir, smallSizes, false)
+				must(t, err)
+				defer store.Close()
+				checkValueOrDamage(t, store, values)
+				must(t, store.(*pebbleStore).checkFiles(unpaced))
+				harmFile(t, dir, pattern, harm)
+				if err := store.(*pebbleStore).checkFiles(unpaced); !errors.Is(err, ErrDamaged) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestASoundStorePassesItsCheckBesideTheWriter(t *testing.T) {
+	t.Parallel()
+	store := openTuned(t, t.TempDir(), func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
+		options.MaxManifestFileSize, policy.RewriteMinimumAge = 1, 0
+	})
+	written, checked := make(chan struct{}), make(chan error, 1)
+	go func() {
+		for {
+			select {
+			case <-written:
+				close(checked)
+				return
+			default:
+				if err := store.checkFiles(unpaced); err != nil {
+					offer(checked, err)
+				}
+			}
+		}
+	}()
+	for round := range 30 {
+		storeValues(t, store, 200-round*6)
+		must(t, compactAll(t, store))
+	}
+	close(written)
+	for err := range checked {
+		t.Error(err)
+	}
+}
