@@ -6,7 +6,7 @@
 
 **Cause.** The ladder's last flood had just topped the levee and was slow to settle, and the scenario's loss was compared only with itself.
 
-**Fix.** Fast mode ignores a missing loss that is less than losing everything once in a million years.
+**Fix.** Fast mode ignores a missing loss that is less than losing everything once in a million years, [for each building](bug-dry-city-hides-unsettled-floods.md).
 
 **Cost.** So much may be missing in silence.
 

@@ -43,6 +43,6 @@ More keepers only move the number. No code was tried. A replay shows such a seal
 ## A script that does not name its sources: open
 
 A script may turn a result into a seed, an argument or a file by any function. Its requests are then those of a script that read a result and used something else, so the pool cannot tell the two apart.
-To tie each job to all that its analyst has read would let one dispute fail all their later jobs, the advised resubmission too. No code was tried. The commands, the Go client's job files and flood studies name their sources.
+To tie each job to all that its analyst has read would let one dispute fail all their later jobs, the advised resubmission too. No code was tried. The commands, the Go client's job files and flood studies name their sources, but for [a screened study](bug-screened-study-shares-no-dispute.md).
 
 `TestKnownBug_some_seals_are_not_checked` shows the two, in `internal/pool` and `internal/keeper`.

@@ -2,7 +2,19 @@
 
 package flood
 
-import "testing"
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
 
 // Either peak floods this town alone, so its loss grows with how far the refits part them.
 func TestKnownBug_correlated_peaks_narrow_the_range(t *testing.T) {
@@ -11,5 +23,44 @@ func TestKnownBug_correlated_peaks_narrow_the_range(t *testing.T) {
 		if got.High < 0.9*want.High {
 			t.Errorf("the range is %+v, want %+v", got, want)
 		}
+	}
+}
+
+// A study is screened, its jobs are sealed, and it is run again. The pool keeps the sources that a key first came with.
+func TestKnownBug_screened_study_shares_no_dispute(t *testing.T) {
+	var sealed atomic.Bool
+	result, submissions := contract.HashOf([]byte("flows")), make(chan client.SubmitOptions, 4)
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var options client.SubmitOptions
+		if _ = json.NewDecoder(r.Body).Decode(&options); options.Key != "" {
+			submissions <- options
+		}
+		job := client.Job{ID: "1", State: client.Screened}
+		if sealed.Load() {
+			job.State, job.ResultHash = client.Sealed, result
+		}
+		_ = json.NewEncoder(w).Encode(job)
+	}))
+	dir, sources, yearsKey := t.TempDir(), map[string][]contract.Hash{}, ""
+	for range 2 {
+		runner := &Pool{Client: pool}
+		for _, label := range []string{"flows", "years"} {
+			job := &Job{Path: filepath.Join(dir, label, jobFileName), File: &jobfile.Job{Assurance: "screening", Contract: &contract.Contract{Shards: 1}}}
+			if err := os.MkdirAll(filepath.Dir(job.Path), 0o755); err != nil {
+				t.Fatal(err)
+			}
+			if err := runner.Run(t.Context(), job); err != nil {
+				t.Fatal(err)
+			}
+			submitted := <-submissions
+			if _, known := sources[submitted.Key]; !known {
+				sources[submitted.Key] = submitted.RestsOn
+			}
+			yearsKey = submitted.Key
+		}
+		sealed.Store(true)
+	}
+	if !slices.Contains(sources[yearsKey], result) {
+		t.Errorf("the sealed years job rests on %v, and not on its floods", sources[yearsKey])
 	}
 }

@@ -23,23 +23,35 @@ func sharesOfYears(floods []solved, chanceOf func(flood solved) float64) []float
 
 // roughLoss returns the cents that some depths at the buildings cost if nothing is drawn.
 func roughLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
-	for i, b := range portfolio.Buildings {
-		if depth, kind := depths[i]-b.Floor, &portfolio.Occupancies[b.Occupancy]; depths[i] > damage.WetDepth && depth >= b.Onset {
-			cents += float64(b.Structure*centralShare(kind.Structure.Points, depth)) + float64(b.Contents*centralShare(kind.Contents.Points, depth))
-		}
+	for i := range portfolio.Buildings {
+		cents += roughBuildingLoss(depths[i], i, portfolio)
 	}
 	return cents
 }
 
-// isNegligible reports whether some cents a year are less than losing everything once in a million years.
-// A good levee may leave only such a loss, from a flood that has just topped it and is slow to settle.
-func isNegligible(cents float64, portfolio *damage.Portfolio) bool {
-	const years = 1e6
-	value := 0.0
-	for _, b := range portfolio.Buildings {
-		value += b.Structure + b.Contents
+func roughBuildingLoss(overGround float64, building int, portfolio *damage.Portfolio) (cents float64) {
+	b := &portfolio.Buildings[building]
+	if depth, kind := overGround-b.Floor, &portfolio.Occupancies[b.Occupancy]; overGround > damage.WetDepth && depth >= b.Onset {
+		return float64(b.Structure*centralShare(kind.Structure.Points, depth)) + float64(b.Contents*centralShare(kind.Contents.Points, depth))
 	}
-	return cents < value/years
+	return 0
+}
+
+// laterLossIsNegligible reports whether the floods, by going on, would cost no building more than losing it once in a million years.
+// A good levee may leave only such a loss, from a flood that has just topped it and is slow to settle.
+// Each building is judged alone, or the value of a dry city would hide a village's loss.
+func laterLossIsNegligible(floods []solved, shares []float64, portfolio *damage.Portfolio) bool {
+	const years = 1e6
+	for i, b := range portfolio.Buildings {
+		cents := 0.0
+		for f, flood := range floods {
+			cents += float64(shares[f] * (roughBuildingLoss(flood.later[i], i, portfolio) - roughBuildingLoss(flood.depths[1+i], i, portfolio)))
+		}
+		if cents > (b.Structure+b.Contents)/years {
+			return false
+		}
+	}
+	return true
 }
 
 func centralShare(curve []damage.Point, depth float64) float64 {

@@ -100,6 +100,8 @@ type Pool struct {
 	Progress Progress
 
 	first sync.Once
+	// notWithdrawn stops all submissions, since they would overwrite the notes of the jobs to withdraw.
+	notWithdrawn error
 	// sealed has the results so far. A study's later jobs are made from them, and so rest on them.
 	mu     sync.Mutex
 	sealed []contract.Hash
@@ -119,7 +121,14 @@ const idNote = "job.id"
 func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 	// The first job goes alone, and uploads the kernel for all.
 	submitted := false
-	p.first.Do(func() { submitted, err = true, p.submit(ctx, job) })
+	p.first.Do(func() {
+		if p.notWithdrawn = p.withdrawFromOthers(ctx, job); p.notWithdrawn == nil {
+			submitted, err = true, p.submit(ctx, job)
+		}
+	})
+	if p.notWithdrawn != nil {
+		return p.notWithdrawn
+	}
 	if !submitted {
 		err = p.submit(ctx, job)
 	}
@@ -153,15 +162,41 @@ func forget(note string) error { return os.RemoveAll(note) }
 // forgetSpoilt forgets each of a study's jobs that is disputed, or that ended without a result. One such
 // stops the run, and they come together: a dispute reaches every job that rests on the first.
 func (p *Pool) forgetSpoilt(ctx context.Context, beside *Job) error {
+	return forEachSubmitted(beside, func(id, keyNote string) error {
+		if job, unknown := p.Client.Status(ctx, id); unknown == nil && (job.Dispute != nil || job.Err() != nil && !job.WorkKept) {
+			return forget(keyNote)
+		}
+		return nil
+	})
+}
+
+// withdrawFromOthers cancels the unfinished jobs of earlier runs that are not kept to the study's group, if it has one.
+// They would go on handing its buildings to other machines.
+func (p *Pool) withdrawFromOthers(ctx context.Context, beside *Job) error {
+	if beside.File.Group == "" {
+		return nil
+	}
+	return forEachSubmitted(beside, func(id, keyNote string) error {
+		job, err := p.Client.Status(ctx, id)
+		if err == nil && job.Group != beside.File.Group && (!job.State.Ended() || job.WorkKept) {
+			if _, err = p.Client.Cancel(ctx, id); err == nil {
+				err = forget(keyNote)
+			}
+		}
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Decides() {
+			return nil // it is gone, has just ended, or is another analyst's
+		}
+		return err
+	})
+}
+
+// forEachSubmitted visits the last job that each of a study's folders made, until a visit fails.
+func forEachSubmitted(beside *Job, visit func(id, keyNote string) error) error {
 	dir := filepath.Dir(filepath.Dir(beside.Path))
 	folders, err := os.ReadDir(dir)
 	for _, folder := range folders {
-		id, _ := os.ReadFile(filepath.Join(dir, folder.Name(), idNote))
-		if len(id) == 0 {
-			continue
-		}
-		if job, unknown := p.Client.Status(ctx, string(id)); unknown == nil && (job.Dispute != nil || job.Err() != nil && !job.WorkKept) {
-			err = errors.Join(err, forget(filepath.Join(dir, folder.Name(), poolNote)))
+		if id, _ := os.ReadFile(filepath.Join(dir, folder.Name(), idNote)); len(id) > 0 && err == nil {
+			err = visit(string(id), filepath.Join(dir, folder.Name(), poolNote))
 		}
 	}
 	return err

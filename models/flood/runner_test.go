@@ -4,10 +4,12 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -125,5 +127,52 @@ func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
 	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
 	if err := runner.Run(t.Context(), job); err != nil || told != 7 {
 		t.Errorf("the last news was of %d shards of 7 (%v)", told, err)
+	}
+}
+
+func TestAStudyThatMovesToAGroupLeavesNoJobRunningOutsideIt(t *testing.T) {
+	jobs := map[string]client.Job{
+		"running":     {State: client.Running},
+		"paused":      {State: client.Paused, Group: "other"},
+		"out-of-time": {State: client.Failed, WorkKept: true},
+		"sealed":      {State: client.Sealed},
+		"inside":      {State: client.Running, Group: "insurer"},
+	}
+	for group, want := range map[string][]string{"insurer": {"out-of-time", "paused", "running"}, "": nil} {
+		cancels := make(chan string, len(jobs))
+		routes := http.NewServeMux()
+		routes.HandleFunc(client.Prefix+"/jobs/{job}/cancel", func(w http.ResponseWriter, r *http.Request) {
+			cancels <- r.PathValue("job")
+			_ = json.NewEncoder(w).Encode(client.Job{State: client.Cancelled})
+		})
+		routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			id := filepath.Base(r.URL.Path)
+			job, earlier := jobs[id]
+			if id == "deleted" {
+				w.WriteHeader(http.StatusNotFound)
+				_ = json.NewEncoder(w).Encode(client.Error{Message: "there is no such job"})
+				return
+			} else if !earlier {
+				job = client.Job{ID: "new", State: client.Sealed}
+			}
+			_ = json.NewEncoder(w).Encode(job)
+		})
+		dir := t.TempDir()
+		for _, id := range append(slices.Collect(maps.Keys(jobs)), "deleted") {
+			if err := errors.Join(os.Mkdir(filepath.Join(dir, id), 0o755), os.WriteFile(filepath.Join(dir, id, idNote), []byte(id), 0o644)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		job := &Job{Path: filepath.Join(dir, "running", jobFileName), File: &jobfile.Job{Group: group, Contract: &contract.Contract{Shards: 1}}}
+		if err := (&Pool{Client: serve(t, routes)}).Run(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		var cancelled []string
+		for len(cancels) > 0 {
+			cancelled = append(cancelled, <-cancels)
+		}
+		if !slices.Equal(cancelled, want) {
+			t.Errorf("the group %q cancels %v, want %v", group, cancelled, want)
+		}
 	}
 }

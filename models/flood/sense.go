@@ -86,14 +86,15 @@ func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 func checkLaterLosses(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 	floods, average, worst, worstPart := floodsOf(jobs), sim.Losses{}, 0, 0.0
 	chanceOf := chances(s, scenario)
-	for i, share := range sharesOfYears(floods, func(flood solved) float64 { return chanceOf(flood.flow()) }) {
+	shares := sharesOfYears(floods, func(flood solved) float64 { return chanceOf(flood.flow()) })
+	for i, share := range shares {
 		loss := sim.Losses{AtEnd: roughLoss(floods[i].depths[1:], &scenario.Portfolio), Later: roughLoss(floods[i].later, &scenario.Portfolio)}
 		average.Add(loss, share)
 		if part := share * (loss.Later - loss.AtEnd); part > worstPart {
 			worst, worstPart = i, part
 		}
 	}
-	if missed, tooMuch := average.Missed(0); tooMuch && !isNegligible(average.Later-average.AtEnd, &scenario.Portfolio) {
+	if missed, tooMuch := average.Missed(0); tooMuch && !laterLossIsNegligible(floods, shares, &scenario.Portfolio) {
 		return unsettled(s, scenario, costlyFloods(missed), sortedBalances(jobs)[worst], deepestIn(s, floods[worst]))
 	}
 	return nil

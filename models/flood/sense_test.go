@@ -76,9 +76,9 @@ func TestBuildingLosesTheSameAloneAsInAStudy(t *testing.T) {
 	}
 }
 
-func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
-	t.Parallel()
-	site := madeUp(12, 16, 100, func(x, y float64) float64 {
+// slowPolder returns a town whose polder takes longer to fill than its floods last.
+func slowPolder() brook.Site {
+	return madeUp(12, 16, 100, func(x, y float64) float64 {
 		switch {
 		case y > 100 && y < 300:
 			return 6 - x/5000
@@ -94,6 +94,11 @@ outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0002 }]
 flows = { unit = "m3/s", log_mean = 2.7, log_sd = 0.12, log_skew = 0 }
 hydraulics = { duration_hours = 12 }
 `)
+}
+
+func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
+	t.Parallel()
+	site := slowPolder()
 	for _, mode := range []string{"fast", "full"} {
 		_, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Mode = mode }), t.TempDir(), Local{})
 		if err == nil || !strings.Contains(err.Error(), "floods that do the damage have not settled") {
@@ -169,5 +174,16 @@ func TestOneYearThatHasJustToppedALeveeStopsNoStudy(t *testing.T) {
 		if _, tooMuch := loss.Missed(c.each * math.Sqrt(c.years)); tooMuch != c.want {
 			t.Errorf("%v years that each leave out %v%% are too much: %v", c.years, c.each, tooMuch)
 		}
+	}
+}
+
+func TestBuildingsThatNeverFloodHideNoUnsettledFlood(t *testing.T) {
+	t.Parallel()
+	site := slowPolder().Append("buildings.csv", "city,150,350,RES,0.3,20000000000,0\n")
+	results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+	if err == nil {
+		t.Errorf("the buildings lose %v", results.Scenarios[0].BuildingLoss)
+	} else if !strings.Contains(err.Error(), "floods that do the damage have not settled") {
+		t.Error(err)
 	}
 }
