@@ -181,7 +181,7 @@ func (c *Client) sweepJobs(ctx context.Context, id string) ([]Job, error) {
 
 // StopSweep cuts every variant that has not failed or been cancelled to the same first shards. If shards
 // is zero, that is as many as the slowest has done. After an error, a second call finishes the work.
-// An earlier extension of a variant that is longer than that, and unfinished, is cancelled.
+// An earlier extension of such a variant is cancelled, if it is unfinished and longer than that.
 func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (variants []Variant, kept uint64, err error) {
 	variants, superseded, _, err := c.sweep(ctx, id)
 	if err != nil {
@@ -204,7 +204,8 @@ func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (varia
 		}
 	}
 	for _, v := range superseded {
-		if v.Extends == "" || v.Shards <= shards {
+		wasCut := slices.ContainsFunc(live, func(newer Variant) bool { return newer.Number == v.Number })
+		if !wasCut || v.Extends == "" || v.Shards <= shards {
 			continue
 		}
 		if _, err := c.Cancel(ctx, v.ID); err != nil {

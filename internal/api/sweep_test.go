@@ -226,3 +226,19 @@ func TestEndingASweepLeavesNoEarlierExtensionRunning(t *testing.T) {
 		t.Errorf("without its cancelled extensions, the sweep is %+v: %v", variants, err)
 	}
 }
+
+func TestStoppingASweepKeepsTheOnlyRunningJobOfAVariantThatItDoesNotCut(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	variants := must(p.analyst.SubmitSweep(t.Context(), "s", must(jobfile.LoadSweep(writeSweep(t, 4)))[:2], client.SubmitOptions{}))
+	p.analyst.run("sweep", "table", "s", "--wait")
+	var wanted string
+	for _, v := range variants {
+		wanted = p.analyst.job("job", "extend", v.ID, "--shards", "100000000").ID
+		p.analyst.run("job", "pause", wanted)
+	}
+	p.analyst.run("job", "cancel", p.analyst.job("job", "extend", variants[1].ID, "--shards", "200000000").ID)
+	p.analyst.run("sweep", "stop", "s", "--shards", "8")
+	if job := p.analyst.job("status", wanted); job.State != client.Paused {
+		t.Errorf("the extension is %s", job.State)
+	}
+}
