@@ -12,8 +12,10 @@ A first version looked only at peers that were up, so stopping the last good coo
 
 **A second bug**, found by reading and shown by two of the tests. The rule that moves a stranded founder to the group that has a leader applied to every member. So beside an unused restore, a new disk left the pool as soon as it was admitted, for ever, and between two restores it never settled. The rule now applies only in a group that still has its founding roster.
 
-**What remains.** A restore that has never heard another coordinator on the pool's data, because it was not started or they were down, takes the first empty disks. That is the guide's own procedure for a pool whose hosts are gone: the disks and notes are the same, and only clocks could tell the two apart. A survivor keeps its folder, `doctor` names it, and the pool can be restored from it.
+A second version forgot the pool when the only coordinator that it had heard got a new disk. It now also waits for that one's silent peers.
 
-**Cost.** A restore that is started before the old pool has stopped must be made again. So must one that has heard a survivor, if that host then goes for good. With a silent peer, a restore waits 3 s after its start. The roster has two new fields, which only a waiting restore sets.
+**What remains.** [A restore that has heard nobody](bug-unheard-restore-takes-over.md) takes the first empty disks.
 
-**Tests.** The four in `internal/node/unused_restore_test.go`.
+**Cost.** A restore that is started before the old pool has stopped must be made again. So must one that has heard a survivor, if that host or a silent peer of it is gone for good. With a silent peer, a restore waits 3 s after its start. The roster has two new fields, which only a waiting restore sets.
+
+**Tests.** Those in `internal/node/unused_restore_test.go`.

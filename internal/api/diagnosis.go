@@ -73,7 +73,7 @@ func checkCoordinators(coordinators []client.Coordinator, status replica.Status)
 		return finding(client.Problem, "coordinators", "%s", status.Lost)
 	case status.Stray != "":
 		return finding(client.Problem, "coordinators", "%s is up, but on data from before a restore, or from a restore that the pool does not use: "+
-			"move its data folder away, so that it rejoins", status.Stray)
+			"move its data folder away, so that it rejoins, but keep it. If the pool lacks later work, restore from that folder", status.Stray)
 	case len(down) > 0:
 		return finding(client.Problem, "coordinators", "the leader does not hear from %s: start or replace it", strings.Join(down, ", "))
 	case len(learning) > 0:

@@ -74,6 +74,21 @@ func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
+func TestARestoreWaitsForTheSilentPeerOfARival(t *testing.T) {
+	p, _ := restoreBesideThePool(t)
+	p.stop("c2", "c3")
+	p.start("c3", "c1")
+	p.says("c1", "c3 has run on other data")
+	p.stop("c3")
+	p.empty("c3")
+	p.start("c3")
+	p.thirdStaysOutside()
+	p.says("c1", "c2 has run on other data")
+	p.empty("c2")
+	p.start("c2")
+	p.awaitReady("c1", "c2", "c3", "g1")
+}
+
 func TestAnEmptiedCoordinatorRejoinsThePoolBesideAnUnusedRestore(t *testing.T) {
 	all := []string{"c1", "c2", "c3", "c4", "c5", "g1"}
 	p := newPool(t, 5, all...)

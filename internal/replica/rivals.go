@@ -33,11 +33,26 @@ func (n *Node) yieldToRivals(r Roster) (next *Roster, yields bool) {
 			return &r, true
 		}
 		if rival != s.Rival {
-			return new(r.edited(i, func(s *Seat) { s.Rival = rival })), true
+			r = r.edited(i, func(s *Seat) { s.Rival = rival })
+			if rival {
+				r = n.withSilentRivals(r, p.hello.Roster)
+			}
+			return &r, true
 		}
 		yields = yields || rival
 	}
 	return nil, yields
+}
+
+// withSilentRivals takes a rival's word for those of its voters that are not heard, as they may outlast its disk.
+func (n *Node) withSilentRivals(r, theirs Roster) Roster {
+	for _, voter := range theirs.Seats {
+		i := r.find(voter.Name)
+		if i >= 0 && voter.Voter != 0 && voter.Name != n.cfg.Name && voter.Address == r.Seats[i].Address && !n.heardLately(n.peerNamed(voter.Name)) {
+			r = r.edited(i, func(s *Seat) { s.Rival = true })
+		}
+	}
+	return r
 }
 
 // leaderOf returns the leader of a group that serves.
@@ -56,7 +71,11 @@ func (n *Node) whyHeldBack() string {
 		return "it was restored from a backup, but the pool has worked without it since: move its data folder away, so that it rejoins. " +
 			"To use the backup after all, stop all coordinators, move their data folders away, and restore again"
 	}
-	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Rival }); i >= 0 {
+	i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Rival && n.heardLately(n.peerNamed(s.Name)) })
+	if i < 0 {
+		i = slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Rival })
+	}
+	if i >= 0 {
 		rival := r.Seats[i].Name
 		if p := n.peerNamed(rival); n.heardLately(p) && p.hello.Roster.Restored {
 			return "it was restored from a backup, but " + rival + " runs on another restore: keep the one with the newer data, and start the other on an empty data folder"
