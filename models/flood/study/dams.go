@@ -23,10 +23,7 @@ func (l *loader) dams() error {
 		highest = max(deepestPool*math.Sqrt(max(gauge.Unit*gauge.Fitted().Flow(2), 0)), shallowestDam)
 	}
 	if len(river.Sea.Cells) > 0 {
-		seaLevel, river.Outlets = highestOf(l.levelsAsWritten(&river.Sea)), slices.Clone(river.Outlets)
-		for _, cell := range river.Sea.Cells {
-			river.Outlets = append(river.Outlets, hydro.Outlet{Cell: cell})
-		}
+		seaLevel, river.Outlets = highestOf(l.levelsAsWritten(&river.Sea)), waysOut(river)
 	}
 	for _, inflow := range river.Inflows {
 		ponds, found := river.Ponds(inflow.Cells)
@@ -43,6 +40,15 @@ func (l *loader) dams() error {
 		}
 	}
 	return nil
+}
+
+// waysOut returns a river's outlets, and then the cells of its sea.
+func waysOut(river *hydro.River) []hydro.Outlet {
+	outlets := slices.Clone(river.Outlets)
+	for _, cell := range river.Sea.Cells {
+		outlets = append(outlets, hydro.Outlet{Cell: cell})
+	}
+	return outlets
 }
 
 func (l *loader) checkPond(river *hydro.River, pond hydro.Pond, inlet int, highest float64) error {

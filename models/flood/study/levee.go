@@ -16,7 +16,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 	}
 	land := s.Site.River.Terrain.Bed
 	bed := slices.Clone(land)
-	s.Site.River.Terrain.Bed, l.built = bed, earthworks{f.Levees, land, bed, map[int][][][]float64{}}
+	s.Site.River.Terrain.Bed, l.built = bed, earthworks{f.Levees, land, bed, map[int][][][]float64{}, map[int]bool{}}
 	for i, levee := range f.Levees {
 		change, err := l.buildLevee(levee, land, bed)
 		if err != nil {

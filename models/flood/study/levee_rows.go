@@ -32,6 +32,7 @@ func (l *loader) joinPoints(points map[int][]point) (cells []int) {
 				cells, l.built.joins[cell] = append(cells, along...), append(l.built.joins[cell], line)
 			}
 		}
+		l.built.named[cell] = l.built.joins[cell] == nil
 	}
 	return cells
 }

@@ -21,6 +21,7 @@ type earthworks struct {
 	levees    []levee
 	land, bed []float64
 	joins     map[int][][][]float64 // the lines between listed points, by the cell where each starts
+	named     map[int]bool          // the listed cells that have no such line
 }
 
 func (e earthworks) raises(cell int) bool { return e.levees != nil && e.bed[cell] != e.land[cell] }
