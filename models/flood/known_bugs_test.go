@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // Either peak floods this town alone, so its loss grows with how far the refits part them.
@@ -62,5 +63,30 @@ func TestKnownBug_screened_study_shares_no_dispute(t *testing.T) {
 	}
 	if !slices.Contains(sources[yearsKey], result) {
 		t.Errorf("the sealed years job rests on %v, and not on its floods", sources[yearsKey])
+	}
+}
+
+// The wall's last point is just past the middle of the channel's cells.
+func TestKnownBug_bank_wall_fills_the_channel(t *testing.T) {
+	s, err := study.Load(madeUp(30, 8, 30, narrowRiver, "opposite,150,45,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 120 }
+scenario = [{ name = "wall", levee = [{ line = [[195, 239], [195, 119], [705, 104]], crest = 15 }] }]`).Write(t), nil)
+	if err != nil {
+		t.Log(err)
+	} else if depth := s.Scenarios[1].Site.Solve(30).Depths()[1]; depth > 0 {
+		t.Errorf("a flow that the channel holds puts %.2f m of water on the other bank", depth)
+	}
+}
+
+func TestKnownBug_open_wall_spares_houses(t *testing.T) {
+	belowSlope := func(x, y float64) float64 {
+		if y > 30 && y < 90 {
+			return 8 - 0.001*x
+		}
+		return 10 + 0.08*max(y-150, 0) - 0.001*x
+	}
+	s := load(t, madeUp(20, 7, 30, belowSlope, "a,285,140,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 30, to = 90 }
+scenario = [{ name = "wall", levee = [{ line = [[250, 125], [350, 125]], crest = 12.5 }] }]`), nil)
+	if before, after := s.Scenarios[0].Site.Solve(350).Depths()[1], s.Scenarios[1].Site.Solve(350).Depths()[1]; after < before/2 {
+		t.Errorf("a wall that water goes round takes the depth from %.2f m to %.2f m", before, after)
 	}
 }

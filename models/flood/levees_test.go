@@ -97,14 +97,16 @@ func TestAnOpeningBetweenALeveesPointsStaysOpen(t *testing.T) {
 	}
 }
 
+// narrowRiver is 30 m wide at y = 105, and 3 m deep.
+func narrowRiver(x, y float64) float64 {
+	if math.Abs(y-105) < 15 {
+		return 7 - 0.001*x
+	}
+	return 10 + 0.002*math.Abs(y-105) - 0.001*x
+}
+
 func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
 	t.Parallel()
-	narrow := func(x, y float64) float64 {
-		if y > 90 && y < 120 {
-			return 7 - 0.001*x
-		}
-		return 10 + 0.002*math.Abs(y-105) - 0.001*x
-	}
 	points := "x,y\n"
 	for x := 200; x < 700; x += 5 {
 		points += fmt.Sprintf("%d,118\n", x)
@@ -123,7 +125,7 @@ func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
 		"cells = 'gate.csv' }, { line = [[1, 200], [899, 200]]":   false,
 	} {
 		for _, keys := range []string{`from = 90, to = 120 }`, `from = 90, to = 140 }`, "from = 90, to = 120 }\nhydraulics = { highest_dam = 9 }"} {
-			site := madeUp(30, 8, 30, narrow, "a,450,165,RES,0,1,0\n", anyRiver+`outflow = [{ edge = "east", from = 0, to = 240, slope = 0.001 }]
+			site := madeUp(30, 8, 30, narrowRiver, "a,450,165,RES,0,1,0\n", anyRiver+`outflow = [{ edge = "east", from = 0, to = 240, slope = 0.001 }]
 inflow = { edge = "west", `+keys+`
 scenario = [{ name = "wall", levee = [{ `+strings.Replace(levee, " }", ", crest = 15 }", 1)+`, crest = 15 }] }]`)
 			_, err := study.Load(site.Append("bank.csv", points).Append("gate.csv", "x,y\n435,105\n").Write(t), nil)
