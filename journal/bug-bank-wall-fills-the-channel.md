@@ -20,6 +20,8 @@ Mostly fixed, and open for a wall that is drawn past the middle of the channel's
 
 **What failed.** Counting crossings only in the raised cells refused 5 of those dams. Five cells more on each side now count too. The dams were not drawn afresh after that change.
 
+It also refuses a bridge whose opening the cells close. `TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet` had one, and now draws the same terrain with one line.
+
 **Still open.** A line that ends beyond the middle of the channel is taken for a dam, as are points that pass the middle anywhere. A channel under 1 m deep is not guarded.
 
 **Cost.** That refusal, and one search for each inflow's lowest way in each scenario with a line.

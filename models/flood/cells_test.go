@@ -99,10 +99,10 @@ func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) 
 		}
 		return plan
 	}
-	const bridge = "[[scenario]]\nname = 'road'\nlevee = [{ line = [[1130, 1], [1130, 430]], raise = 3 }, { line = [[1130, 470], [1130, 899]], raise = 3 }]\n"
-	plan := lay(brook.Fine(4).Append("study.toml", bridge))
+	const embankment = "[[scenario]]\nname = 'road'\nlevee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]\n"
+	plan := lay(brook.Fine(4).Append("study.toml", embankment))
 	if road := plan.Scenarios[1].subgrid; road == nil || road.LevelError < 2*plan.Cells.Subgrid.LevelError {
-		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a narrow bridge", plan.Cells.Subgrid, road)
+		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a road across the river", plan.Cells.Subgrid, road)
 	}
 	canal := brook.New().Reshape(4, func(x, y float64) float64 {
 		if math.Abs(y-450-120*math.Sin(x/150)) < 60 {
