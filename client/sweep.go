@@ -141,13 +141,26 @@ func (c *Client) CancelSweep(ctx context.Context, id string) (variants []Variant
 			if !v.unfinished() {
 				continue
 			}
-			if jobs[i].Job, err = c.Cancel(ctx, v.ID); err != nil {
+			if jobs[i].Job, err = c.cancelUnlessEnded(ctx, v.ID); err != nil {
 				return nil, 0, err
 			}
-			numbers[v.Number] = true
+			if jobs[i].State == Cancelled {
+				numbers[v.Number] = true
+			}
 		}
 	}
 	return variants, len(numbers), nil
+}
+
+// cancelUnlessEnded takes a job as it is, if it has ended since it was listed.
+func (c *Client) cancelUnlessEnded(ctx context.Context, id string) (Job, error) {
+	job, err := c.Cancel(ctx, id)
+	if err != nil {
+		if now, unknown := c.Status(ctx, id); unknown == nil && !(Variant{Job: now}).unfinished() {
+			return now, nil
+		}
+	}
+	return job, err
 }
 
 // sweepJobs returns one analyst's jobs, since anybody can share a job that has the sweep's label.
@@ -208,7 +221,7 @@ func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (varia
 		if !wasCut || v.Extends == "" || v.Shards <= shards {
 			continue
 		}
-		if _, err := c.Cancel(ctx, v.ID); err != nil {
+		if _, err := c.cancelUnlessEnded(ctx, v.ID); err != nil {
 			return nil, 0, fmt.Errorf("an earlier job of variant %d: %w", v.Number, err)
 		}
 	}

@@ -117,3 +117,17 @@ func TestOutputsKnowWhetherTheyAreSums(t *testing.T) {
 		t.Errorf("got %+v, %v", job.Outputs, err)
 	}
 }
+
+func TestCancellingASweepGoesOnPastAVariantThatHasJustEnded(t *testing.T) {
+	first, second := variantJob("1", 8, 7), variantJob("2", 8, 0)
+	second.Labels = []string{"sweep:s", "variant:2/2"}
+	refused := answer(http.StatusConflict, map[string]string{"error": "refused"})
+	for state, goesOn := range map[client.State]bool{client.Sealed: true, client.Running: false} {
+		pool := must(client.New(gateways(t, inTurn(me, answer(http.StatusOK, client.JobPage{Jobs: []client.Job{second, first}}),
+			refused, answer(http.StatusOK, client.Job{ID: "1", State: state}), answer(http.StatusOK, client.Job{ID: "2", State: client.Cancelled})))))
+		variants, cancelled, err := pool.CancelSweep(t.Context(), "s")
+		if (err == nil) != goesOn || goesOn && (cancelled != 1 || variants[0].State != client.Sealed || variants[1].State != client.Cancelled) {
+			t.Errorf("with the first %s, it cancelled %d of %+v: %v", state, cancelled, variants, err)
+		}
+	}
+}
