@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
@@ -72,6 +73,17 @@ func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
 	p.empty("c2")
 	p.start("c2")
 	p.awaitReady("c1", "c2", "c3", "g1")
+}
+
+func TestARestoreWaitsForARivalThatHasMoved(t *testing.T) {
+	p, _ := restoreBesideThePool(t)
+	p.stop("c2", "c3")
+	p.empty("c3")
+	p.list("c2", p.Coordinators[0], must(launch.LoopbackHosts("c2"))[0], p.Coordinators[2])
+	p.start("c2", "c1")
+	p.says("c1", "c2 has run on other data")
+	p.start("c3")
+	p.thirdStaysOutside()
 }
 
 func TestARestoreWaitsForTheSilentPeerOfARival(t *testing.T) {

@@ -6,10 +6,9 @@ import "slices"
 // alive: on its other disks, or on another restore. One replaced disk must not then undo all since the backup.
 // So the restore keeps in its roster what it has seen of them, since they may be down when that disk comes.
 
-// strays reports that the peer has a seat here, and runs there on a disk of another group.
+// strays reports that the peer has a seat here, and runs on a disk of another group. It may have moved since the seat was made.
 func (n *Node) strays(p *peer) bool {
-	i := n.newest.find(p.name)
-	return i >= 0 && n.heardLately(p) && p.hello.Address == n.newest.Seats[i].Address && p.group != 0 && p.group != n.state.Group
+	return n.newest.find(p.name) >= 0 && n.heardLately(p) && p.group != 0 && p.group != n.state.Group
 }
 
 // isRival reports a stray whose disk may yet serve. Two restores that wait are each other's
@@ -48,7 +47,7 @@ func (n *Node) yieldToRivals(r Roster) (next *Roster, yields bool) {
 func (n *Node) withSilentRivals(r, theirs Roster) Roster {
 	for _, voter := range theirs.Seats {
 		i := r.find(voter.Name)
-		if i >= 0 && voter.Voter != 0 && voter.Name != n.cfg.Name && voter.Address == r.Seats[i].Address && !n.heardLately(n.peerNamed(voter.Name)) {
+		if i >= 0 && voter.Voter != 0 && voter.Name != n.cfg.Name && !n.heardLately(n.peerNamed(voter.Name)) {
 			r = r.edited(i, func(s *Seat) { s.Rival = true })
 		}
 	}
