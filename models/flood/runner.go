@@ -114,7 +114,7 @@ var submitTurns = semaphore.NewWeighted(4)
 // was interrupted finds its jobs again.
 const poolNote = "submission.key"
 
-// idNote is the job that a submission made.
+// idNote lists the jobs that a folder's submissions made, the latest last. A changed study leaves its earlier ones running.
 const idNote = "job.id"
 
 // Run implements Runner.
@@ -153,7 +153,24 @@ func (p *Pool) submit(ctx context.Context, job *Job) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(job.note(idNote), []byte(job.Result.ID), 0o644)
+	return noteID(job.note(idNote), job.Result.ID)
+}
+
+func noteID(note, id string) error {
+	if ids := notedIDs(note); len(ids) > 0 && ids[len(ids)-1] == id {
+		return nil
+	}
+	file, err := os.OpenFile(note, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n" + id)
+	return errors.Join(err, file.Close())
+}
+
+func notedIDs(note string) []string {
+	data, _ := os.ReadFile(note)
+	return strings.Fields(string(data))
 }
 
 // forget makes the next submission a new job.
@@ -162,7 +179,10 @@ func forget(note string) error { return os.RemoveAll(note) }
 // forgetSpoilt forgets each of a study's jobs that is disputed, or that ended without a result. One such
 // stops the run, and they come together: a dispute reaches every job that rests on the first.
 func (p *Pool) forgetSpoilt(ctx context.Context, beside *Job) error {
-	return forEachSubmitted(beside, func(id, keyNote string) error {
+	return forEachSubmitted(beside, func(id, keyNote string, latest bool) error {
+		if !latest {
+			return nil
+		}
 		if job, unknown := p.Client.Status(ctx, id); unknown == nil && (job.Dispute != nil || job.Err() != nil && !job.WorkKept) {
 			return forget(keyNote)
 		}
@@ -176,7 +196,7 @@ func (p *Pool) withdrawFromOthers(ctx context.Context, beside *Job) error {
 	if beside.File.Group == "" {
 		return nil
 	}
-	return forEachSubmitted(beside, func(id, keyNote string) error {
+	return forEachSubmitted(beside, func(id, keyNote string, _ bool) error {
 		job, err := p.Client.Status(ctx, id)
 		if err == nil && job.Group != beside.File.Group && (!job.State.Ended() || job.WorkKept) {
 			if _, err = p.Client.Cancel(ctx, id); err == nil {
@@ -190,13 +210,14 @@ func (p *Pool) withdrawFromOthers(ctx context.Context, beside *Job) error {
 	})
 }
 
-// forEachSubmitted visits the last job that each of a study's folders made, until a visit fails.
-func forEachSubmitted(beside *Job, visit func(id, keyNote string) error) error {
+// forEachSubmitted visits each job that a study's folders made, until a visit fails.
+func forEachSubmitted(beside *Job, visit func(id, keyNote string, latest bool) error) error {
 	dir := filepath.Dir(filepath.Dir(beside.Path))
 	folders, err := os.ReadDir(dir)
 	for _, folder := range folders {
-		if id, _ := os.ReadFile(filepath.Join(dir, folder.Name(), idNote)); len(id) > 0 && err == nil {
-			err = visit(string(id), filepath.Join(dir, folder.Name(), poolNote))
+		ids := notedIDs(filepath.Join(dir, folder.Name(), idNote))
+		for i := 0; i < len(ids) && err == nil; i++ {
+			err = visit(ids[i], filepath.Join(dir, folder.Name(), poolNote), i == len(ids)-1)
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -127,6 +128,73 @@ func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
 	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
 	if err := runner.Run(t.Context(), job); err != nil || told != 7 {
 		t.Errorf("the last news was of %d shards of 7 (%v)", told, err)
+	}
+}
+
+// busyPool seals only jobs that have a group. For any other it calls accepted before it answers, and interrupts the run once that waits.
+// It returns a way to run a study of one job, and one to list the jobs that are left running.
+func busyPool(t *testing.T, accepted func(interrupt func())) (run func(shards uint64, group string), left func() []string) {
+	var mu sync.Mutex
+	var interrupt func()
+	jobs := map[string]client.Job{}
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		id, action, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, client.Prefix+"/jobs/"), "/")
+		var sent struct{ Key, Group string }
+		_ = json.NewDecoder(r.Body).Decode(&sent)
+		switch {
+		case sent.Key != "" && sent.Group != "":
+			id, jobs[sent.Key] = sent.Key, client.Job{ID: sent.Key, State: client.Sealed, Group: sent.Group}
+		case sent.Key != "":
+			id, jobs[sent.Key] = sent.Key, client.Job{ID: sent.Key, State: client.Running}
+			accepted(interrupt)
+		case action == "cancel":
+			delete(jobs, id)
+		default:
+			interrupt()
+		}
+		_ = json.NewEncoder(w).Encode(jobs[id])
+	}))
+	path := filepath.Join(t.TempDir(), "flows", jobFileName)
+	if err := os.Mkdir(filepath.Dir(path), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	run = func(shards uint64, group string) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		mu.Lock()
+		if interrupt = cancel; group != "" {
+			interrupt = func() {}
+		}
+		mu.Unlock()
+		job := &Job{Path: path, File: &jobfile.Job{Group: group, Contract: &contract.Contract{Shards: shards}}}
+		if err := (&Pool{Client: pool}).Run(ctx, job); (err == nil) != (group != "") {
+			t.Fatalf("the run in the group %q ended with %v", group, err)
+		}
+	}
+	return run, func() (ids []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for id, job := range jobs {
+			if job.Group == "" {
+				ids = append(ids, id)
+			}
+		}
+		return ids
+	}
+}
+
+func TestAGroupWithdrawsTheJobsOfEveryEarlierVersionOfAStudy(t *testing.T) {
+	run, left := busyPool(t, func(func()) {})
+	for _, shards := range []uint64{1, 2, 1, 3} {
+		run(shards, "")
+	}
+	if len(left()) != 3 {
+		t.Fatalf("three versions made the jobs %v", left())
+	}
+	if run(3, "insurer"); len(left()) > 0 {
+		t.Errorf("the jobs %v run on outside the group", left())
 	}
 }
 
