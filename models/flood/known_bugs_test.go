@@ -4,6 +4,7 @@ package flood
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -88,5 +89,26 @@ func TestKnownBug_open_wall_spares_houses(t *testing.T) {
 scenario = [{ name = "wall", levee = [{ line = [[250, 125], [350, 125]], crest = 12.5 }] }]`), nil)
 	if before, after := s.Scenarios[0].Site.Solve(350).Depths()[1], s.Scenarios[1].Site.Solve(350).Depths()[1]; after < before/2 {
 		t.Errorf("a wall that water goes round takes the depth from %.2f m to %.2f m", before, after)
+	}
+}
+
+// The sections end in cells that touch at a corner, and the house is in the tip of a third that the wall cuts off between them.
+func TestKnownBug_levee_sections_misplace_buildings(t *testing.T) {
+	var rows []string
+	for x := 5; x < 200; x += 10 {
+		rows = append(rows, fmt.Sprintf("%d,145,0", x), fmt.Sprintf("%d,162,1", min(x+210, 399)))
+	}
+	s := load(t, inSections("behind,202,158,RES,0,1,0\n", 2, rows), nil)
+	if depth := s.Scenarios[1].Site.Solve(20).Depths()[1]; depth > 0 {
+		t.Errorf("the house behind the wall has %v m of water", depth)
+	}
+}
+
+// The run is interrupted after the pool has accepted a job, and before its answer comes.
+func TestKnownBug_changed_study_runs_on_outside_its_group(t *testing.T) {
+	run, left := busyPool(t, func(interrupt func()) { interrupt() })
+	run(1, "")
+	if run(1, "insurer"); len(left()) > 0 {
+		t.Errorf("the jobs %v run on outside the group", left())
 	}
 }

@@ -83,6 +83,36 @@ func TestALeveeOfPointsInAnyOrderPartsTheBuildings(t *testing.T) {
 	}
 }
 
+// inSections returns a plain whose scenario has a wall through a table's rows of x, y and section, with a levee for each section.
+func inSections(houses string, sections int, rows []string) brook.Site {
+	var levees []string
+	for i := range sections {
+		levees = append(levees, fmt.Sprintf(`{ cells = "wall.csv", where = { section = %d }, crest = %d }`, i, 20+i))
+	}
+	return madeUp(20, 12, 20, func(x, _ float64) float64 { return 10 - 0.002*x }, houses, westToEast+`inflow = { edge = "west", from = 0, to = 80 }
+scenario = [{ name = "wall", levee = [`+strings.Join(levees, ", ")+`] }]`).Append("wall.csv", "x,y,section\n"+strings.Join(rows, "\n"))
+}
+
+func TestALeveeInSectionsPartsTheBuildingsAtItsJoints(t *testing.T) {
+	t.Parallel()
+	for _, wall := range []float64{144, 150, 156} {
+		var rows []string
+		for x := 1; x < 400; x += 17 {
+			rows = append(rows, fmt.Sprintf("%d,%v,%d", x, wall, x/50))
+		}
+		var houses strings.Builder
+		for x := 45; x < 355; x++ {
+			fmt.Fprintf(&houses, "h%d,%d,%v,RES,0,1,0\n", x, x, wall+float64(x%2*4-2))
+		}
+		s := load(t, inSections(houses.String(), 8, rows), nil)
+		for i, depth := range s.Scenarios[1].Site.Solve(20).Depths()[1:] {
+			if house := s.Buildings[i]; (depth > 0) != (house.Y < wall) {
+				t.Fatalf("with the wall at %v, the house at (%v, %v) has %v m of water", wall, house.X, house.Y, depth)
+			}
+		}
+	}
+}
+
 func TestAnOpeningBetweenALeveesPointsStaysOpen(t *testing.T) {
 	t.Parallel()
 	var rows []string

@@ -16,7 +16,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 	}
 	land := s.Site.River.Terrain.Bed
 	bed := slices.Clone(land)
-	s.Site.River.Terrain.Bed, l.built = bed, earthworks{f.Levees, land, bed, map[int][][][]float64{}, map[int]bool{}}
+	s.Site.River.Terrain.Bed, l.built = bed, earthworks{levees: f.Levees, land: land, bed: bed, joins: linesByCell{}, joints: linesByCell{}, named: map[int]bool{}}
 	for i, levee := range f.Levees {
 		change, err := l.buildLevee(levee, land, bed)
 		if err != nil {
@@ -24,6 +24,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 		}
 		s.Changes = append(s.Changes, change)
 	}
+	l.joinSections()
 	l.besideLevees(&s.Site)
 	return nil
 }

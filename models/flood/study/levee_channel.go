@@ -62,7 +62,7 @@ func (l *loader) isDammed(way []int) bool {
 	across := make([]bool, len(l.built.levees))
 	for i, cell := range way[1:] {
 		from, to := offCentre(way[i]), offCentre(cell)
-		if l.crossesJoin(from, to) {
+		if l.crossesAny(l.built.joins, from, to) {
 			return true
 		}
 		for levee, f := range l.built.levees {

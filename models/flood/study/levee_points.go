@@ -104,17 +104,16 @@ func (l *loader) pointsNear(cell int, points map[int][]point) (near []point, joi
 // nextInRow returns a point's nearest neighbour and the nearest on its other side, or none if it is not between two.
 func nextInRow(at point, near []point) []point {
 	const straight = 0.7 // the cosine of a bend
-	nearer := func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) }
 	others := slices.DeleteFunc(slices.Clone(near), func(p point) bool { return p == at })
 	if len(others) == 0 {
 		return nil
 	}
-	before := slices.MinFunc(others, nearer)
+	before := nearestTo(at, others)
 	others = slices.DeleteFunc(others, func(p point) bool {
 		return float64((at.x-before.x)*(p.x-at.x))+float64((at.y-before.y)*(p.y-at.y)) < straight*at.distance(before)*at.distance(p)
 	})
 	if len(others) == 0 {
 		return nil
 	}
-	return []point{before, slices.MinFunc(others, nearer)}
+	return []point{before, nearestTo(at, others)}
 }

@@ -17,11 +17,9 @@ func (l *loader) joinPoints(points map[int][]point) (cells []int) {
 	for cell := range points {
 		points[cell] = thinned(points[cell], finestStep*l.Frame.CellSize)
 	}
+	l.built.sections = append(l.built.sections, points)
 	for _, cell := range slices.Sorted(maps.Keys(points)) {
-		var near []point
-		for beside := range around(l.Frame, cell) {
-			near = append(near, points[beside]...)
-		}
+		near := l.pointsAround(cell, points)
 		for _, at := range points[cell] {
 			for _, to := range neighbours(at, near) {
 				if l.namesItsCell(at) && l.namesItsCell(to) {
@@ -37,17 +35,50 @@ func (l *loader) joinPoints(points map[int][]point) (cells []int) {
 	return cells
 }
 
+// joinSections joins each end of a listed levee to the nearest point of another, in a cell that touches its own.
+// A joint only tells a building's side. It raises no cell and is no dam, since the two may be the walls of a river's banks.
+func (l *loader) joinSections() {
+	for i, points := range l.built.sections {
+		for cell := range points {
+			var others []point
+			for j, other := range l.built.sections {
+				if j != i {
+					others = append(others, l.pointsAround(cell, other)...)
+				}
+			}
+			for _, at := range points[cell] {
+				if len(others) == 0 || len(neighbours(at, l.pointsAround(cell, points))) > 1 {
+					continue
+				}
+				if to := nearestTo(at, others); !l.namesItsCell(at) || !l.namesItsCell(to) {
+					l.built.joints[cell] = append(l.built.joints[cell], lineBetween(at, to))
+				}
+			}
+		}
+	}
+}
+
+func (l *loader) pointsAround(cell int, points map[int][]point) (near []point) {
+	for beside := range around(l.Frame, cell) {
+		near = append(near, points[beside]...)
+	}
+	return near
+}
+
 func (l *loader) namesItsCell(p point) bool {
 	cell, _ := l.cellAt(p)
 	return p.distance(l.centreOf(cell)) < nearCentre*l.Frame.CellSize
 }
 
-// crossesJoin reports whether the way between two points meets a line that joinPoints drew.
-func (l *loader) crossesJoin(from, to point) bool {
+// crossesAny reports whether the way between two points meets one of the lines between listed points.
+func (l *loader) crossesAny(lines linesByCell, from, to point) bool {
+	if len(lines) == 0 {
+		return false
+	}
 	way, _ := l.cellsAlong(lineBetween(from, to)) // a point off the terrain is refused elsewhere
 	for _, cell := range way {
 		for beside := range around(l.Frame, cell) {
-			if slices.ContainsFunc(l.built.joins[beside], func(line [][]float64) bool { return meets(line, from, to) }) {
+			if slices.ContainsFunc(lines[beside], func(line [][]float64) bool { return meets(line, from, to) }) {
 				return true
 			}
 		}
@@ -71,8 +102,12 @@ func thinned(points []point, step float64) (kept []point) {
 func neighbours(at point, near []point) (found []point) {
 	left := slices.DeleteFunc(slices.Clone(near), func(p point) bool { return p == at })
 	for len(left) > 0 {
-		next := slices.MinFunc(left, func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) })
+		next := nearestTo(at, left)
 		found, left = append(found, next), slices.DeleteFunc(left, func(p point) bool { return next.distance(p) <= at.distance(p) })
 	}
 	return found
+}
+
+func nearestTo(at point, among []point) point {
+	return slices.MinFunc(among, func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) })
 }

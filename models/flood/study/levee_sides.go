@@ -20,9 +20,14 @@ func (p point) distance(to point) float64 {
 type earthworks struct {
 	levees    []levee
 	land, bed []float64
-	joins     map[int][][][]float64 // the lines between listed points, by the cell where each starts
-	named     map[int]bool          // the listed cells that have no such line
+	sections  []map[int][]point // each listed levee's points, by cell
+	joins     linesByCell       // between a levee's listed points
+	joints    linesByCell       // from a listed levee's end to the next one
+	named     map[int]bool      // the listed cells that have no join
 }
+
+// linesByCell has each line under the cell where it starts.
+type linesByCell map[int][][][]float64
 
 func (e earthworks) raises(cell int) bool { return e.levees != nil && e.bed[cell] != e.land[cell] }
 
@@ -31,7 +36,7 @@ func (e earthworks) haveLines() bool {
 }
 
 func (l *loader) leveeParts(from, to point) bool {
-	return slices.ContainsFunc(l.built.levees, func(f levee) bool { return meets(f.Line, from, to) }) || len(l.built.joins) > 0 && l.crossesJoin(from, to)
+	return slices.ContainsFunc(l.built.levees, func(f levee) bool { return meets(f.Line, from, to) }) || l.crossesAny(l.built.joins, from, to)
 }
 
 // besideLevees gives each building in a raised cell the water of its own side. It keeps its ground.
@@ -68,7 +73,7 @@ func (l *loader) onOwnSide(at point, home int) int {
 	for cell := range around(l.Frame, home) {
 		to := l.centreOf(cell)
 		open := !l.built.raises(cell) && l.built.land[cell] <= l.built.bed[home] // higher ground would be dry after the crest is topped
-		if distance := at.distance(to); open && distance < nearest && !l.leveeParts(at, to) {
+		if distance := at.distance(to); open && distance < nearest && !l.leveeParts(at, to) && !l.crossesAny(l.built.joints, at, to) {
 			best, nearest = cell, distance
 		}
 	}
