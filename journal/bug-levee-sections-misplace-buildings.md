@@ -8,7 +8,7 @@ Fixed, but for a corner that a joint cuts off.
 
 **Cause.** Only the points of one levee were joined. A house in a raised cell looked through the gap between two sections, and took the water of the other side.
 
-**Fix.** Each end of a listed levee is joined to the nearest point of another, in a cell that touches its own. These joints only tell the side of a building or an inflow's point. The terrain stays the same.
+**Fix.** Each end of a listed levee is joined to the nearest point of another, in a cell that touches its own. These joints tell the side of a building or an inflow's point, and one that goes straight on [counts as a dam's too](bug-dam-with-spillway-is-refused.md). The terrain stays the same.
 
 **What else was weighed.** All of a scenario's points could be joined as one levee's are. But the walls on a narrow river's two banks would then be joined across it, and pass for a dam.
 

@@ -141,24 +141,33 @@ func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
 	for x := 200; x < 700; x += 5 {
 		points += fmt.Sprintf("%d,118\n", x)
 	}
+	parts := "x,y,part\n"
+	for i := range 11 {
+		parts += fmt.Sprintf("430,%d,south\n430,%d,north\n%d,92,right\n", 101-10*i, 111+10*i, 300+10*i)
+	}
 	for levee, refused := range map[string]bool{
-		"line = [[1, 119], [899, 119]]":                           true,
-		"line = [[195, 239], [195, 119], [705, 119], [705, 239]]": true,
-		"line = [[195, 239], [195, 100], [705, 100], [705, 239]]": true,
-		"line = [[1, 140], [435, 119], [899, 140]]":               true,
-		"cells = 'bank.csv'":                                      true,
-		"line = [[1, 121], [899, 121]]":                           false,
-		"line = [[435, 1], [435, 239]]":                           false,
-		"line = [[435, 1], [435, 105], [400, 239]]":               false,
-		"line = [[200, 61], [700, 149]]":                          false,
-		"line = [[300, 200], [300, 20], [600, 20], [600, 200]]":   false,
-		"cells = 'gate.csv' }, { line = [[1, 200], [899, 200]]":   false,
+		"line = [[1, 119], [899, 119]]":                                                            true,
+		"line = [[195, 239], [195, 119], [705, 119], [705, 239]]":                                  true,
+		"line = [[195, 239], [195, 100], [705, 100], [705, 239]]":                                  true,
+		"line = [[1, 140], [435, 119], [899, 140]]":                                                true,
+		"cells = 'bank.csv'":                                                                       true,
+		"line = [[1, 121], [899, 121]]":                                                            false,
+		"line = [[435, 1], [435, 239]]":                                                            false,
+		"line = [[435, 1], [435, 105], [400, 239]]":                                                false,
+		"line = [[200, 61], [700, 149]]":                                                           false,
+		"line = [[300, 200], [300, 20], [600, 20], [600, 200]]":                                    false,
+		"line = [[425, 1], [425, 239], [445, 239], [445, 1], [425, 1]]":                            false,
+		"line = [[195, 112], [195, 118], [705, 118], [705, 112], [195, 112]]":                      true,
+		"line = [[195, 239], [195, 100], [705, 100], [705, 239], [195, 239]]":                      true,
+		"cells = 'parts.csv', where.part = 'south' }, { cells = 'parts.csv', where.part = 'north'": false,
+		"cells = 'parts.csv', where.part = 'right' }, { cells = 'bank.csv'":                        true,
+		"cells = 'gate.csv' }, { line = [[1, 200], [899, 200]]":                                    false,
 	} {
 		for _, keys := range []string{`from = 90, to = 120 }`, `from = 90, to = 140 }`, "from = 90, to = 120 }\nhydraulics = { highest_dam = 9 }"} {
 			site := madeUp(30, 8, 30, narrowRiver, "a,450,165,RES,0,1,0\n", anyRiver+`outflow = [{ edge = "east", from = 0, to = 240, slope = 0.001 }]
 inflow = { edge = "west", `+keys+`
 scenario = [{ name = "wall", levee = [{ `+strings.Replace(levee, " }", ", crest = 15 }", 1)+`, crest = 15 }] }]`)
-			_, err := study.Load(site.Append("bank.csv", points).Append("gate.csv", "x,y\n435,105\n").Write(t), nil)
+			_, err := study.Load(site.Append("bank.csv", points).Append("parts.csv", parts).Append("gate.csv", "x,y\n435,105\n").Write(t), nil)
 			if want := refused && !strings.Contains(keys, "dam"); (err != nil) != want || want && !strings.Contains(err.Error(), "the river's channel") {
 				t.Errorf("%s, %s: %v", levee, keys, err)
 			}

@@ -2,6 +2,7 @@ package study
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -67,11 +68,30 @@ func (l *loader) isDammed(way []int) bool {
 		}
 		for levee, f := range l.built.levees {
 			for end := 2; end <= len(f.Line); end++ {
-				across[levee] = across[levee] != meets(f.Line[end-2:end], from, to)
+				if meets(f.Line[end-2:end], from, to) {
+					across[levee] = !across[levee] || l.isOutline(f.Line)
+				}
 			}
 		}
 	}
 	return slices.Contains(across, true) || slices.ContainsFunc(way, func(cell int) bool { return l.built.named[cell] })
+}
+
+// isOutline reports whether a line goes round a crest, and so crosses a river twice. A ring levee is wider.
+func (l *loader) isOutline(line [][]float64) bool {
+	const widest = 2 // cells; the two sides of a wider crest are each a dam
+	if !slices.Equal(line[0], line[len(line)-1]) {
+		return false
+	}
+	var from point
+	var twiceArea, length float64
+	for _, corner := range line[1:] {
+		to := point{corner[0] - line[0][0], corner[1] - line[0][1]}
+		twiceArea += float64(from.x*to.y) - float64(from.y*to.x)
+		length += from.distance(to)
+		from = to
+	}
+	return math.Abs(twiceArea) < widest*l.Frame.CellSize*length
 }
 
 func highestAmong(bed []float64, cells []int) float64 {

@@ -36,7 +36,7 @@ func (l *loader) joinPoints(points map[int][]point) (cells []int) {
 }
 
 // joinSections joins each end of a listed levee to the nearest point of another, in a cell that touches its own.
-// A joint only tells a building's side. It raises no cell and is no dam, since the two may be the walls of a river's banks.
+// That raises no cell. Unless it goes straight on, it is no dam either, since the two may be the walls of a river's banks.
 func (l *loader) joinSections() {
 	for i, points := range l.built.sections {
 		for cell := range points {
@@ -46,11 +46,16 @@ func (l *loader) joinSections() {
 					others = append(others, l.pointsAround(cell, other)...)
 				}
 			}
+			if len(others) == 0 {
+				continue
+			}
 			for _, at := range points[cell] {
-				if len(others) == 0 || len(neighbours(at, l.pointsAround(cell, points))) > 1 {
-					continue
-				}
-				if to := nearestTo(at, others); !l.namesItsCell(at) || !l.namesItsCell(to) {
+				own, to := neighbours(at, l.pointsAround(cell, points)), nearestTo(at, others)
+				switch {
+				case len(own) > 1 || l.namesItsCell(at) && l.namesItsCell(to):
+				case nextInRow(at, append(own, to)) != nil:
+					l.built.joins[cell] = append(l.built.joins[cell], lineBetween(at, to))
+				default:
 					l.built.joints[cell] = append(l.built.joints[cell], lineBetween(at, to))
 				}
 			}

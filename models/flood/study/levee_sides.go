@@ -21,9 +21,9 @@ type earthworks struct {
 	levees    []levee
 	land, bed []float64
 	sections  []map[int][]point // each listed levee's points, by cell
-	joins     linesByCell       // between a levee's listed points
-	joints    linesByCell       // from a listed levee's end to the next one
-	named     map[int]bool      // the listed cells that have no join
+	joins     linesByCell       // between the listed points of a row
+	joints    linesByCell       // from a listed levee's end to another beside it
+	named     map[int]bool      // the listed cells that have no join within their levee
 }
 
 // linesByCell has each line under the cell where it starts.
