@@ -267,3 +267,20 @@ func TestWhatABucketHasLostIsNotFoundThoughAMinorityIsDown(t *testing.T) {
 		t.Errorf("an earlier folder may have it: %v", err)
 	}
 }
+
+func TestABucketThatDeniesDeletionsIsReportedUntilItAllowsThem(t *testing.T) {
+	t.Parallel()
+	bucket := startMockBucket(t)
+	holders := startHoldersOf(t, bucket.config("pool"))
+	leader, name := holders[0], keepEverywhere(t, holders[:1], []byte("depths"))
+	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.Method == http.MethodDelete
+	})
+	follow(holders, Change{Dropped: []Name{name}, Floor: 2})
+	eventually(t, "it is reported", func() bool { return strings.Contains(leader.Report().Trouble, "may not delete") })
+	bucket.SetFault(nil)
+	eventually(t, "the object has gone", func() bool { return leader.Report().Trouble == "" && !leader.has(name) })
+}

@@ -14,6 +14,7 @@ const (
 	reading  access = "read"
 	listing  access = "list"
 	reaching access = "reach"
+	deleting access = "delete"
 )
 
 // A trouble is how the last access of its kind failed.
@@ -42,9 +43,9 @@ func (s *Store) describeTrouble() string {
 	inCharge := s.inCharge()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, kind := range []access{reaching, writing, reading, listing} {
+	for _, kind := range []access{reaching, writing, reading, listing, deleting} {
 		t := s.troubles[kind]
-		if current := inCharge && kind != reading || time.Since(t.at) < troubleMemory; t.err != nil && current && !errors.Is(t.err, ErrFull) {
+		if current := inCharge && kind != reading && kind != deleting || time.Since(t.at) < troubleMemory; t.err != nil && current && !errors.Is(t.err, ErrFull) {
 			return t.err.Error()
 		}
 	}

@@ -3,6 +3,7 @@ package objects
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -96,9 +97,12 @@ func (s *Store) deleteDead(ctx context.Context) {
 
 func (s *Store) delete(ctx context.Context, dead []Name) {
 	each(dead, func(name Name) {
-		if s.home.Delete(ctx, name) == nil {
+		if err := s.home.Delete(ctx, name); err == nil {
+			s.noteTrouble(deleting, nil)
 			s.setDamaged(name, false)
 			s.Inventory.SetHeld(false, name)
+		} else if denied(err) {
+			s.noteTrouble(deleting, fmt.Errorf("its key may not delete from the bucket, so deleted jobs' files stay there: %w", err))
 		}
 	})
 }

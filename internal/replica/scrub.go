@@ -15,7 +15,8 @@ func (h *Host) scrub() {
 		firstAfter = 10 * time.Second // after catching up, as a rule
 		interval   = 24 * time.Hour
 	)
-	for pause := firstAfter; wait.For(h.ctx, pause); pause = interval {
+	for pause := firstAfter; wait.For(h.ctx, pause); {
+		pause = interval
 		store := h.node.served.Load()
 		pace := h.slowly(store)
 		err := checkStore(store, pace)
@@ -29,6 +30,10 @@ func (h *Host) scrub() {
 		// The pool would stop, so it gives up the store only if a reader fails, which itself tells the node.
 		h.cfg.Logger.Error("this coordinator may not start again: back up the pool now", "error", err)
 		_ = h.Store().Scan(nil, func(key, value []byte) error { return pace(len(key) + len(value)) })
+		for pause > 0 && !h.node.canBeSpared() && wait.For(h.ctx, firstAfter) {
+			pause -= firstAfter
+		}
+		pause = firstAfter
 	}
 }
 
@@ -48,11 +53,11 @@ func (h *Host) slowly(store *sharedStore) func(bytes int) error {
 	}
 }
 
-// canBeSpared reports that the other voters are enough for a majority.
+// canBeSpared reports that the other voters that are up and fit are enough for a majority.
 func (n *Node) canBeSpared() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.newest.majority(func(s Seat) bool { return s.Name != n.cfg.Name })
+	return n.newest.majority(func(s Seat) bool { return s.Name != n.cfg.Name && n.fellow(n.peerNamed(s.Name), Fit) })
 }
 
 func checkStore(store *sharedStore, pace func(bytes int) error) error {

@@ -61,3 +61,13 @@ func TestASoundStorePassesItsCheckBesideTheWriter(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.members[0].host().node
+	g.eventually("it can be spared", node.canBeSpared)
+	g.stop(g.members[2])
+	g.eventually("it is needed", func() bool { return !node.canBeSpared() })
+	g.start(g.members[2])
+	g.eventually("it can be spared again", node.canBeSpared)
+}
