@@ -53,11 +53,11 @@ func (h *Host) slowly(store *sharedStore) func(bytes int) error {
 	}
 }
 
-// canBeSpared reports that the other voters that are up and fit are enough for a majority.
+// canBeSpared reports that the others that vote now are enough for a majority.
 func (n *Node) canBeSpared() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.newest.majority(func(s Seat) bool { return s.Name != n.cfg.Name && n.fellow(n.peerNamed(s.Name), Fit) })
+	return n.newest.majority(func(s Seat) bool { return s.Name != n.cfg.Name && n.votesNow(s) })
 }
 
 func checkStore(store *sharedStore, pace func(bytes int) error) error {

@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""c3's disk is replaced, and it is still catching up, on a slow host. One bit has flipped in the OPTIONS file of c1's open store, which no reader meets.
+The pool cannot spare c1, so c1 should only log that until c3 votes. With --control no bit flips.
+Usage: scrub-counts-a-learner.py BINARIES [--control]"""
+import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+TIDEPOOL = str(Path(sys.argv[1]).resolve() / "tidepool")
+CONTROL = "--control" in sys.argv
+WORK = Path(tempfile.mkdtemp(prefix="case-"))
+POOL = WORK / "pool"
+os.environ["XDG_CACHE_HOME"] = str(WORK / "cache")
+RUNNING: dict[str, subprocess.Popen[bytes]] = {}
+PORTS: dict[str, int] = {}
+# Its arguments: values in /out/v, how many of them are random, rows in /out/c, turns of a busy loop, 0, and 1 to read /in/data.
+KERNEL = base64.b64decode("AGFzbQEAAAABPwlgAn9/AX9gCX9/f39/fn5/fwF/YAR/f39/AX9gBX9/f35/AX9gBH9+f38Bf2ABfwF+YAABfmADf39/AGAAAALPAQYWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQpyYW5kb21fZ2V0AAAWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQlwYXRoX29wZW4AARZ3YXNpX3NuYXBzaG90X3ByZXZpZXcxCGZkX3dyaXRlAAIWd2FzaV9zbmFwc2hvdF9wcmV2aWV3MQhhcmdzX2dldAAAFndhc2lfc25hcHNob3RfcHJldmlldzEIZmRfcHJlYWQAAxZ3YXNpX3NuYXBzaG90X3ByZXZpZXcxB2ZkX3NlZWsABAMFBAUGBwgFAwEAAQYGAX4BQgALBxMCBm1lbW9yeQIABl9zdGFydAAJCpYEBDoCAX8BfiAAQQJ0KAKAASEBAkADQCABLQAARQ0BIAJCCn4gATEAAEIwfXwhAiABQQFqIQEMAAsLIAILSgEBfiMAQpX4qfqXt96bnn98IgAkACAAIABCHoiFQrnLk+fR7ZGsv39+IQAgACAAQhuIhULro8SZsbeS6JR/fiEAIAAgAEIfiIULgAEBAX8gAUENdkEBakAAGgJAA0AgAyACTw0BIANBA3QQB0L//////////4B/g0KAgICAgICAgMAAhDcDgIAEIANBAWohAwwACwtBBEEAIABBAUEJQsAAQgBBAEEgEAEaQRBBgIAENgIAQRQgAUEDdDYCAEEgKAIAQRBBAUEkEAIaC4sCAgJ+AX9BgAFBgAIQAxpBKEEIEAAaQSgpAwAkAEEFEAZCAFIEQBAHQQUQBoJQBEAACwtBBBAGIQACQANAIABQDQEgAUKt/tXk1IX9qNgAfiAAfCEBIABCAX0hAAwACwtBMCABNwMAQQYQBkIBg0IAUgRAQQNBAEECQQRBAEIGQgBBAEEgEAEEQAALQSAoAgBCAEECQTgQBRpBEEHAADYCAEEUQQg2AgBBICgCAEEQQQEQB0E4KQMAQgh9gkEkEAQEQAALIwBBwAApAwCFJAALQQBBARAGp0ECEAanEAhBAxAGpyECQQYQBkICg1AEQBAHQQMQBkIBfIKnIQILQQEgAkEBdCACQQF0EAgLCwwBAEEACwZ2Y2RhdGE=")
+
+
+@atexit.register
+def clean_up() -> None:
+    for name in list(RUNNING):
+        stop(name, signal.SIGKILL)
+    if not os.environ.get("KEEP"):
+        shutil.rmtree(WORK, ignore_errors=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def verdict(ok: object, text: str) -> None:
+    print(("PASS: " if ok else "FAIL: ") + text, flush=True)
+    sys.exit(0 if ok else 1)
+
+
+def need(ok: object, what: str) -> None:
+    if not ok:
+        print("SETUP: " + what, flush=True)
+        sys.exit(2)
+
+
+def until(seconds: float, probe: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + seconds
+    while not (found := probe()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return found
+
+
+def address(name: str) -> str:
+    """A loopback address whose port is free, and whose monitor's port is too."""
+    while name not in PORTS:
+        port = random.randrange(23000, 23250)
+        try:
+            with socket.socket() as a, socket.socket() as b:
+                a.bind(("127.0.0.1", port))
+                b.bind(("127.0.0.1", port + 250))
+            if port not in PORTS.values():
+                PORTS[name] = port
+        except OSError:
+            pass
+    return f"127.0.0.1:{PORTS[name]}"
+
+
+def hosts(*names: str) -> str:
+    return ",".join(f"{name}={address(name)}" for name in names)
+
+
+def spawn(name: str, *argv: object) -> None:
+    with open(WORK / f"{name}.log", "a") as log:
+        RUNNING[name] = subprocess.Popen([str(a) for a in argv], stdout=log, stderr=log, start_new_session=True)
+
+
+def etc(name: str) -> Path:
+    """A host's settings, which start as a copy of its folder in the operator's `pool`."""
+    folder = WORK / f"{name}.etc"
+    if not folder.exists():
+        shutil.copytree(POOL / name, folder)
+        settings = folder / "node.toml"
+        settings.write_text(re.sub(r"(?m)^monitor = .*", f"monitor = '127.0.0.1:{PORTS[name] + 250}'", settings.read_text()))
+    return folder
+
+
+def data(name: str) -> Path:
+    return WORK / f"{name}.data"
+
+
+def start(*names: str) -> None:
+    for name in names:
+        spawn(name, TIDEPOOL, {"c": "coordinator", "g": "gateway", "k": "keeper"}[name[0]], "--config", etc(name), "--data", data(name))
+
+
+def stop(name: str, how: int = signal.SIGTERM) -> None:
+    child = RUNNING.pop(name)
+    if child.poll() is None:
+        os.killpg(child.pid, how)
+    child.wait()
+
+
+def call(*args: object, who: str = "operator", timeout: float = 100) -> Json:
+    """Runs a command, and returns its JSON, with its exit code as "exit"."""
+    env = os.environ | {"TIDEPOOL_CONFIG": str(POOL / f"{who}.toml")}
+    try:
+        done = subprocess.run([TIDEPOOL, *map(str, args), "--json"], env=env, cwd=WORK, capture_output=True, text=True, timeout=timeout)
+    except subprocess.TimeoutExpired:
+        return {"error": f"no answer in {timeout} s", "exit": -1}
+    return dict(json.loads(done.stdout or "{}"), exit=done.returncode)
+
+
+def must(*args: object, who: str = "operator") -> Json:
+    answer = call(*args, who=who)
+    need(answer["exit"] == 0, f"{args}: {answer}")
+    return answer
+
+
+def doctor() -> Json:
+    return {f["subject"]: f for f in call("doctor").get("findings", [])}
+
+
+def members() -> list[Json]:
+    return list(call("pool", "status").get("coordinators", []))
+
+
+def all_up(count: int, seconds: float = 60) -> bool:
+    def probe() -> bool:
+        found = members()
+        return len(found) == count and all(m["reachable"] and m["role"] != "learner" and not m.get("behind") for m in found)
+    return bool(until(seconds, probe))
+
+
+def readyz(name: str) -> tuple[int, str]:
+    try:
+        link = http.client.HTTPConnection("127.0.0.1", PORTS[name] + 250, timeout=5)
+        link.request("GET", "/readyz")
+        answer = link.getresponse()
+        return answer.status, answer.read().decode().strip()
+    except OSError as error:
+        return 0, str(error)
+
+
+def volunteers(count: int) -> None:
+    for i in range(count):
+        word = must("invite", "create", f"owner{i}")["invitation"]
+        spawn(f"a{i}", TIDEPOOL, "agent", "--dir", WORK / f"a{i}", "--invitation", word, "--slots", 1)
+
+
+def job_file(name: str, shards: int = 4, values: int = 4, input_bytes: int = 0, seed: int = 1) -> Path:
+    (WORK / "k.wasm").write_bytes(KERNEL)
+    text = f'kernel = "k.wasm"\nseed = {seed}\nshards = {shards}\nargs = ["{values}", "{values}", "0", "0", "0", "{int(input_bytes > 0)}"]\n'
+    if input_bytes:
+        (WORK / f"{name}.bin").write_bytes(os.urandom(input_bytes))
+        text += f'[inputs]\ndata = "{name}.bin"\n'
+    (WORK / f"{name}.toml").write_text(text + f'[outputs.v]\ntype = "i64"\nlength = {values}\nreduce = "sum"\n')
+    return WORK / f"{name}.toml"
+
+
+ALL = ["c1", "c2", "c3"]
+must("init", POOL, "--coordinator", hosts(*ALL), "--gateway", hosts("g1"))
+start(*ALL, "g1")
+need(all_up(3), "the pool did not start")
+must("account", "add", "analyst", "-o", POOL / "analyst.toml")
+job = must("submit", job_file("first", input_bytes=100 << 20), who="analyst")["job"]
+time.sleep(3)
+stop("c3", signal.SIGKILL)
+shutil.rmtree(data("c3"))
+(WORK / "c3.log").unlink()
+stop("c1")
+start("c1")  # so that its check is in 10 s, and not in a day
+began = time.monotonic()
+need(until(6, lambda: readyz("c1")[0] == 200), "c1 did not come back in time")
+if not CONTROL:
+    with open(max(data("c1").glob("store-*/OPTIONS-*")), "r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 100)[0] ^ 1]), 100)
+time.sleep(max(0, began + 8.5 - time.monotonic()))
+start("c3")
+while "joining the group" not in (WORK / "c3.log").read_text() and time.monotonic() < began + 12:
+    time.sleep(0.005)
+while time.monotonic() < began + 12:  # a slow host
+    RUNNING["c3"].send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    RUNNING["c3"].send_signal(signal.SIGCONT)
+    time.sleep(0.01)
+served = all_up(3, 30)
+for line in sorted(line for host in ALL for line in (WORK / f"{host}.log").read_text().splitlines() if re.search("learner|this coordinator|joining the", line))[-5:]:
+    print(line[:200])
+if served and call("status", job, who="analyst")["exit"] == 0:
+    verdict(True, "the pool serves, and all its coordinators vote")
+verdict(False, f"the pool has stopped: {[readyz(host)[1] for host in ALL]}")
