@@ -93,13 +93,6 @@ func TestAPoolThatIsFoundedAgainAnswersForEarlierReceipts(t *testing.T) {
 	}
 }
 
-func TestAHaltNamesNoEpochUnderRulesThatWouldRefuseIt(t *testing.T) {
-	halt, _ := haltCommand(ledgerWithJob(t), "rolled back", []shownPromise{{promise: receipt{Epoch: 2000}}}).MarshalVT()
-	if err := schema.CheckCommand(halt, schema.OldestVersion); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	want := receipt{Epoch: 1, Job: 2, Accepted: 3, Screened: 4, Sealed: true}
 	text := signPromise(testKey, want)

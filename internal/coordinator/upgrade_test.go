@@ -49,28 +49,12 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 		}
 	}
 
-	// Release 0.4.0 takes the pool to its own version, where it stays if that coordinator then goes down.
-	for _, log.other = range []uint32{3, 0} {
-		for range 3 * memberTicks {
-			r.tick()
-		}
-		if err := propose(old); err != nil || r.core.Ledger().RulesVersion() != 3 {
-			t.Fatalf("beside version %d the rules are at %d, and a command gave %v", log.other, r.core.Ledger().RulesVersion(), err)
-		}
-	}
-
-	if r.core.remembersSince.Load() != nil {
-		t.Error("it says that it keeps requests' keys")
-	}
 	log.other = schema.Version
 	for range memberTicks {
 		r.core.Tick()
 	}
 	if err := propose(old); !errors.Is(err, replica.ErrNotLeader) {
 		t.Errorf("a command behind the raise gave %v", err)
-	}
-	if r.core.remembersSince.Load() == nil {
-		t.Error("it cannot tell a client whether a try came before the raise")
 	}
 	if err := r.core.mayLog(encodeCommand(newer, time.Unix(1, 0))); err != nil || r.core.Ledger().RulesVersion() != schema.Version {
 		t.Errorf("the rules are at %d, and a newer command gave %v", r.core.Ledger().RulesVersion(), err)

@@ -24,7 +24,7 @@ type Release struct {
 }
 
 // Releases are those whose pools can be upgraded node by node.
-var Releases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}}
+var Releases = []Release{{"0.5.0", "1e91748", 4}}
 
 // packageDir is inside the module, wherever a test has moved since.
 var packageDir, _ = os.Getwd()

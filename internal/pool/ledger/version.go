@@ -27,4 +27,7 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateNumbers()
 		l.migratePardons()
 	}
+	if l.pool.Rules == 4 && version >= 5 {
+		l.pool.Rules = 5
+	}
 }

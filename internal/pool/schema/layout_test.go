@@ -2,8 +2,10 @@ package schema
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -18,25 +20,27 @@ func TestNoMessageHasAMap(t *testing.T) {
 }
 
 func TestEveryReleasedFieldIsStillRead(t *testing.T) {
-	for _, added := range released {
-		for name, numbers := range added {
-			if File_record_proto.Enums().ByName(name) != nil {
-				continue
-			}
-			for _, number := range numbers {
-				if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
-					t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
-				}
+	for name, numbers := range released {
+		if File_record_proto.Enums().ByName(name) != nil {
+			continue
+		}
+		for _, number := range numbers {
+			if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
+				t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
 			}
 		}
 	}
 }
 
-func TestACommandIsRefusedOnlyByVersionsThatLackItsFields(t *testing.T) {
-	encoded, _ := (&Command{Op: &Command_AddBatch{AddBatch: &AddBatch{}}}).MarshalVT()
-	for version, known := range map[uint32]bool{2: false, 3: true, Version: true} {
-		if err := CheckCommand(encoded, version); (err == nil) != known {
-			t.Errorf("version %d says %v of a command of version 3", version, err)
+func TestTheLastReleaseTakesOnlyTheCommandsThatItKnows(t *testing.T) {
+	for _, f := range layouts["Command"].fields {
+		if f == nil {
+			continue
+		}
+		encoded := protowire.AppendBytes(protowire.AppendTag(nil, f.Number(), protowire.BytesType), nil)
+		known := slices.Contains(released["Command"], int32(f.Number()))
+		if old, today := CheckCommand(encoded, OldestVersion), CheckCommand(encoded, Version); (old == nil) != known || today != nil {
+			t.Errorf("of %s the last release says %v, and this one %v", f.Name(), old, today)
 		}
 	}
 }

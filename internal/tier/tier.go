@@ -1,0 +1,12 @@
+// Package tier parts the tests into quick ones, which `go test ./...` runs, and long ones, which need `-tags long`.
+package tier
+
+import "testing"
+
+// Long skips a test unless the long tier was asked for. Call it first in any test that takes over about three CPU-seconds.
+func Long(t testing.TB) {
+	t.Helper()
+	if !long {
+		t.Skip("a long test: run it with -tags long")
+	}
+}
