@@ -56,6 +56,8 @@ type Command struct {
 	//	*Command_Delete
 	//	*Command_Seal
 	//	*Command_Stop
+	//	*Command_OpenSet
+	//	*Command_StopSet
 	//	*Command_Enrol
 	//	*Command_PutAccount
 	//	*Command_PutInvitation
@@ -342,6 +344,24 @@ func (x *Command) GetStop() *Stop {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Stop); ok {
 			return x.Stop
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOpenSet() *OpenSet {
+	if x != nil {
+		if x, ok := x.Op.(*Command_OpenSet); ok {
+			return x.OpenSet
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStopSet() *StopSet {
+	if x != nil {
+		if x, ok := x.Op.(*Command_StopSet); ok {
+			return x.StopSet
 		}
 	}
 	return nil
@@ -652,6 +672,15 @@ type Command_Stop struct {
 	Stop *Stop `protobuf:"bytes,70,opt,name=stop,proto3,oneof"`
 }
 
+type Command_OpenSet struct {
+	// From version 5 on, configure, cancel, delete and seal may name a set in place of a job.
+	OpenSet *OpenSet `protobuf:"bytes,240,opt,name=open_set,json=openSet,proto3,oneof"`
+}
+
+type Command_StopSet struct {
+	StopSet *StopSet `protobuf:"bytes,241,opt,name=stop_set,json=stopSet,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	Enrol *Enrol `protobuf:"bytes,20,opt,name=enrol,proto3,oneof"`
 }
@@ -801,6 +830,10 @@ func (*Command_Delete) isCommand_Op() {}
 func (*Command_Seal) isCommand_Op() {}
 
 func (*Command_Stop) isCommand_Op() {}
+
+func (*Command_OpenSet) isCommand_Op() {}
+
+func (*Command_StopSet) isCommand_Op() {}
 
 func (*Command_Enrol) isCommand_Op() {}
 
@@ -1955,7 +1988,9 @@ type Submit struct {
 	Order    *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The packs of which the leader finds no copy. The order lists none of them.
-	LostPacks     []uint64 `protobuf:"varint,60,rep,packed,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	LostPacks []uint64 `protobuf:"varint,60,rep,packed,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	// No earlier job of its set may stand in for it.
+	Afresh        bool `protobuf:"varint,240,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2011,6 +2046,139 @@ func (x *Submit) GetLostPacks() []uint64 {
 	return nil
 }
 
+func (x *Submit) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
+}
+
+// Makes a set, or begins another run of the one with its key.
+type OpenSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   *Set                   `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	// Jobs of no set that become part of it, without a place.
+	Jobs          []uint64 `protobuf:"fixed64,2,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSet) Reset() {
+	*x = OpenSet{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSet) ProtoMessage() {}
+
+func (x *OpenSet) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
+func (*OpenSet) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OpenSet) GetSet() *Set {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *OpenSet) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Cuts a set's jobs to one length.
+type StopSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   uint64                 `protobuf:"fixed64,1,opt,name=set,proto3" json:"set,omitempty"`
+	// Chosen at random by the leader. The new jobs' ids follow from it.
+	Seed uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Zero means as many as its slowest place has done.
+	Shards uint64 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	// What the leader knows of each unfinished job. These have no new_id or shards.
+	Jobs          []*Stop `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopSet) Reset() {
+	*x = StopSet{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopSet) ProtoMessage() {}
+
+func (x *StopSet) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
+func (*StopSet) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StopSet) GetSet() uint64 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *StopSet) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *StopSet) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *StopSet) GetJobs() []*Stop {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 // Replaces the settings that are named, by their field names.
 type Configure struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2025,7 +2193,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2205,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2218,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -2099,7 +2267,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2279,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2292,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -2173,7 +2341,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2353,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2366,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -2232,7 +2400,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2412,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2425,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -2285,7 +2453,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2465,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2478,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -2338,7 +2506,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2518,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2531,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -2390,7 +2558,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2570,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2583,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -2448,7 +2616,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2628,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2641,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -2528,7 +2696,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2708,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2721,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -2604,7 +2772,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2784,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2797,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2667,7 +2835,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2847,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2860,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -2728,7 +2896,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2908,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2921,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -2781,7 +2949,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x9c\x10\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x8c\x11\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2810,7 +2978,9 @@ const file_command_proto_rawDesc = "" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
 	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12\x14\n" +
 	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12+\n" +
-	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x12.\n" +
+	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x126\n" +
+	"\bopen_set\x18\xf0\x01 \x01(\v2\x18.tidepool.schema.OpenSetH\x00R\aopenSet\x126\n" +
+	"\bstop_set\x18\xf1\x01 \x01(\v2\x18.tidepool.schema.StopSetH\x00R\astopSet\x12.\n" +
 	"\x05enrol\x18\x14 \x01(\v2\x16.tidepool.schema.EnrolH\x00R\x05enrol\x12;\n" +
 	"\vput_account\x18\x15 \x01(\v2\x18.tidepool.schema.AccountH\x00R\n" +
 	"putAccount\x12D\n" +
@@ -2924,12 +3094,21 @@ const file_command_proto_rawDesc = "" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\x06R\x06upload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa5\x01\n" +
 	"\x06Submit\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
-	"lost_packs\x18< \x03(\x04R\tlostPacks\"\x8b\x01\n" +
+	"lost_packs\x18< \x03(\x04R\tlostPacks\x12\x17\n" +
+	"\x06afresh\x18\xf0\x01 \x01(\bR\x06afresh\"E\n" +
+	"\aOpenSet\x12&\n" +
+	"\x03set\x18\x01 \x01(\v2\x14.tidepool.schema.SetR\x03set\x12\x12\n" +
+	"\x04jobs\x18\x02 \x03(\x06R\x04jobs\"r\n" +
+	"\aStopSet\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\x06R\x03set\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\x04R\x06shards\x12)\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x15.tidepool.schema.StopR\x04jobs\"\x8b\x01\n" +
 	"\tConfigure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -2998,7 +3177,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -3017,30 +3196,33 @@ var file_command_proto_goTypes = []any{
 	(*Fail)(nil),          // 14: tidepool.schema.Fail
 	(*Chunk)(nil),         // 15: tidepool.schema.Chunk
 	(*Submit)(nil),        // 16: tidepool.schema.Submit
-	(*Configure)(nil),     // 17: tidepool.schema.Configure
-	(*Stop)(nil),          // 18: tidepool.schema.Stop
-	(*Enrol)(nil),         // 19: tidepool.schema.Enrol
-	(*Ban)(nil),           // 20: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 21: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 22: tidepool.schema.Leave
-	(*Vouch)(nil),         // 23: tidepool.schema.Vouch
-	(*Close)(nil),         // 24: tidepool.schema.Close
-	(*Recall)(nil),        // 25: tidepool.schema.Recall
-	(*Found)(nil),         // 26: tidepool.schema.Found
-	(*Trim)(nil),          // 27: tidepool.schema.Trim
-	(*Rescue)(nil),        // 28: tidepool.schema.Rescue
-	(*KeeperFault)(nil),   // 29: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 30: tidepool.schema.Blob
-	(*Pack)(nil),          // 31: tidepool.schema.Pack
-	(*Account)(nil),       // 32: tidepool.schema.Account
-	(*Invitation)(nil),    // 33: tidepool.schema.Invitation
-	(*Failure)(nil),       // 34: tidepool.schema.Failure
-	(*Object)(nil),        // 35: tidepool.schema.Object
-	(*Subtree)(nil),       // 36: tidepool.schema.Subtree
-	(*Result)(nil),        // 37: tidepool.schema.Result
-	(*Order)(nil),         // 38: tidepool.schema.Order
-	(*Settings)(nil),      // 39: tidepool.schema.Settings
-	(*ArchivedVotes)(nil), // 40: tidepool.schema.ArchivedVotes
+	(*OpenSet)(nil),       // 17: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 18: tidepool.schema.StopSet
+	(*Configure)(nil),     // 19: tidepool.schema.Configure
+	(*Stop)(nil),          // 20: tidepool.schema.Stop
+	(*Enrol)(nil),         // 21: tidepool.schema.Enrol
+	(*Ban)(nil),           // 22: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 23: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 24: tidepool.schema.Leave
+	(*Vouch)(nil),         // 25: tidepool.schema.Vouch
+	(*Close)(nil),         // 26: tidepool.schema.Close
+	(*Recall)(nil),        // 27: tidepool.schema.Recall
+	(*Found)(nil),         // 28: tidepool.schema.Found
+	(*Trim)(nil),          // 29: tidepool.schema.Trim
+	(*Rescue)(nil),        // 30: tidepool.schema.Rescue
+	(*KeeperFault)(nil),   // 31: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 32: tidepool.schema.Blob
+	(*Pack)(nil),          // 33: tidepool.schema.Pack
+	(*Account)(nil),       // 34: tidepool.schema.Account
+	(*Invitation)(nil),    // 35: tidepool.schema.Invitation
+	(*Failure)(nil),       // 36: tidepool.schema.Failure
+	(*Object)(nil),        // 37: tidepool.schema.Object
+	(*Subtree)(nil),       // 38: tidepool.schema.Subtree
+	(*Result)(nil),        // 39: tidepool.schema.Result
+	(*Order)(nil),         // 40: tidepool.schema.Order
+	(*Settings)(nil),      // 41: tidepool.schema.Settings
+	(*Set)(nil),           // 42: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 43: tidepool.schema.ArchivedVotes
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -3049,56 +3231,60 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 3: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
 	13, // 4: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	14, // 5: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	24, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	26, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	29, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	31, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	30, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	31, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	27, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	28, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	32, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	33, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	29, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	30, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
 	16, // 16: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	17, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	18, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	19, // 19: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	32, // 20: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	33, // 21: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	20, // 22: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	21, // 23: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	23, // 24: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	22, // 25: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	26, // 26: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	25, // 27: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	3,  // 28: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	34, // 29: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 30: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	35, // 31: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	35, // 32: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 33: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 34: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 35: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 36: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	36, // 37: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 38: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	36, // 39: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	37, // 40: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 41: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 42: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	34, // 43: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	38, // 44: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	39, // 45: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	39, // 46: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	40, // 47: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	32, // 48: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	31, // 49: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	31, // 50: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	19, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	20, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	17, // 19: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	18, // 20: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	21, // 21: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	34, // 22: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	35, // 23: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	22, // 24: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	23, // 25: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	25, // 26: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	24, // 27: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	28, // 28: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	27, // 29: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	3,  // 30: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	36, // 31: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 32: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	37, // 33: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	37, // 34: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 35: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 36: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 37: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 38: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	38, // 39: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 40: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	38, // 41: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	39, // 42: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 43: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 44: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	36, // 45: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	40, // 46: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	41, // 47: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	42, // 48: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	20, // 49: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	41, // 50: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	43, // 51: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	34, // 52: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	33, // 53: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	33, // 54: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3130,6 +3316,8 @@ func file_command_proto_init() {
 		(*Command_Delete)(nil),
 		(*Command_Seal)(nil),
 		(*Command_Stop)(nil),
+		(*Command_OpenSet)(nil),
+		(*Command_StopSet)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_PutAccount)(nil),
 		(*Command_PutInvitation)(nil),
@@ -3161,7 +3349,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

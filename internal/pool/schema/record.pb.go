@@ -179,6 +179,54 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{2}
 }
 
+type SetKind int32
+
+const (
+	// It may be run again with other jobs.
+	SetKind_SET_KIND_STUDY SetKind = 0
+	// Its jobs differ only in their parameters, and are submitted once.
+	SetKind_SET_KIND_SWEEP SetKind = 1
+)
+
+// Enum value maps for SetKind.
+var (
+	SetKind_name = map[int32]string{
+		0: "SET_KIND_STUDY",
+		1: "SET_KIND_SWEEP",
+	}
+	SetKind_value = map[string]int32{
+		"SET_KIND_STUDY": 0,
+		"SET_KIND_SWEEP": 1,
+	}
+)
+
+func (x SetKind) Enum() *SetKind {
+	p := new(SetKind)
+	*p = x
+	return p
+}
+
+func (x SetKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SetKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_record_proto_enumTypes[3].Descriptor()
+}
+
+func (SetKind) Type() protoreflect.EnumType {
+	return &file_record_proto_enumTypes[3]
+}
+
+func (x SetKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SetKind.Descriptor instead.
+func (SetKind) EnumDescriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{3}
+}
+
 type Pool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the rules in force. Zero until the pool is founded.
@@ -1839,7 +1887,14 @@ type Order struct {
 	// Sealed jobs whose results went into its inputs.
 	RestsOn []uint64 `protobuf:"fixed64,40,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
 	// What a shard is expected to write to its concat outputs. Only the room that is kept for the job depends on it.
-	ConcatBytes   float64 `protobuf:"fixed64,120,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
+	ConcatBytes float64 `protobuf:"fixed64,120,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
+	// The set that it belongs to, and what it stands for there, such as one variant of a sweep.
+	Set   uint64 `protobuf:"fixed64,240,opt,name=set,proto3" json:"set,omitempty"`
+	Place string `protobuf:"bytes,241,opt,name=place,proto3" json:"place,omitempty"`
+	// A variant's parameters, each as NAME=VALUE.
+	Parameters []string `protobuf:"bytes,242,rep,name=parameters,proto3" json:"parameters,omitempty"`
+	// What it has read of those among rests_on that were not sealed then.
+	Readings      []*Reading `protobuf:"bytes,243,rep,name=readings,proto3" json:"readings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,6 +2034,229 @@ func (x *Order) GetConcatBytes() float64 {
 	return 0
 }
 
+func (x *Order) GetSet() uint64 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+func (x *Order) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Order) GetParameters() []string {
+	if x != nil {
+		return x.Parameters
+	}
+	return nil
+}
+
+func (x *Order) GetReadings() []*Reading {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+// The outputs that a job has read of a source.
+type Reading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// As in a Result.
+	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reading) Reset() {
+	*x = Reading{}
+	mi := &file_record_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reading) ProtoMessage() {}
+
+func (x *Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reading.ProtoReflect.Descriptor instead.
+func (*Reading) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Reading) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Reading) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+// Jobs that an analyst follows and controls as one. Each names it in its order.
+type Set struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen at random by the leader. No job has the same.
+	Id      uint64  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Analyst string  `protobuf:"bytes,2,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	Kind    SetKind `protobuf:"varint,3,opt,name=kind,proto3,enum=tidepool.schema.SetKind" json:"kind,omitempty"`
+	// An analyst has one set of a kind with each key.
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Its new jobs start with its pause, priority and readers.
+	Settings *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Its jobs stay within this group, and have at least this assurance.
+	Group     string    `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	Assurance Assurance `protobuf:"varint,7,opt,name=assurance,proto3,enum=tidepool.schema.Assurance" json:"assurance,omitempty"`
+	// How many places it is to have, or zero if that is not known.
+	Places uint32 `protobuf:"varint,8,opt,name=places,proto3" json:"places,omitempty"`
+	// The log index and time at which its latest run began.
+	Began     uint64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
+	Submitted int64  `protobuf:"varint,10,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// Its latest run has jobs that are yet to be submitted.
+	MoreToCome bool `protobuf:"varint,11,opt,name=more_to_come,json=moreToCome,proto3" json:"more_to_come,omitempty"`
+	// It was cancelled or stopped while more were to come, and so takes none until its next run.
+	CutShort      bool `protobuf:"varint,12,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Set) Reset() {
+	*x = Set{}
+	mi := &file_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Set) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Set) ProtoMessage() {}
+
+func (x *Set) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Set.ProtoReflect.Descriptor instead.
+func (*Set) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Set) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Set) GetAnalyst() string {
+	if x != nil {
+		return x.Analyst
+	}
+	return ""
+}
+
+func (x *Set) GetKind() SetKind {
+	if x != nil {
+		return x.Kind
+	}
+	return SetKind_SET_KIND_STUDY
+}
+
+func (x *Set) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Set) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Set) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Set) GetAssurance() Assurance {
+	if x != nil {
+		return x.Assurance
+	}
+	return Assurance_ASSURANCE_STANDARD
+}
+
+func (x *Set) GetPlaces() uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return 0
+}
+
+func (x *Set) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Set) GetSubmitted() int64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
+func (x *Set) GetMoreToCome() bool {
+	if x != nil {
+		return x.MoreToCome
+	}
+	return false
+}
+
+func (x *Set) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
+	}
+	return false
+}
+
 // What an analyst can change afterwards.
 type Settings struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1999,7 +2277,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2289,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2302,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settings) GetName() string {
@@ -2094,7 +2372,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2384,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2397,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2140,8 +2418,12 @@ type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Order    *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	// The log index of its submission.
-	Serial    uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Rises with each job. It is the log index of its submission, unless log_index is set.
+	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// One command may make many jobs, whose serials then run ahead of the log.
+	LogIndex uint64 `protobuf:"varint,240,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The log index at which it last took its place in its set.
+	PlacedAt  uint64 `protobuf:"varint,241,opt,name=placed_at,json=placedAt,proto3" json:"placed_at,omitempty"`
 	State     State  `protobuf:"varint,4,opt,name=state,proto3,enum=tidepool.schema.State" json:"state,omitempty"`
 	Submitted int64  `protobuf:"varint,5,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	Ended     int64  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -2204,7 +2486,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2498,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2511,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -2249,6 +2531,20 @@ func (x *Job) GetSettings() *Settings {
 func (x *Job) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
+	}
+	return 0
+}
+
+func (x *Job) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Job) GetPlacedAt() uint64 {
+	if x != nil {
+		return x.PlacedAt
 	}
 	return 0
 }
@@ -2503,7 +2799,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2811,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2824,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -2585,7 +2881,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2893,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2906,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -2660,7 +2956,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2968,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2981,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -2715,7 +3011,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +3023,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +3036,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2775,7 +3071,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3083,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3096,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2833,7 +3129,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3141,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3154,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2910,7 +3206,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3218,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3231,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -3031,7 +3327,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3339,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3352,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -3116,7 +3412,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3424,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3437,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -3235,7 +3531,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3543,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3556,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -3393,7 +3689,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3701,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3714,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3601,7 +3897,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xb8\x03\n" +
+	"idleSweeps\"\xba\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -3619,7 +3915,31 @@ const file_record_proto_rawDesc = "" +
 	"\avouched\x18\x19 \x01(\bR\avouched\x12\x18\n" +
 	"\aabreast\x18F \x01(\bR\aabreast\x12\x19\n" +
 	"\brests_on\x18( \x03(\x06R\arestsOn\x12!\n" +
-	"\fconcat_bytes\x18x \x01(\x01R\vconcatBytes\"\xfe\x01\n" +
+	"\fconcat_bytes\x18x \x01(\x01R\vconcatBytes\x12\x11\n" +
+	"\x03set\x18\xf0\x01 \x01(\x06R\x03set\x12\x15\n" +
+	"\x05place\x18\xf1\x01 \x01(\tR\x05place\x12\x1f\n" +
+	"\n" +
+	"parameters\x18\xf2\x01 \x03(\tR\n" +
+	"parameters\x125\n" +
+	"\breadings\x18\xf3\x01 \x03(\v2\x18.tidepool.schema.ReadingR\breadings\"/\n" +
+	"\aReading\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x81\x03\n" +
+	"\x03Set\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x18.tidepool.schema.SetKindR\x04kind\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x125\n" +
+	"\bsettings\x18\x05 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x128\n" +
+	"\tassurance\x18\a \x01(\x0e2\x1a.tidepool.schema.AssuranceR\tassurance\x12\x16\n" +
+	"\x06places\x18\b \x01(\rR\x06places\x12\x14\n" +
+	"\x05began\x18\t \x01(\x04R\x05began\x12\x1c\n" +
+	"\tsubmitted\x18\n" +
+	" \x01(\x03R\tsubmitted\x12 \n" +
+	"\fmore_to_come\x18\v \x01(\bR\n" +
+	"moreToCome\x12\x1b\n" +
+	"\tcut_short\x18\f \x01(\bR\bcutShort\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
@@ -3632,12 +3952,14 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x92\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xce\n" +
 	"\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12,\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x1c\n" +
+	"\tlog_index\x18\xf0\x01 \x01(\x04R\blogIndex\x12\x1c\n" +
+	"\tplaced_at\x18\xf1\x01 \x01(\x04R\bplacedAt\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.tidepool.schema.StateR\x05state\x12\x1c\n" +
 	"\tsubmitted\x18\x05 \x01(\x03R\tsubmitted\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\x03R\x05ended\x12\x1a\n" +
@@ -3773,7 +4095,10 @@ const file_record_proto_rawDesc = "" +
 	"\x0eSTATE_SCREENED\x10\x02\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\x04\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x05B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\rSTATE_DELETED\x10\x05*1\n" +
+	"\aSetKind\x12\x12\n" +
+	"\x0eSET_KIND_STUDY\x10\x00\x12\x12\n" +
+	"\x0eSET_KIND_SWEEP\x10\x01B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -3787,76 +4112,83 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
 	(State)(0),            // 2: tidepool.schema.State
-	(*Pool)(nil),          // 3: tidepool.schema.Pool
-	(*KeeperFault)(nil),   // 4: tidepool.schema.KeeperFault
-	(*Period)(nil),        // 5: tidepool.schema.Period
-	(*Account)(nil),       // 6: tidepool.schema.Account
-	(*Request)(nil),       // 7: tidepool.schema.Request
-	(*Invitation)(nil),    // 8: tidepool.schema.Invitation
-	(*Owner)(nil),         // 9: tidepool.schema.Owner
-	(*Worker)(nil),        // 10: tidepool.schema.Worker
-	(*Doubt)(nil),         // 11: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 12: tidepool.schema.Verdict
-	(*Blob)(nil),          // 13: tidepool.schema.Blob
-	(*Pack)(nil),          // 14: tidepool.schema.Pack
-	(*Extent)(nil),        // 15: tidepool.schema.Extent
-	(*Object)(nil),        // 16: tidepool.schema.Object
-	(*Batch)(nil),         // 17: tidepool.schema.Batch
-	(*Subtree)(nil),       // 18: tidepool.schema.Subtree
-	(*Upload)(nil),        // 19: tidepool.schema.Upload
-	(*Order)(nil),         // 20: tidepool.schema.Order
-	(*Settings)(nil),      // 21: tidepool.schema.Settings
-	(*Columns)(nil),       // 22: tidepool.schema.Columns
-	(*Job)(nil),           // 23: tidepool.schema.Job
-	(*Recount)(nil),       // 24: tidepool.schema.Recount
-	(*ArchivePart)(nil),   // 25: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 26: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 27: tidepool.schema.Result
-	(*Failure)(nil),       // 28: tidepool.schema.Failure
-	(*Page)(nil),          // 29: tidepool.schema.Page
-	(*PageBlock)(nil),     // 30: tidepool.schema.PageBlock
-	(*Closing)(nil),       // 31: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 32: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 33: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 34: tidepool.schema.AuditEntry
+	(SetKind)(0),          // 3: tidepool.schema.SetKind
+	(*Pool)(nil),          // 4: tidepool.schema.Pool
+	(*KeeperFault)(nil),   // 5: tidepool.schema.KeeperFault
+	(*Period)(nil),        // 6: tidepool.schema.Period
+	(*Account)(nil),       // 7: tidepool.schema.Account
+	(*Request)(nil),       // 8: tidepool.schema.Request
+	(*Invitation)(nil),    // 9: tidepool.schema.Invitation
+	(*Owner)(nil),         // 10: tidepool.schema.Owner
+	(*Worker)(nil),        // 11: tidepool.schema.Worker
+	(*Doubt)(nil),         // 12: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 13: tidepool.schema.Verdict
+	(*Blob)(nil),          // 14: tidepool.schema.Blob
+	(*Pack)(nil),          // 15: tidepool.schema.Pack
+	(*Extent)(nil),        // 16: tidepool.schema.Extent
+	(*Object)(nil),        // 17: tidepool.schema.Object
+	(*Batch)(nil),         // 18: tidepool.schema.Batch
+	(*Subtree)(nil),       // 19: tidepool.schema.Subtree
+	(*Upload)(nil),        // 20: tidepool.schema.Upload
+	(*Order)(nil),         // 21: tidepool.schema.Order
+	(*Reading)(nil),       // 22: tidepool.schema.Reading
+	(*Set)(nil),           // 23: tidepool.schema.Set
+	(*Settings)(nil),      // 24: tidepool.schema.Settings
+	(*Columns)(nil),       // 25: tidepool.schema.Columns
+	(*Job)(nil),           // 26: tidepool.schema.Job
+	(*Recount)(nil),       // 27: tidepool.schema.Recount
+	(*ArchivePart)(nil),   // 28: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 29: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 30: tidepool.schema.Result
+	(*Failure)(nil),       // 31: tidepool.schema.Failure
+	(*Page)(nil),          // 32: tidepool.schema.Page
+	(*PageBlock)(nil),     // 33: tidepool.schema.PageBlock
+	(*Closing)(nil),       // 34: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 35: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 36: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 37: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	5,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
-	4,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
+	6,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	5,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
 	0,  // 2: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	12, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	11, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	15, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	16, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	16, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	16, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	13, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	12, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	16, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	17, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	17, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	17, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
 	1,  // 9: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	22, // 10: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	20, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	21, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 13: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	27, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	28, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	12, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	24, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	30, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	32, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	33, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	31, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	26, // 22: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	28, // 23: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	16, // 24: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 10: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 11: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	24, // 12: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 13: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	25, // 14: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	21, // 15: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	24, // 16: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 17: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	30, // 18: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	31, // 19: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	13, // 20: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	27, // 21: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	33, // 22: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	35, // 23: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	36, // 24: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	34, // 25: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	29, // 26: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	31, // 27: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	17, // 28: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3864,15 +4196,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[20].OneofWrappers = []any{}
-	file_record_proto_msgTypes[25].OneofWrappers = []any{}
+	file_record_proto_msgTypes[22].OneofWrappers = []any{}
+	file_record_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   32,
+			NumEnums:      4,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
