@@ -12,12 +12,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
-	"github.com/tidepool-compute/tidepool/models/flood/proof"
 )
 
 func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
 	t.Parallel()
-	packed, readErr := os.ReadFile(fmt.Sprintf("../../models/flood/proof/testdata/method-%d.zip.zst", proof.Method))
+	packed, readErr := os.ReadFile("../../models/flood/proof/testdata/method-3.zip.zst")
 	frozen, err := zstd.DecodeTo(nil, packed)
 	if err := errors.Join(readErr, err); err != nil {
 		t.Fatal(err)

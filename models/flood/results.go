@@ -23,6 +23,7 @@ var headlinePeriods = []int{10, 25, 50, 100, 200, 500, 1000}
 // Results is what a study found. Money is in the study's currency.
 type Results struct {
 	Study    *study.Study `json:"-"`
+	Method   int          `json:"method"`
 	Name     string       `json:"name"`
 	Mode     string       `json:"mode"`
 	Currency string       `json:"currency"`
@@ -117,7 +118,7 @@ type Year struct {
 }
 
 func summarise(s *study.Study, plan *Plan) *Results {
-	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
+	r := &Results{Study: s, Method: Method, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
 	r.YearsOverride, r.Cells = s.YearsOverride, plan.Cells
 	years := float64(s.Years)
 	strata := stratify(plan.Scenarios[0].Years.File.Contract.JobSeed(), r.RankedYears)

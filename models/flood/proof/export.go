@@ -50,7 +50,7 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 		return Exported{}, err
 	}
 	defer os.RemoveAll(dir)
-	jobs, e := newSealedJobs(dir, nil), Exported{Method: Method, Jobs: saved.Jobs()}
+	jobs, e := newSealedJobs(dir, nil), Exported{Method: flood.Method, Jobs: saved.Jobs()}
 	defer jobs.close()
 	if err := jobs.download(ctx, e.Jobs, fetch); err != nil {
 		return Exported{}, err
@@ -60,7 +60,7 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	}
 	e.ManyKeys = jobs.checkOneKey(e.Jobs) != nil
 
-	if method, ok := frozenMethodOf(jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
+	if method, ok := frozenMethodOf(saved.Method, jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
 		name, locate := study.Files(studyPath)
 		verdict, err := method.Export(ctx, w, name, locate, resultsDir, dir)
 		if verdict.Link != "" {
@@ -84,14 +84,18 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	return e, pack(w, results, jobs)
 }
 
+func laterMethod(method int) error {
+	return fmt.Errorf("method %d needs a later release of Tidepool: this one knows methods up to %d", method, flood.Method)
+}
+
 func changed(why error) error {
 	return fmt.Errorf("the study or its results have changed since it was run; run it again, then export it (%w)", why)
 }
 
-// frozenMethodOf tells an earlier release's study by its kernel, since results name no method.
-func frozenMethodOf(kernel contract.Hash) (frozen.Method, bool) {
+// frozenMethodOf finds an earlier release's study's method. Results name theirs only from method 4 on. Before that, each had its own kernel.
+func frozenMethodOf(named int, kernel contract.Hash) (frozen.Method, bool) {
 	for _, method := range frozen.Methods {
-		if kernel.String() == method.Kernel {
+		if named == method.Number || named == 0 && kernel.String() == method.Kernel {
 			return method, true
 		}
 	}
@@ -106,7 +110,9 @@ func readResults(dir string) (results *flood.Results, text []byte, err error) {
 	if results = new(flood.Results); err == nil {
 		err = json.Unmarshal(text, results)
 	}
-	if err == nil && len(results.Jobs()) == 0 {
+	if results.Method > flood.Method {
+		err = laterMethod(results.Method)
+	} else if err == nil && len(results.Jobs()) == 0 {
 		err = errors.New("it lists no jobs")
 	}
 	if err != nil {
@@ -143,7 +149,7 @@ type packer struct {
 }
 
 func pack(w io.Writer, results *flood.Results, jobs *sealedJobs) (err error) {
-	p, m := packer{Writer: zip.NewWriter(w)}, manifest{Method: Method, Years: results.YearsOverride}
+	p, m := packer{Writer: zip.NewWriter(w)}, manifest{Method: flood.Method, Years: results.YearsOverride}
 	for _, source := range results.Study.Sources {
 		file := rawFile{Name: source.Name, Part: m.partFor(source.Name)}
 		hash := sha256.New()

@@ -24,12 +24,13 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 var (
-	freeze  = flag.Bool("freeze", false, "write the frozen exports of a method that no release has had")
+	freeze  = flag.Bool("freeze", false, "write the exports of the newest method, as its release is made")
 	onArm64 = flag.Bool("arm64", false, "also rebuild the frozen exports on an emulated arm64")
 )
 
@@ -56,16 +57,30 @@ func unpacked(t *testing.T, path string) exporttest.Entries {
 	return exporttest.Unpack(t, all)
 }
 
+// releasedMethods counts those whose exports are kept. The newest one's are written when it is released, since until then it may change.
+func releasedMethods() int {
+	if _, err := os.Stat(fmt.Sprintf(frozenStudies, flood.Method)); err != nil {
+		return flood.Method - 1
+	}
+	return flood.Method
+}
+
+func TestEveryEarlierMethodIsFrozen(t *testing.T) {
+	if len(frozen.Methods) != flood.Method-1 {
+		t.Errorf("%d methods are frozen before method %d", len(frozen.Methods), flood.Method)
+	}
+}
+
 func TestFrozenExportsVerify(t *testing.T) {
 	t.Parallel()
 	if *freeze {
 		freezeExports(t)
 	}
-	for method := 1; method <= Method; method++ {
+	for method := 1; method <= releasedMethods(); method++ {
 		t.Run(fmt.Sprint("method ", method), func(t *testing.T) {
 			for _, export := range frozenExports(t, method) {
 				if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
-					t.Errorf("%s: %v\nUntil a method is released, -freeze writes its exports again. After that regulators hold files like it, and a change needs a new method.", export.Name, err)
+					t.Errorf("%s: %v\nRegulators hold files like this one, so a change needs a new method.", export.Name, err)
 				}
 			}
 		})
@@ -119,6 +134,7 @@ func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 	for method, export := range map[int][]byte{
 		1: unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip"),
 		2: frozenExports(t, 2).Get("maps.zip"),
+		3: frozenExports(t, 3).Get("coast.zip"),
 	} {
 		parts := exporttest.Unpack(t, export)
 		site := studyAndResultsOf(parts)
@@ -159,7 +175,7 @@ func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
 func TestAnExportWhoseRawFilesChangedPlacesIsRefused(t *testing.T) {
 	t.Parallel()
 	const a, b = "files/10.tif", "files/100.tif"
-	for method := 1; method <= Method; method++ {
+	for method := 1; method <= releasedMethods(); method++ {
 		parts := exporttest.Unpack(t, frozenExports(t, method).Get("maps.zip"))
 		swapped := parts.With(a, parts.Get(b)).With(b, parts.Get(a)).With(manifestPart, []byte(strings.NewReplacer(a, b, b, a).Replace(string(parts.Get(manifestPart)))))
 		if _, err := verify(t, swapped.Pack(t, zip.Store), false); !strings.Contains(fmt.Sprint(err), "which belongs in") {
@@ -213,29 +229,49 @@ func onEarth(t *testing.T, site brook.Site, grids ...string) brook.Site {
 	return site.Append("b.geojson", string(text))
 }
 
-func freezeExports(t *testing.T) {
+// A sample is a small study of one kind.
+type sample struct {
+	name  string
+	site  brook.Site
+	years int64
+}
+
+func samples(t *testing.T) []sample {
 	const scenario = "[[scenario]]\nname = 'stilts'\nraise_floors = 0.5\n"
 	river := onEarth(t, brook.New(), "terrain.asc").Replace("study.toml", "log_mean = 2.2\nlog_sd = 0.25\nlog_skew = -0.3", "peaks = 'peaks.csv'\nsizes = 6")
 	river.Append("peaks.csv", "peak_va,peak_cd\n40000,3\n3500,\n3900,2\n1600,\n7100,\n5600,\n5300,\n12400,\n5400,\n7700,\n4200,\n5900,\n")
-	var all exporttest.Entries
-	for _, frozen := range []struct {
-		name  string
-		site  brook.Site
-		years int64
-	}{
+	return []sample{
 		{"river.zip", river.Append("study.toml", scenario), 0},
 		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002"), 0},
 		{"coast.zip", brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 2").Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
 		{"levees.zip", brook.Leveed(), 100},
 		{"estuary.zip", brook.Estuary(), 100},
-	} {
-		file, err := seal(t, frozen.site, frozen.years).export()
+	}
+}
+
+func TestEachKindOfStudyExportsAndVerifiesByTheNewestMethod(t *testing.T) {
+	t.Parallel()
+	for _, sample := range samples(t) {
+		file, err := seal(t, sample.site, sample.years).export()
+		if err != nil {
+			t.Fatalf("%s: %v", sample.name, err)
+		}
+		if results, err := verify(t, file, false); err != nil || results.Method != flood.Method {
+			t.Errorf("%s: %+v, %v", sample.name, results, err)
+		}
+	}
+}
+
+func freezeExports(t *testing.T) {
+	var all exporttest.Entries
+	for _, sample := range samples(t) {
+		file, err := seal(t, sample.site, sample.years).export()
 		if err != nil {
 			t.Fatal(err)
 		}
-		all = all.With(frozen.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
+		all = all.With(sample.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
 	}
-	pack := exec.Command("zstd", "-19", "--long=27", "-f", "-o", fmt.Sprintf(frozenStudies, Method))
+	pack := exec.Command("zstd", "-19", "--long=27", "-f", "-o", fmt.Sprintf(frozenStudies, flood.Method))
 	pack.Stdin = bytes.NewReader(all.Pack(t, zip.Store))
 	if said, err := pack.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)

@@ -98,7 +98,7 @@ func (s *Study) rebuild(ctx context.Context, a *archive, path string) error {
 		return &LinkError{manifestPart, err}
 	}
 	s.Method = m.Method
-	if s.Method < Method {
+	if s.Method < flood.Method {
 		return s.rebuildByFrozenMethod(ctx, path)
 	}
 	return s.rebuildByThisMethod(ctx, a, m)
@@ -283,8 +283,8 @@ func (a *archive) manifest() (m manifest, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(&m); {
-	case m.Method > Method:
-		return m, fmt.Errorf("method %d needs a later release of Tidepool: this one knows methods up to %d", m.Method, Method)
+	case m.Method > flood.Method:
+		return m, laterMethod(m.Method)
 	case err != nil:
 		return m, err
 	case m.Method < 1 || len(m.Files) == 0 || decoder.More():

@@ -28,11 +28,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// Method is the version of all that turns raw files into inputs, and outputs into
-// figures. An export names its method, and every later release must rebuild it with
-// the same bytes. So a released method is frozen before it changes, in package frozen.
-const Method = 3
-
 // A LinkError says which link of the chain is broken.
 type LinkError struct {
 	Link string // such as "raw file terrain.asc", or "figures in report.html"
@@ -159,7 +154,7 @@ func compare(job *flood.Job, export *bundle.Export) error {
 		return broken("job "+job.Label, "no pool signed it")
 	}
 	if kernel := export.Seal.Submitted; kernel != contract.HashOf(flood.Kernel) {
-		return broken("kernel of job "+job.Label, "%v is not the flood kernel of method %d", kernel, Method)
+		return broken("kernel of job "+job.Label, "%v is not the flood kernel of method %d", kernel, flood.Method)
 	}
 	for _, input := range rebuilt.Inputs {
 		if !slices.Contains(sealed.Inputs, input) {
