@@ -64,6 +64,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
+| | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |

@@ -51,14 +51,16 @@ func saveBackup(ctx context.Context, pool *client.Client, path string) (int64, e
 }
 
 func newRestoreCommand() *cobra.Command {
-	cmd := command("restore FILE|FOLDER", "Rebuild a lost pool from a backup, on one stopped coordinator",
+	cmd := command("restore FILE|FOLDER...", "Rebuild a lost pool from backups or data folders, on one stopped coordinator",
 		"tidepool restore pool.backup --config "+defaultNodeConfig, nil)
-	cmd.Long = "Rebuild a lost pool from a backup, or from the newest surviving data folder.\n" +
+	cmd.Long = "Rebuild a lost pool from backups and surviving data folders. Name all that you have:\n" +
+		"it takes the newest ledger among them, and each file and result from any that has it.\n" +
 		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
-		"Whatever the backup or folder lacks is lost.\n" +
+		"It refuses, and names the jobs, if some of their files or results are in none.\n" +
 		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
 		"To try a backup beside a running pool, first set `drill = true` in the copies' node.toml."
 	replaces := cmd.Flags().Bool("replace-pool", false, "take the pool's place, though node.toml leaves out coordinators that it had")
+	acceptsLoss := cmd.Flags().Bool("accept-loss", false, "go on though the jobs that it names lack files or results")
 	addsOperator := cmd.Flags().Bool("add-operator", false, "add an operator and print its token, if you have none from that time")
 	loadConfig := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -66,23 +68,26 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := node.RestoreOptions{ReplacePool: *replaces}
+		options := node.RestoreOptions{ReplacePool: *replaces, AcceptLoss: *acceptsLoss}
 		answer := map[string]any{"data": config.Data}
 		advice := "Use an operator's config from that time, or restore with --add-operator."
 		if *addsOperator {
 			options.OperatorToken = rand.Text()
 			answer["token"], advice = options.OperatorToken, "Put this in an operator's config: token = '"+options.OperatorToken+"'"
 		}
-		if err := node.Restore(config, args[0], options); err != nil {
+		restored, err := node.Restore(config, args, options)
+		if err != nil {
 			return err
 		}
+		answer["restored"] = restored
+		caveats := strings.Join(slices.Concat(restored.Notes, restored.Losses, []string{""}), "\n")
 		members := slices.Sorted(maps.Keys(config.Coordinators))
 		answer["coordinators"] = members
 		return cli.Printf(cmd, answer,
-			"Restored into %s. Now start %s: the empty ones catch up from %s.\n"+
+			"%sRestored %s into %s. Now start %s: the empty ones catch up from %s.\n"+
 				"Tokens are as they were then: one that was replaced or revoked since works again, and a newer one does not. "+
 				"So repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
-			config.Data, strings.Join(members, ", "), config.Name, advice)
+			caveats, restored.From, config.Data, strings.Join(members, ", "), config.Name, advice)
 	}
 	return cmd
 }

@@ -34,7 +34,8 @@ func TestABackupSaysThatItLacksObjectsAndReplacesNoOther(t *testing.T) {
 	p.operator.refused("has lost", "backup", lacking)
 	p.Stop()
 	must(0, os.RemoveAll(p.Nodes[0].Data))
-	p.operator.run("restore", lacking, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+	p.operator.refused("--accept-loss", "restore", lacking, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+	p.operator.run("restore", lacking, "--accept-loss", "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
 }
 
 // poolWithALaggard has three coordinators, of which the first can store no object while obstacle is there.

@@ -135,7 +135,7 @@ func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing
 	p.Stop()
 
 	must(0, os.RemoveAll(p.Nodes[0].Data))
-	p.operator.run("restore", older, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+	p.operator.run("restore", older, "--accept-loss", "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
 	p = resumePool(t, launch.Options{Dir: p.Dir})
 	pooltest.Eventually(t, "the last job was exported as before", func() bool {
 		got.Reset()

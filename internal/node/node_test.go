@@ -288,9 +288,7 @@ func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
 	for _, c := range coordinators {
 		os.RemoveAll(p.config(c.Name).Data)
 	}
-	if err := p.restore("c1", survivor); err != nil {
-		t.Fatal(err)
-	}
+	must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true}))
 	p.start("c1", "c2")
 	p.awaitReady("c1", "c2", "g1")
 	if _, err := analyst.Status(ctx, job.ID); err != nil {

@@ -21,39 +21,45 @@ import (
 type RestoreOptions struct {
 	// ReplacePool lets the settings leave out coordinators that the pool had.
 	ReplacePool bool
+	// AcceptLoss lets the restore go on without some objects or changes that the pool had.
+	AcceptLoss bool
 	// OperatorToken, if set, is for an operator's account that is added, since the backup's tokens may all be lost.
 	OperatorToken string
 }
 
-// Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
+// Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
 // The other coordinators that its settings list must start empty.
-func Restore(config *Config, from string, options RestoreOptions) error {
+func Restore(config *Config, from []string, options RestoreOptions) (restored backup.Restored, err error) {
 	if config.Drill && options.ReplacePool {
-		return fmt.Errorf("a drill replaces no pool, and %s has `drill = true`", ConfigFile)
+		return restored, fmt.Errorf("a drill replaces no pool, and %s has `drill = true`", ConfigFile)
 	}
 	if config.Coordinator == nil {
-		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
+		return restored, fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
 	member := config.replica(nil)
 	member.RestFolder = objects.FolderName
 	if err := replica.BeginRestore(member); err != nil {
-		return err
+		return restored, err
 	}
 	authority, err := pki.LoadAuthority(config.dir)
 	if err != nil {
-		return err
+		return restored, err
 	}
 	identity, err := config.coordinatorIdentity(authority)
 	if err = cmp.Or(err, config.markDrill()); err != nil {
-		return err
+		return restored, err
 	}
 	config.remember(&member, identity.PoolName(), slog.Default())
 	member.Replaces = options.ReplacePool || config.Drill
-	err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from, options.account())
-	if errors.Is(err, replica.ErrLeavesOut) {
-		return fmt.Errorf("%w: to put it in the pool's place, add --replace-pool. To try the backup beside the pool, set `drill = true` at the top of %s on each of the drill's nodes", err, ConfigFile)
+	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from,
+		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss})
+	if errors.Is(err, backup.ErrNotWhole) {
+		return restored, fmt.Errorf("%w\nName the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
 	}
-	return err
+	if errors.Is(err, replica.ErrLeavesOut) {
+		return restored, fmt.Errorf("%w: to put it in the pool's place, add --replace-pool. To try the backup beside the pool, set `drill = true` at the top of %s on each of the drill's nodes", err, ConfigFile)
+	}
+	return restored, err
 }
 
 func (o RestoreOptions) account() *schema.Account {

@@ -18,11 +18,13 @@ import (
 )
 
 func (p *pool) restore(name, from string) error {
-	return node.Restore(p.config(name), from, node.RestoreOptions{})
+	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{})
+	return err
 }
 
 func (p *pool) replaceWith(name, from string) error {
-	return node.Restore(p.config(name), from, node.RestoreOptions{ReplacePool: true})
+	_, err := node.Restore(p.config(name), []string{from}, node.RestoreOptions{ReplacePool: true})
+	return err
 }
 
 func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
@@ -33,7 +35,7 @@ func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 	p.stop("c1")
 	p.empty("c1")
 	p.token = "a-new-token"
-	p.check(node.Restore(p.config("c1"), backup, node.RestoreOptions{OperatorToken: p.token}))
+	must(node.Restore(p.config("c1"), []string{backup}, node.RestoreOptions{OperatorToken: p.token}))
 	p.start("c1")
 	p.awaitReady("c1", "g1")
 	p.eventually("the new operator has revoked the old one", func() bool {

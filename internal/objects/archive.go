@@ -72,42 +72,38 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []
 	return err
 }
 
-// ReadArchive checks each of an archive's objects, and passes it on. It counts the interim ones that take has no
-// room for, and goes on: each is on only some of a pool's disks, so all of them may not fit one.
-func ReadArchive(r *bufio.Reader, take func(name Name, data []byte, interim bool) error) (leftOut int, err error) {
-	for interim := false; ; {
+// ReadArchive checks each of an archive's objects, and passes it on.
+func ReadArchive(r *bufio.Reader, take func(name Name, data []byte) error) error {
+	for {
 		line, err := r.ReadSlice('\n')
 		switch {
 		case err != nil:
-			return 0, fmt.Errorf("it is cut short: %w", err)
+			return fmt.Errorf("it is cut short: %w", err)
 		case len(line) == 1:
-			return leftOut, nil
+			return nil
 		case string(line) == interimLine:
-			interim = true
 			continue
 		}
 		text, _, _ := strings.Cut(string(line), " ")
 		name, err := ParseName(text)
 		if err != nil || heading(name) != string(line) {
-			return 0, fmt.Errorf("%.120q is not the heading of an object", line)
+			return fmt.Errorf("%.120q is not the heading of an object", line)
 		}
 		// Memory grows with what arrives, not with what the name claims.
 		data, err := io.ReadAll(io.LimitReader(r, int64(name.Size)))
 		if err != nil {
-			return 0, err
+			return err
 		} else if uint64(len(data)) < name.Size {
-			return 0, errors.New("it is cut short")
+			return errors.New("it is cut short")
 		}
 		if err := name.Check(data); err != nil {
-			return 0, err
+			return err
 		}
 		if name == filler {
 			continue
 		}
-		if err := take(name, data, interim); interim && errors.Is(err, ErrFull) {
-			leftOut++
-		} else if err != nil {
-			return 0, err
+		if err := take(name, data); err != nil {
+			return err
 		}
 	}
 }

@@ -3,32 +3,21 @@ package objects
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 )
 
-func TestOnlyInterimObjectsMayBeLeftOutOfAFullDisk(t *testing.T) {
+func TestInterimObjectsComeLastInAnArchive(t *testing.T) {
 	holders := startHolders(t, 1, nil)
 	value, input, other := keepEverywhere(t, holders, []byte("value")), keepEverywhere(t, holders, []byte("input")), keepEverywhere(t, holders, []byte("other"))
 	var archive bytes.Buffer
-	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{value, input, other}, []Name{value, other}, func() bool { return true }); err != nil {
-		t.Fatal(err)
-	}
-	for room := range 4 {
-		var disk []Name
-		leftOut, err := ReadArchive(bufio.NewReader(bytes.NewReader(archive.Bytes())), func(name Name, _ []byte, _ bool) error {
-			if len(disk) == room {
-				return ErrFull
-			}
-			disk = append(disk, name)
-			return nil
-		})
-		if room == 0 && !errors.Is(err, ErrFull) || room > 0 && (err != nil || leftOut != 3-room || !slices.Contains(disk, input)) {
-			t.Errorf("with room for %d it took %v and left out %d: %v", room, disk, leftOut, err)
-		}
+	must(0, holders[0].WriteArchive(t.Context(), &archive, []Name{value, input, other}, []Name{value, other}, func() bool { return true }))
+	var read []Name
+	must(0, ReadArchive(bufio.NewReader(&archive), func(name Name, _ []byte) error { read = append(read, name); return nil }))
+	if !slices.Equal(read, []Name{input, value, other}) {
+		t.Errorf("a restore that runs out of room would have taken them in the order %v", read)
 	}
 }
 
@@ -39,7 +28,7 @@ func TestAnArchiveIsNotSilentOverLostObjects(t *testing.T) {
 	if lines := strings.Count(archive.String(), heading(filler)); lines != len(lost) {
 		t.Errorf("the archive is %q", archive.String())
 	}
-	must(ReadArchive(bufio.NewReader(strings.NewReader(archive.String())), func(name Name, _ []byte, _ bool) error {
+	must(0, ReadArchive(bufio.NewReader(strings.NewReader(archive.String())), func(name Name, _ []byte) error {
 		return fmt.Errorf("a restore is given %v", name)
 	}))
 }
@@ -48,7 +37,7 @@ func FuzzReadArchive(f *testing.F) {
 	name := NameOf(7, []byte("x"))
 	f.Add([]byte(heading(name) + "x" + interimLine + heading(name) + "x\n"))
 	f.Fuzz(func(t *testing.T, archive []byte) {
-		_, _ = ReadArchive(bufio.NewReader(bytes.NewReader(archive)), func(name Name, data []byte, _ bool) error {
+		_ = ReadArchive(bufio.NewReader(bytes.NewReader(archive)), func(name Name, data []byte) error {
 			if err := name.Check(data); err != nil {
 				t.Error(err)
 			}

@@ -217,8 +217,8 @@ func (b *Bucket) FirstUnusedEpoch(ctx context.Context, least int64) (int64, erro
 	return least, nil
 }
 
-// inAnyFolder returns the objects of all epochs.
-func (b *Bucket) inAnyFolder(ctx context.Context) (names []Name, err error) {
+// InAnyFolder returns the objects of all epochs.
+func (b *Bucket) InAnyFolder(ctx context.Context) (names []Name, err error) {
 	folders, err := b.folders(ctx)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func (s *Store) fillBucket(ctx context.Context) {
 		return
 	}
 	names := s.Inventory.allWanted()
-	listed, err := s.Bucket.inAnyFolder(ctx)
+	listed, err := s.Bucket.InAnyFolder(ctx)
 	if s.noteTrouble(listing, err); err != nil {
 		return
 	}

@@ -273,7 +273,7 @@ func TestArchiveRefusesEveryCutAndFlip(t *testing.T) {
 		t.Fatal(err)
 	}
 	read := func(data []byte) (got []Name, err error) {
-		_, err = ReadArchive(bufio.NewReader(bytes.NewReader(data)), func(n Name, _ []byte, _ bool) error { got = append(got, n); return nil })
+		err = ReadArchive(bufio.NewReader(bytes.NewReader(data)), func(n Name, _ []byte) error { got = append(got, n); return nil })
 		return got, err
 	}
 	if got, err := read(archive.Bytes()); err != nil || !slices.Equal(got, names) {

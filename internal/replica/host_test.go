@@ -134,7 +134,7 @@ func TestBackupAndRestore(t *testing.T) {
 	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
 	g.stop(g.members...)
 	first, entry := g.members[1], numbered(1000, 16)
-	if err := Restore(first.cfg, bytes.NewReader(backup.Bytes()), entry); err == nil {
+	if err := restoreFrom(first.cfg, bytes.NewReader(backup.Bytes()), entry); err == nil {
 		t.Fatal("restored over a coordinator's data")
 	}
 	for _, m := range g.members[:2] {
@@ -143,11 +143,11 @@ func TestBackupAndRestore(t *testing.T) {
 	flipped := bytes.Clone(backup.Bytes())
 	flipped[len(flipped)/2] ^= 1
 	for _, bad := range [][]byte{nil, flipped, backup.Bytes()[:backup.Len()-8]} {
-		if err := Restore(first.cfg, bytes.NewReader(bad), entry); err == nil {
+		if err := restoreFrom(first.cfg, bytes.NewReader(bad), entry); err == nil {
 			t.Fatal("restored a bad backup")
 		}
 	}
-	must(t, Restore(first.cfg, &backup, entry))
+	must(t, restoreFrom(first.cfg, &backup, entry))
 	g.acknowledged[1000] = len(entry)
 
 	g.start(first)
@@ -180,11 +180,11 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	for _, m := range g.members {
 		m.cfg.Dir = t.TempDir()
 	}
-	if err := Salvage(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
+	if err := salvageFrom(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
 		t.Errorf("from an empty folder: %v", err)
 	}
 	last.cfg.Replaces = true
-	must(t, Salvage(last.cfg, survivor, numbered(1000, 16)))
+	must(t, salvageFrom(last.cfg, survivor, numbered(1000, 16)))
 	g.acknowledged[1000] = 16
 	g.start(g.members...)
 	g.converge()

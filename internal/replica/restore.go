@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,80 +15,26 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
-// Restore fills the empty folder of one stopped coordinator from a backup. That
-// founds a new group, with a seat for each of cfg.Peers, whose first entries are
-// first: the machine can tell by them. The others start empty, and the group
-// serves once most have caught up.
-func Restore(cfg Config, backup io.Reader, first ...[]byte) error {
+// Restore fills the empty folder of one stopped coordinator. It keeps every entry
+// of the salvage, committed or not. That founds a new group, with a seat for each of
+// cfg.Peers, whose first entries are first: the machine can tell by them. The
+// others start empty, and the group serves once most have caught up.
+func Restore(cfg Config, from Salvage, first ...[]byte) error {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
 		return err
 	}
-	return cfg.restore(backup, first)
-}
-
-// Salvage is [Restore] from the folder of a stopped coordinator, for a group that
-// has lost most of its disks. It keeps every entry there, committed or not.
-func Salvage(cfg Config, survivor string, first ...[]byte) error {
-	cfg, err := cfg.withDefaults()
+	entries, err := from.entries()
 	if err != nil {
 		return err
 	}
-	old := cfg
-	old.Dir = survivor
-	if stores, _ := old.storeNumbers(); len(stores) == 0 || old.restoring() {
-		return fmt.Errorf("%s is not the data folder of a coordinator", survivor)
-	}
-	// Nothing is written there, so a disk that is full or read-only can do without the lock.
-	if lock, err := old.lockDir(); err == nil {
-		defer lock.Close()
-	} else if !slices.ContainsFunc([]error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}, func(e error) bool { return errors.Is(err, e) }) {
-		return err
-	}
-	old.FS = ReadOnlyFS{old.FS}
-	log, found, err := old.openLog()
-	if err = errors.Join(err, found.Damage); err != nil {
-		return err
-	}
-	s, _, err := decodeState(found.State)
-	if err != nil {
-		return err
-	}
-	store, err := openPebble(old, old.storeDir(s.Store), false, func(error) {})
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	at, err := readCheckpoint(store, log)
-	if err != nil {
-		return fmt.Errorf("%s: %w", old.storeDir(s.Store), err)
-	}
-	entries, err := entriesAfter(log, at.Applied.Index)
-	if err != nil {
-		return err
-	}
-
-	backup, sink := io.Pipe()
-	streamed := make(chan error)
-	go func() { streamed <- sink.CloseWithError(writeStream(sink, at, machineReader{store})) }()
-	return errors.Join(cfg.restore(backup, append(entries, first...)), backup.Close(), <-streamed)
-}
-
-// entriesAfter leaves changes of roster empty, so that the other entries keep their indexes.
-func entriesAfter(log *wal.Log, index uint64) ([][]byte, error) {
-	last, _ := log.LastIndex()
-	entries, err := log.Entries(index+1, last+1, math.MaxUint64)
-	data := make([][]byte, len(entries))
-	for i, e := range entries {
-		if e.GetType() == pb.EntryNormal {
-			data[i] = e.GetData()
-		}
-	}
-	return data, err
+	return from.Store.withRecords(func(chunks *chunkReader) error {
+		return cfg.restore(from.Store.at, chunks, append(entries, first...))
+	})
 }
 
 // BeginRestore marks an empty folder, so that no coordinator starts on it until a restore has succeeded.
-// Call it before anything that may fail, such as opening the backup. [Restore] and [Salvage] do so too.
+// Call it before anything that may fail, such as opening the backup. [Restore] does so too.
 func BeginRestore(cfg Config) error {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
@@ -135,16 +78,12 @@ func (c Config) hasRest() bool {
 	return c.RestFolder != "" && len(files) > 0
 }
 
-func (c Config) restore(backup io.Reader, entries [][]byte) error {
+func (c Config) restore(at checkpoint, chunks *chunkReader, entries [][]byte) error {
 	lock, err := c.beginRestore()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	chunks, at, err := openStream(backup)
-	if err != nil {
-		return fmt.Errorf("cannot read the backup: %w", err)
-	}
 	log, _, err := c.openLog()
 	if err != nil {
 		return err
@@ -164,11 +103,8 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err = c.restoreStore(s.Store, at, chunks); err == nil && c.RestoreRest != nil {
-		err = c.RestoreRest()
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), c.clearUnfinishedRestore())
+	if err := c.restoreStore(s.Store, at, chunks, entries); err != nil {
+		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {
 		return err
@@ -274,10 +210,13 @@ func (c Config) restoredRoster(from checkpoint, id uint64) (Roster, error) {
 	return roster, nil
 }
 
-func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader) error {
+func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader, entries [][]byte) error {
 	store, err := openPebble(c, c.storeDir(number), true, func(error) {})
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.fillStore(store, at, c.copyOf(chunks)), store.Close())
+	if err = c.fillStore(store, at, c.copyOf(chunks)); err == nil && c.RestoreRest != nil {
+		err = c.RestoreRest(machineReader{store}, at.Applied.Index, entries)
+	}
+	return errors.Join(err, store.Close())
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"strings"
 	"sync"
 	"syscall"
@@ -12,6 +13,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+func restoreFrom(cfg Config, backup io.Reader, first ...[]byte) error {
+	source, err := OpenBackup("backup", backup)
+	if err != nil {
+		return err
+	}
+	return Restore(cfg, Salvage{Store: source, Log: source}, first...)
+}
+
+func salvageFrom(cfg Config, folder string, first ...[]byte) error {
+	source, err := OpenSurvivor(cfg, folder)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	newest, err := Newest(source)
+	if err != nil {
+		return err
+	}
+	return Restore(cfg, newest, first...)
+}
+
 func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 	g := startGroup(t, 1)
 	m := g.members[0]
@@ -20,7 +42,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 	g.stop(m)
 	restore := func(fs vfs.FS) error {
 		m.cfg.FS, m.cfg.Dir = fs, "/data"
-		return Restore(m.cfg, bytes.NewReader(backup.Bytes()), numbered(1000, 16))
+		return restoreFrom(m.cfg, bytes.NewReader(backup.Bytes()), numbered(1000, 16))
 	}
 	g.acknowledged[1000] = 16
 
@@ -35,7 +57,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 		return nil
 	}))))
 
-	if m.cfg.FS = vfs.NewMem(); Restore(m.cfg, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), nil) == nil || !m.cfg.restoring() {
+	if m.cfg.FS = vfs.NewMem(); restoreFrom(m.cfg, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), nil) == nil || !m.cfg.restoring() {
 		t.Error("a restore that failed has left no mark")
 	}
 
@@ -72,7 +94,7 @@ func TestSalvageFromADiskThatHasBecomeReadOnly(t *testing.T) {
 		}
 		return nil
 	}))
-	must(t, Salvage(m.cfg, survivor))
+	must(t, salvageFrom(m.cfg, survivor))
 	m.cfg.FS = disk
 	g.start(m)
 	g.converge()

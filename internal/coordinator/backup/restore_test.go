@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -19,14 +20,15 @@ func (crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestARestoreLeavesTheOthersRoomToCopyIt(t *testing.T) {
-	config, data := coordinator.Config{Replica: replica.Config{FS: crampedDisk{vfs.Default}, Dir: t.TempDir()}}, []byte("depths")
-	err := restoreObjects(t.Context(), config, func(take takeObject) error {
-		if err := take(objects.NameOf(1, data), data, true); !errors.Is(err, objects.ErrFull) {
-			t.Errorf("an unfinished job's value got %v", err)
-		}
-		return take(objects.NameOf(2, data), data, false)
-	})
+	data := []byte("depths")
+	value, input := objects.NameOf(1, data), objects.NameOf(2, data)
+	in, err := newIntake(coordinator.Config{Replica: replica.Config{FS: crampedDisk{vfs.Default}, Dir: t.TempDir()}}, ledger.New(ledger.DefaultRules()))
 	if err != nil {
-		t.Error(err)
+		t.Fatal(err)
+	}
+	in.interim[ledger.ObjectName(value)], in.lasting[ledger.ObjectName(input)] = true, true
+	err = errors.Join(in.take(t.Context(), value, data), in.take(t.Context(), input, data))
+	if stored, _ := in.folder.List(t.Context()); err != nil || len(stored) != 1 || stored[0] != input {
+		t.Errorf("it has stored %v: %v", stored, err)
 	}
 }

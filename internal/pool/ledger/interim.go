@@ -4,14 +4,8 @@ package ledger
 func (l *Ledger) InterimObjects() (interim []ObjectName) {
 	references := map[ObjectName]int{}
 	for _, j := range l.OpenJobs() {
-		for name, count := range j.values {
+		for name, count := range l.valueObjectsOf(j) {
 			references[name] += count
-		}
-		for _, s := range j.subtrees {
-			references[NameOf(s.Object)]++
-		}
-		for _, batch := range l.batches[j.ValueSerial()] {
-			references[NameOf(batch.Object)]++
 		}
 	}
 	for name, count := range references {
