@@ -33,8 +33,6 @@ type Client struct {
 	gatewayPin, coordinatorPin *pki.Follower
 	// gateway is the index of the gateway to try first.
 	gateway atomic.Int64
-	// remembersSince is set once the pool has sent [OnceHeader].
-	remembersSince atomic.Pointer[time.Time]
 
 	receipts receipts
 }

@@ -187,28 +187,16 @@ func TestAChangeThatIsNotSafeToRepeatIsNotRepeated(t *testing.T) {
 	}
 }
 
-func TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart(t *testing.T) {
+func TestASettingIsSentAgainWithItsID(t *testing.T) {
 	t.Parallel()
-	for age, remembers := range map[string]bool{"": true, "3600000": true, "0": false, "never": false} {
-		ids := make(chan string, 100)
-		changes := inTurn(lostLeader, running)
-		config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodPatch {
-				ids <- r.Header.Get(client.RequestHeader)
-				changes(w, r)
-			} else if age != "never" {
-				w.Header().Set(client.OnceHeader, "yes")
-				w.Header().Set(client.OnceAgeHeader, age)
-			}
-		})
-		_, err := must(client.New(config)).Change(t.Context(), "1", client.Change{Share: []string{"bob"}})
-		first := <-ids
-		if remembers && (err != nil || first == "" || <-ids != first) {
-			t.Errorf("the change was not repeated with its id: %v", err)
-		}
-		if !remembers && (len(ids) > 0 || !errors.As(err, new(*client.UnknownOutcomeError))) {
-			t.Errorf("an older pool was asked %d times more, and the caller was told: %v", len(ids), err)
-		}
+	ids, changes := make(chan string, 100), inTurn(lostLeader, running)
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		ids <- r.Header.Get(client.RequestHeader)
+		changes(w, r)
+	})
+	_, err := must(client.New(config)).Change(t.Context(), "1", client.Change{Share: []string{"bob"}})
+	if first := <-ids; err != nil || first == "" || <-ids != first {
+		t.Errorf("the change was not repeated with its id: %v", err)
 	}
 }
 
@@ -217,13 +205,7 @@ func TestARefusalAfterALostAnswerIsJudgedWithCare(t *testing.T) {
 	after := func(status int) *client.Client {
 		return must(client.New(gateways(t, inTurn(lostLeader, answer(status, client.Error{Message: "refused"})))))
 	}
-	if err := after(http.StatusNotFound).Delete(t.Context(), "1"); err != nil {
-		t.Errorf("the job is gone, but got %v", err)
-	}
-	findsNothing := func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(client.OnceHeader, "yes")
-		answer(http.StatusNotFound, client.Error{Message: "no such job"})(w, r)
-	}
+	findsNothing := answer(http.StatusNotFound, client.Error{Message: "no such job"})
 	if must(client.New(gateways(t, inTurn(lostLeader, findsNothing)))).Delete(t.Context(), "1") == nil {
 		t.Error("a job that never existed was deleted")
 	}
@@ -319,14 +301,5 @@ func TestADownloadThatIsCutShortFails(t *testing.T) {
 	var file bytes.Buffer
 	if err := must(client.New(gateways(t, inTurn(running, cut)))).Export(t.Context(), "1", &file); err == nil || file.Len() > 100_000 {
 		t.Fatalf("got %d bytes and %v", file.Len(), err)
-	}
-}
-
-func TestAPrivateReportIsNotSentWhereAnOlderLeaderTakesTheSharedOne(t *testing.T) {
-	t.Parallel()
-	older := http.NewServeMux()
-	older.Handle("PUT "+client.Prefix+"/jobs/1/report", running)
-	if _, err := must(client.New(gateways(t, older.ServeHTTP))).AttachPrivateReport(t.Context(), "1", []byte("secret")); err == nil {
-		t.Error("it was stored as the shared report")
 	}
 }

@@ -68,5 +68,5 @@ func (c *Client) Invitations(ctx context.Context) (InvitationList, error) {
 
 // RevokeInvitation stops more machines from joining. Those that have joined stay.
 func (c *Client) RevokeInvitation(ctx context.Context, id string) (Invitation, error) {
-	return call[Invitation](ctx, c, request{method: http.MethodDelete, path: "/invitations" + segment(id), lasting: true})
+	return call[Invitation](ctx, c, request{method: http.MethodDelete, path: "/invitations" + segment(id)})
 }

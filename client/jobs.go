@@ -98,23 +98,23 @@ func (c *Client) Change(ctx context.Context, id string, change Change) (Job, err
 
 // Cancel stops a job for good.
 func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
-	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel", lasting: true})
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel"})
 }
 
 // Stop cancels a job, and returns a new one of only its first shards, which takes over their
 // work. That has the result of the shorter job submitted whole. A retry returns the same job.
 func (c *Client) Stop(ctx context.Context, id string, stop Stop) (Job, error) {
-	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/stop", body: stop, lasting: true})
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/stop", body: stop})
 }
 
 // Seal raises a screening job to standard assurance, and buys only the missing votes.
 func (c *Client) Seal(ctx context.Context, id string) (Job, error) {
-	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/seal", lasting: true})
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/seal"})
 }
 
 // Delete removes a job that has ended, with its result.
 func (c *Client) Delete(ctx context.Context, id string) error {
-	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id), removes: true, lasting: true})
+	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id)})
 }
 
 // Export writes the one file from which anyone can replay a sealed job. After

@@ -124,7 +124,7 @@ func (c *Client) NewEpoch(ctx context.Context) (Pool, error) {
 
 // AddCoordinator admits a coordinator, which votes once it has caught up.
 func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, lasting: true, lively: true})
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, lively: true})
 }
 
 // RemoveCoordinator takes a coordinator out of the group. It is refused until most of the rest hold every object.
@@ -146,7 +146,7 @@ func (c *Client) removeCoordinator(ctx context.Context, name string, acceptLoss 
 	}
 	existed := slices.ContainsFunc(before.Coordinators, func(member Coordinator) bool { return member.Name == name })
 	path := "/coordinators" + segment(name) + query("accept_loss", acceptLoss)
-	if err := c.do(ctx, request{method: http.MethodDelete, path: path, removes: existed, existed: existed, lasting: true, lively: true}); err != nil {
+	if err := c.do(ctx, request{method: http.MethodDelete, path: path, removes: existed, lively: true}); err != nil {
 		return Pool{}, err
 	}
 	return c.Pool(ctx)
@@ -180,12 +180,12 @@ func (c *Client) ReplaceCoordinator(ctx context.Context, old string, coordinator
 
 // Drain returns once a coordinator does not lead, so that stopping it costs no fail-over.
 func (c *Client) Drain(ctx context.Context, name string) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators" + segment(name) + "/drain", lasting: true})
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators" + segment(name) + "/drain"})
 }
 
 // RevokeGateway shuts a gateway out for good. It must be asked through another gateway.
 func (c *Client) RevokeGateway(ctx context.Context, name string) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/gateways" + segment(name), lasting: true})
+	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/gateways" + segment(name)})
 }
 
 // AuditLog returns the last limit entries.
@@ -216,5 +216,5 @@ func (c *Client) Loads(ctx context.Context) (LoadList, error) {
 
 // CancelAny stops any analyst's job for good, and lists those that are left. It is for operators.
 func (c *Client) CancelAny(ctx context.Context, id string) (LoadList, error) {
-	return call[LoadList](ctx, c, request{method: http.MethodPost, path: "/pool" + jobPath(id) + "/cancel", lasting: true})
+	return call[LoadList](ctx, c, request{method: http.MethodPost, path: "/pool" + jobPath(id) + "/cancel"})
 }

@@ -34,13 +34,8 @@ const ResumeHeader = "Tidepool-Resume"
 // one takes effect, and none after another has had its answer.
 const RequestHeader = "Tidepool-Request"
 
-// OnceHeader is in the answers of a pool that heeds [RequestHeader].
+// OnceHeader is in the answers of a pool, to say that it heeds [RequestHeader].
 const OnceHeader = "Tidepool-Once"
-
-// OnceAgeHeader comes with it if the pool has been upgraded to that, and says how many milliseconds ago.
-const OnceAgeHeader = "Tidepool-Once-Age"
-
-var errCannotRepeat = errors.New("the pool cannot safely be asked twice until its coordinators are upgraded")
 
 var errSilent = errors.New("no answer in time")
 
@@ -63,11 +58,8 @@ type request struct {
 	lively bool
 	// once marks a request that must not be repeated if it may have had its effect.
 	once bool
-	// lasting marks a change that may be repeated even if the pool ignores its id, since a late copy undoes no setting.
-	lasting bool
-	// removes marks a request whose repeat finds nothing, if the first had its effect and the pool did not keep its id.
-	// existed marks one that is known to have had something to remove.
-	removes, existed bool
+	// removes marks a request that had something to remove, and whose repeat finds nothing if the pool did not keep its id.
+	removes bool
 	// openedLate, if set, hears of a connection that has opened after its attempt was given up.
 	openedLate *atomic.Pointer[func(gateway string)]
 }
@@ -91,13 +83,6 @@ type outcome struct {
 
 // attempt sends the effort's request to one gateway.
 func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
-	if e.uncertain && e.id != "" && !e.lasting && !c.remembers(e) {
-		if got := c.askLeader(ctx, gateway, e.silence()); !got.final {
-			return got
-		} else if !c.remembers(e) {
-			return outcome{err: e.giveUp(fmt.Errorf("%w, and %w", e.failure, errCannotRepeat)), final: true}
-		}
-	}
 	if e.lively {
 		return c.exchange(ctx, gateway, e.request, livelySilence)
 	}
@@ -116,23 +101,6 @@ func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome
 	}
 	// It may fill a slow link, and no question beside it would then be answered in time.
 	return c.exchange(ctx, gateway, e.request, bulkSilence)
-}
-
-func (c *Client) noteRemembering(header http.Header) {
-	if header.Get(OnceHeader) == "" {
-		return
-	}
-	var since time.Time
-	if age, err := time.ParseDuration(header.Get(OnceAgeHeader) + "ms"); err == nil {
-		since = time.Now().Add(-age)
-	}
-	c.remembersSince.Store(&since)
-}
-
-// remembers reports whether the pool has heeded ids since before the effort's first try.
-func (c *Client) remembers(e *effort) bool {
-	since := c.remembersSince.Load()
-	return since != nil && since.Before(e.began)
 }
 
 // askLeader makes the cheapest request that needs a gateway to reach the leader.
@@ -197,7 +165,6 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	}
 	defer response.Body.Close()
 	c.receipts.keep(lastChange, keptReceipt{text: response.Header.Get(ReceiptHeader)})
-	c.noteRemembering(response.Header)
 	body := &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return refusal(response.StatusCode, body)

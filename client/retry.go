@@ -52,7 +52,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return c.do(ctx, r) // no earlier try has had or can have an effect
 		}
 		if got.final {
-			return e.settle(got.err, c.remembers(&e))
+			return e.settle(got.err)
 		}
 		e.record(c.config.Gateways[gateway], got)
 		if got.busy { // the leader said so, and another gateway may be frozen
@@ -146,12 +146,12 @@ func (e *effort) giveUp(err error) error {
 }
 
 // settle judges a final answer by the attempts before it.
-func (e *effort) settle(err error, remembered bool) error {
+func (e *effort) settle(err error) error {
 	refused, ok := errors.AsType[*Error](err)
 	switch {
 	case !ok || !e.uncertain:
 		return err
-	case e.removes && (e.existed || !remembered) && refused.Status == http.StatusNotFound:
+	case e.removes && refused.Status == http.StatusNotFound:
 		return nil
 	case !refused.Decides():
 		return e.giveUp(err) // it says nothing of the earlier attempts

@@ -116,7 +116,6 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
-	// These are no fields of the body, since an older leader would refuse that.
 	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes)
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
@@ -142,7 +141,7 @@ func (c *Client) Extend(ctx context.Context, id string, extension Extension) (Jo
 }
 
 func (c *Client) create(ctx context.Context, path string, body any, key string) (Job, error) {
-	job, err := c.job(ctx, request{method: http.MethodPost, path: path, body: body, lasting: true})
+	job, err := c.job(ctx, request{method: http.MethodPost, path: path, body: body})
 	if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
 		unknown.Key = key
 	}

@@ -37,9 +37,8 @@ type call struct {
 	// end cancels the request's context, with a refusal as its cause.
 	end         context.CancelCauseFunc
 	credentials credentials
-	// account is a copy, set once the request has passed the gate. remembered says that the pool's rules then knew of requests.
-	account    *schema.Account
-	remembered bool
+	// account is a copy, set once the request has passed the gate.
+	account *schema.Account
 	// sharedJob is the other analyst's job that it reads, if any.
 	sharedJob atomic.Uint64
 	// bodyHash is set once a JSON body has been read.

@@ -179,12 +179,7 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	}
 	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
 	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
-		if l.RulesVersion() >= 3 {
-			request.Searched = d.SearchedThrough(job.id)
-		}
-		if l.RulesVersion() >= 4 {
-			request.Slots = uint32(d.Slots(job.id))
-		}
+		request.Searched, request.Slots = d.SearchedThrough(job.id), uint32(d.Slots(job.id))
 		if stop.Shards > 0 {
 			return nil
 		}

@@ -66,7 +66,7 @@ func (s *server) admit(c *call) error {
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		halted, epoch = l.Pool().Halted, l.Pool().Epoch
-		account, c.remembered = c.credentials.account(l).CloneVT(), l.RemembersRequests()
+		account = c.credentials.account(l).CloneVT()
 		return nil
 	})
 	// Receipts come first: a rollback may have taken their holder's account too.
@@ -89,12 +89,7 @@ func (s *server) admit(c *call) error {
 		s.limits.know(tokenHash)
 	}
 	c.account = account
-	if c.remembered {
-		c.response.Header().Set(client.OnceHeader, "yes")
-		if since := s.node.RemembersSince(); since != nil {
-			c.response.Header().Set(client.OnceAgeHeader, fmt.Sprint(time.Since(*since).Milliseconds()))
-		}
-	}
+	c.response.Header().Set(client.OnceHeader, "yes")
 	if c.rights&operators == 0 && s.node.Replica().Doubted() {
 		return errDoubted
 	}

@@ -27,7 +27,7 @@ func (s *server) keepNotingGateways(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
 		heard := s.heardGateways()
 		unknown, _ := read(s, func(l *ledger.Ledger) ([]string, error) {
-			return slices.DeleteFunc(heard, func(name string) bool { return l.RulesVersion() < 4 || slices.Contains(l.Pool().Gateways, name) }), nil
+			return slices.DeleteFunc(heard, func(name string) bool { return slices.Contains(l.Pool().Gateways, name) }), nil
 		})
 		for _, name := range unknown {
 			_, _ = s.node.Do(ctx, &schema.Command{Op: &schema.Command_NoteGateway{NoteGateway: name}}) // or in the next round

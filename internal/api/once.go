@@ -45,9 +45,6 @@ func (c *call) reportLength() int64 {
 
 // origin returns what has the ledger refuse a command if the caller's token has been revoked by then.
 func (c *call) origin(request []byte) *schema.Origin {
-	if !c.remembered {
-		return nil
-	}
 	return &schema.Origin{TokenHash: c.account.TokenHash, Request: request}
 }
 

@@ -35,7 +35,6 @@ func (s *server) putReport(c *call, job snapshot) (any, error) {
 		return nil, err
 	}
 	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
-	// The path is the safer of the two, since a leader of 0.3.0 refuses it, and ignores the parameter.
 	if strings.HasSuffix(c.Pattern, "/private-report") || c.parameter("private") == "true" {
 		configure.Settings, configure.Fields = &schema.Settings{PrivateReport: blob.Hash[:]}, []string{"private_report"}
 	}

@@ -115,9 +115,6 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
 	submit, err := read(s, func(l *ledger.Ledger) (_ *schema.Submit, err error) {
-		if l.RulesVersion() < 4 {
-			order.ConcatBytes = 0
-		}
 		release, err = s.letIn(l, terms, order)
 		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, err
 	})
@@ -133,7 +130,7 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 // lostPacks returns those that a submission may replace. An extension's packs are its base's, and may be lost too.
 func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
 	const most = 100_000 // which fit in a log entry
-	if l.RulesVersion() < 3 || order.Extends != 0 || s.node.Objects().Inventory.Counts().Lost == 0 {
+	if order.Extends != 0 || s.node.Objects().Inventory.Counts().Lost == 0 {
 		return nil
 	}
 	lost := l.LostPacks(s.files.IsLost)

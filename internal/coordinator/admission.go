@@ -66,8 +66,6 @@ func (t *sessionTable) seeOff(s *session, w *ledger.Worker) {
 		t.refuse(s, wire.Refusal_REASON_LEFT, left)
 	case !farewell.IsFrom(w.PublicKey()):
 		t.refuse(s, wire.Refusal_REASON_UNPROVEN, "the farewell is not the worker's")
-	case t.ledger.RulesVersion() < 4:
-		t.refuse(s, wire.Refusal_REASON_NOT_INVITED, "some of the pool's coordinators are too old to store a farewell")
 	default:
 		leave := &schema.Leave{Worker: uint32(w.ID()), UnixNanos: farewell.UnixNanos}
 		t.proposeFor(s, &schema.Command{Op: &schema.Command_Leave{Leave: leave}}, func(*ledger.Worker) { t.refuse(s, wire.Refusal_REASON_LEFT, left) })

@@ -58,7 +58,7 @@ type batches struct {
 // batchValue reports whether it has taken the vote, to cast it later.
 func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
 	j, all := r.ledger.Job(vote.Job), &r.batches
-	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes || !r.witnessed() {
+	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes {
 		return false
 	}
 	if s := r.sealerOf[vote.Job]; s != nil && s.room >= scarce {

@@ -124,6 +124,9 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		}
 		var chores []*Chore
 		c.locked(func() {
+			if err := c.core.checkPeers(); err != nil {
+				group.Go(func() error { return err })
+			}
 			c.core.Tick()
 			chores = c.core.Chores()
 			inTick := time.Since(c.mu.since)

@@ -94,8 +94,6 @@ type Core struct {
 
 	// halted is the ledger's, for any goroutine to read.
 	halted atomic.Bool
-	// remembersSince is when it applied the entry that has the ledger keep requests' keys, if it has.
-	remembersSince atomic.Pointer[time.Time]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -176,11 +174,7 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
 	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
-	forgetful := c.ledger.Founded() && !c.ledger.RemembersRequests()
 	outcome := c.ledger.Apply(index, command, store)
-	if forgetful && c.ledger.RemembersRequests() {
-		c.remembersSince.Store(new(c.config.Date()))
-	}
 	if err := c.ledger.Err(); err != nil {
 		return replica.NotUnderstood{Reason: err}
 	}
@@ -246,6 +240,9 @@ func (c *Core) endReign() {
 }
 
 func (c *Core) beginReign() {
+	if c.ledger.RulesVersion() < schema.OldestVersion {
+		return // until they are raised
+	}
 	// A gateway reports its agents once in a term, so a second reign in one needs new links.
 	for c.lastTerm == c.log.Status().Term && len(c.links) > 0 {
 		c.CloseLink(c.links[0])
@@ -254,7 +251,7 @@ func (c *Core) beginReign() {
 	c.lastTerm = c.reign.term
 	c.members, c.presumed = memberAddresses(c.log.Status()), c.log.Status().Presumed
 	// Before any machine joins, since a later state may have given out the next ids.
-	if c.log.Status().FromCopies && c.ledger.RulesVersion() >= 4 && !c.ledger.Pool().ForgotWorkers {
+	if c.log.Status().FromCopies && !c.ledger.Pool().ForgotWorkers {
 		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
 	}
 	c.announceLeadership()

@@ -13,8 +13,7 @@ import (
 
 // An entry of the log is a [schema.Command] in protobuf. One that starts a version
 // of the rules after the first has a zero byte before it, which is no protobuf.
-// Release 0.2.0 would skip a command that it does not know, and go on with a state
-// of its own. On this it stops.
+// Stored logs have it, and release 0.2.0 stops on it, where it would skip a command that it does not know.
 var startsVersion = []byte{0}
 
 func versionStartedBy(command *schema.Command) uint32 {

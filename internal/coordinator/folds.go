@@ -63,9 +63,7 @@ func (r *sealing) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.A
 		if made.Err() == nil {
 			page := j.PageOf(plans[i].Span.Start).Number()
 			fold := &schema.Fold{Page: uint32(page), Version: plans[i].Version, Value: r.proposeParts(j.ID(), j.KeptKey(page), made.Value)}
-			if r.witnessed() {
-				fold.Hash, fold.Witness = made.Hash[:], made.Witness
-			}
+			fold.Hash, fold.Witness = made.Hash[:], made.Witness
 			entry.Pages, bytes = append(entry.Pages, fold), bytes+len(fold.Value.Data)
 		}
 		if len(entry.Pages) > 0 && (bytes >= ledger.PartBytes || i == len(agreed)-1) {
@@ -113,9 +111,7 @@ func (r *sealing) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan,
 		}
 		merge := &schema.Merge{Subtree: subtreeOf(plans[i].Span), LoggedBytes: made.LoggedBytes}
 		merge.Subtree.Object = made.Object
-		if r.witnessed() {
-			merge.Subtree.Hash, merge.Witness = made.Hash[:], made.Witness
-		}
+		merge.Subtree.Hash, merge.Witness = made.Hash[:], made.Witness
 		merges.Merges = append(merges.Merges, merge)
 	}
 	if len(merges.Merges) == 0 {

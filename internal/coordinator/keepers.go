@@ -112,13 +112,13 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 	for _, m := range status.Members {
 		if m.Voter && m.Name != status.Name {
 			voters++
-			if m.Reachable && m.Version >= ledger.WitnessVersion {
+			if m.Reachable {
 				names = append(names, m.Name)
 			}
 		}
 	}
 	// Small values are best read where they are.
-	if r.witnessed() && task.Product.MayPut() && !slices.ContainsFunc(task.Plans, keeper.Plan.HasSmallValues) {
+	if task.Product.MayPut() && !slices.ContainsFunc(task.Plans, keeper.Plan.HasSmallValues) {
 		names = append(names, slices.Sorted(maps.Keys(r.added.up(r.config.Date())))...)
 	}
 	k.turn++
@@ -132,8 +132,7 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 	slices.SortStableFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(max(k.shunnedUntil[a], now), max(k.shunnedUntil[b], now)), cmp.Compare(load(a), load(b)))
 	})
-	// During an upgrade, the others may not know tasks yet.
-	panel := keeper.Panel{Names: names, Twice: voters == 1 || !r.witnessed()}
+	panel := keeper.Panel{Names: names, Twice: voters == 1}
 	if r.rooms.InBucket {
 		panel.Writer = status.Name // it alone keeps track of what the bucket holds
 	}
@@ -144,7 +143,7 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 // all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
 func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
-	if !r.witnessed() || len(status.Members) == 0 {
+	if len(status.Members) == 0 {
 		return ""
 	}
 	if down := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Voter && !m.Reachable }); down >= 0 {
@@ -154,9 +153,6 @@ func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	}
 	return status.Members[r.keepers.turn%len(status.Members)].Name
 }
-
-// witnessed reports whether the rules in force know keepers' words.
-func (t *tenure) witnessed() bool { return t.ledger.RulesVersion() >= ledger.WitnessVersion }
 
 func (r *keeperPool) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
 	for _, name := range verdict.Silent {
@@ -195,10 +191,8 @@ func (r *keeperPool) blame(name string, j *ledger.Job, fault error) {
 	}
 	k.nextFault[name] = now + faultInterval
 	r.config.Logger.Error("a server got a value wrong, and was overruled: check its memory", "server", name, "job", ledger.JobName(j.ID()), "error", fault)
-	if r.witnessed() {
-		noted := &schema.KeeperFault{Keeper: name, What: fmt.Sprintf("in job %s, %v", ledger.JobName(j.ID()), fault)}
-		r.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_KeeperFault{KeeperFault: noted}}, nil)
-	}
+	noted := &schema.KeeperFault{Keeper: name, What: fmt.Sprintf("in job %s, %v", ledger.JobName(j.ID()), fault)}
+	r.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_KeeperFault{KeeperFault: noted}}, nil)
 }
 
 // proposeAgreed is [Core.Propose] for what keepers have made. If the ledger finds that it has changed since, it has changed here.

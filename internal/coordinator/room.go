@@ -177,8 +177,6 @@ func (r *sealing) hindrance(s *sealer) string {
 	case r.rooms.due == 0: // the disks have not been looked at
 	case r.rooms.Full:
 		return "the coordinators' disks are full: it goes on once an operator has made room, or jobs are deleted"
-	case r.awaitsUpgrade(j):
-		return "it is sealed once an operator has finished upgrading the coordinators, so that two of them can check its sums"
 	case r.config.Uptime() < s.orphanedUntil:
 		return fmt.Sprintf("the pool has lost outputs of job %s, which it extends: cancel it and submit all its shards as a new job, or ask an operator to restore a backup",
 			ledger.JobName(j.Order().Extends))

@@ -55,7 +55,8 @@ type sealer struct {
 	overflow   *overflow
 	// rootBytes bounds its value, during a step that adds all of that up.
 	rootBytes int
-	vetting   vetting
+	// witnessed says that all its sums have their hashes in the ledger.
+	witnessed bool
 
 	// The job runs only blocks that start before runsTo.
 	room   room
@@ -120,11 +121,8 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
-	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes || r.awaitsUpgrade(j)):
+	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
 	case complete:
-		if chore := r.vettingChore(s, version); chore != nil {
-			return []*Chore{chore}
-		}
 		return []*Chore{r.finishingChore(s, version)}
 	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes:
 		return r.trialChores(s, now)
@@ -186,14 +184,12 @@ func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed 
 		case r.inherits(j, piece):
 			s.orphanedUntil = now + orphanedFor
 		case piece.Object != nil && !r.ledger.Holds(ledger.NameOf(piece.Object)): // it has been dropped meanwhile
-		case piece.Object != nil || r.witnessed():
+		default:
 			damage = err
 			lost = append(lost, nameOfLost(piece))
 			for _, after := range made.AlsoLost {
 				lost = append(lost, nameOfLost(plans[i].Pieces[made.Piece+after]))
 			}
-		default:
-			trouble = err
 		}
 		s.retryAt = now + storeRetry
 	}
@@ -249,7 +245,7 @@ func (r *sealing) trialChores(s *sealer, now time.Duration) []*Chore {
 
 func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 	j, key := s.job, r.config.SigningKey
-	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: s.vettedPieces()}}, func(agreed []keeper.Agreed) {
+	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: j.KeptPieces()}}, func(agreed []keeper.Agreed) {
 		made := agreed[0]
 		if made.Err() != nil {
 			return
@@ -258,9 +254,7 @@ func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 		if made.SealText != nil {
 			finish.Result.Hash, finish.Result.Seal = made.Result[:], slices.Concat(made.SealText, ed25519.Sign(key, made.SealText))
 		}
-		if r.witnessed() {
-			finish.Witness, finish.PoolKey = made.Witness, key.Public().(ed25519.PublicKey)
-		}
+		finish.Witness, finish.PoolKey = made.Witness, key.Public().(ed25519.PublicKey)
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Finish{Finish: finish}})
 	})
 	if !j.Screening() {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -10,12 +9,27 @@ import (
 )
 
 // supportedRules returns the newest version of the rules that every coordinator is known to support.
+// One that is down may be lost for good, and only a leader can remove it, so it cannot hold the rules below the oldest.
 func (c *Core) supportedRules() uint32 {
-	status, version := c.log.Status(), uint32(schema.Version)
-	for version > schema.OldestVersion && !status.AllSupport(version) {
-		version--
+	if c.log.Status().AllSupport(schema.Version) {
+		return schema.Version
 	}
-	return version
+	return schema.OldestVersion
+}
+
+// checkPeers refuses to take part in a pool that coordinators of a release before 0.5.0 still run.
+// Once the rules have been raised, it is they who stop, at the entry that raises them.
+func (c *Core) checkPeers() error {
+	if c.ledger.RulesVersion() >= schema.OldestVersion {
+		return nil
+	}
+	for _, m := range c.log.Status().Members {
+		if m.Version != 0 && m.Version < schema.OldestVersion {
+			return fmt.Errorf("coordinator %s runs a release before 0.5.0, which cannot run beside this one: "+
+				"stop every coordinator, gateway and keeper, and start them all with this release", m.Name)
+		}
+	}
+	return nil
 }
 
 // raiseRules starts that version, if it is newer than the one in force.
@@ -24,7 +38,7 @@ func (c *Core) supportedRules() uint32 {
 // worked out under the old rules follows the raise in the log, and a dispatcher sees one
 // version all its life. To gateways and agents it is one more change of leader.
 func (c *Core) raiseRules() (proposed bool) {
-	if c.ledger.RulesVersion() == schema.Version {
+	if c.ledger.RulesVersion() == schema.Version || c.checkPeers() != nil {
 		return false
 	}
 	version := c.supportedRules()
@@ -67,6 +81,3 @@ func (c *Core) tellRefusals() {
 		tell()
 	}
 }
-
-// RemembersSince returns when an upgrade had the ledger start to keep requests' keys. It is nil if that was before this start.
-func (c *Coordinator) RemembersSince() *time.Time { return c.core.remembersSince.Load() }

@@ -44,7 +44,7 @@ type Roster struct {
 	Disks []uint64
 	// Origin is set by a leader.
 	Origin peer.Origin
-	// Addresses has those of seats without a disk too, unless it is from an earlier release.
+	// Addresses has those of seats without a disk too.
 	Addresses []string
 }
 

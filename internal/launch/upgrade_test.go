@@ -17,24 +17,18 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func inForce(rules int) string { return fmt.Sprintf("version %d is in force", rules) }
 
-func TestAPoolOfEachReleaseIsUpgradedInMidJob(t *testing.T) {
+func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
-		t.Skip("it builds earlier releases")
+		t.Skip("it builds the last release")
 	}
 	t.Parallel()
-	for _, release := range pooltest.Releases {
-		t.Run(release.Name, func(t *testing.T) {
-			t.Parallel()
-			upgradeInMidJob(t, release)
-		})
-	}
-}
-
-func upgradeInMidJob(t *testing.T, release pooltest.Release) {
+	release := pooltest.LastRelease
 	old, today := pooltest.Released(t, release), pooltest.Program(t, "tidepool")
 	p := startRolling(t, old)
 	first := kernels.Job{Seed: "first", Shards: 100, Sums: kernels.MainRun, Top: true, Input: []byte("terrain")}

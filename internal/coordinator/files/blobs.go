@@ -66,7 +66,7 @@ func (s Store) PutBlob(ctx context.Context, holder string, r io.Reader) (hash co
 // addBlob leaves a file that is sound in a bucket where it is, since a pool on earlier copies of its disks knows no other place.
 func (s Store) addBlob(ctx context.Context, holder string, blob *schema.Blob) error {
 	err := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		blob.KeepsCopy = s.Node.Objects().Bucket != nil && l.RulesVersion() >= 4 && s.Held(l, holder, contract.Hash(blob.Hash)) != nil
+		blob.KeepsCopy = s.Node.Objects().Bucket != nil && s.Held(l, holder, contract.Hash(blob.Hash)) != nil
 		return nil
 	})
 	if err == nil {

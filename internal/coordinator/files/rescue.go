@@ -39,7 +39,7 @@ func NewRescuer(s Store) *Rescuer {
 func (r *Rescuer) Rescue(ctx context.Context) (soonAgain bool, failed error) {
 	var ready bool
 	_ = r.store.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		ready = l.Pool().Halted == "" && l.RulesVersion() >= 4
+		ready = l.Pool().Halted == ""
 		return nil
 	})
 	if !ready {

@@ -35,10 +35,10 @@ func (s *sim) weakenMemory(m *member) bool {
 	return true
 }
 
-// flips reports whether a bit is to flip now. None does under earlier rules, whose commands have no room for hashes.
+// flips reports whether a bit is to flip now.
 func (p *process) flips(at stage) bool {
 	place := slices.Index(p.weakAt, at)
-	if place < 0 || p.core().Ledger().RulesVersion() < ledger.WitnessVersion {
+	if place < 0 {
 		return false
 	}
 	p.weakAt, p.s.flipped = slices.Delete(p.weakAt, place, place+1), true

@@ -23,8 +23,12 @@ type Release struct {
 	Rules        int
 }
 
-// Releases are those whose pools can be upgraded node by node.
-var Releases = []Release{{"0.5.0", "1e91748", 4}}
+var (
+	// LastRelease is the one whose pools can be upgraded node by node.
+	LastRelease = Release{"0.5.0", "1e91748", 4}
+	// EarlierReleases are those whose pools must stop for their upgrade.
+	EarlierReleases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}}
+)
 
 // packageDir is inside the module, wherever a test has moved since.
 var packageDir, _ = os.Getwd()

@@ -17,11 +17,9 @@ import (
 // under the pool's secret, with the worker and the block as associated data. So
 // it is good for that worker and block alone, and hides what the lease is for.
 const (
-	nonceBytes  = 12
-	ticketBytes = nonceBytes + 8 + 2 + 16
-	// An agent's disk may still hold the answer to a ticket of release 0.3.0, which says nothing of spending.
-	olderTicketBytes = ticketBytes - 2
-	beyondBudgets    = math.MaxUint16
+	nonceBytes    = 12
+	ticketBytes   = nonceBytes + 8 + 2 + 16
+	beyondBudgets = math.MaxUint16
 )
 
 // A TicketID is a ticket's random start, which tells it from others for the same block.
@@ -76,19 +74,12 @@ func (t *Tickets) Issue(random *rand.Rand, worker uint32, job uint64, span reduc
 
 // Open returns a ticket's purpose, if it was issued to that worker for that block.
 func (t *Tickets) Open(ticket []byte, worker uint32, job uint64, span reduce.Block) (Purpose, bool) {
-	if len(ticket) != ticketBytes && len(ticket) != olderTicketBytes {
+	if len(ticket) != ticketBytes {
 		return Purpose{}, false
 	}
 	text, err := t.cipher.Open(t.text[:0], ticket[:nonceBytes], ticket[nonceBytes:], t.subjectOf(worker, job, span))
 	if err != nil {
 		return Purpose{}, false
 	}
-	purpose := Purpose{Drawn: binary.BigEndian.Uint64(text)}
-	switch {
-	case len(ticket) == ticketBytes:
-		purpose.Spent = binary.BigEndian.Uint16(text[8:])
-	case purpose != Probe:
-		purpose.Spent = beyondBudgets
-	}
-	return purpose, true
+	return Purpose{binary.BigEndian.Uint64(text), binary.BigEndian.Uint16(text[8:])}, true
 }

@@ -56,17 +56,6 @@ func (book *valueBook) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 	return plans
 }
 
-// RefoldPlans returns the pages of a complete job that is not [Job.Bulky], from a number on, until they have so many blocks.
-func (book *valueBook) RefoldPlans(j *Job, from, enoughBlocks int) (plans []Plan) {
-	values := book.finderOf(j)
-	for ; from < len(j.pages) && enoughBlocks > 0; from++ {
-		p := j.pages[from]
-		pieces := p.piecesIn(p.span, values)
-		plans, enoughBlocks = append(plans, Plan{p.span, pieces, p.version}), enoughBlocks-len(pieces)
-	}
-	return plans
-}
-
 // KeptPieces returns the job's first kept subtrees, as far as they are all
 // folded. For a job that has a result, that is all of them.
 func (j *Job) KeptPieces() []Piece {

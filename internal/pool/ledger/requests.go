@@ -33,9 +33,6 @@ type requestBook struct {
 	requestsByKey map[string]*schema.Request
 }
 
-// RemembersRequests reports whether a command may have an origin.
-func (c *clerk) RemembersRequests() bool { return c.RulesVersion() >= 4 }
-
 // Request returns the answered request with a key, or nil.
 func (book *requestBook) Request(key []byte) *schema.Request { return book.requestsByKey[string(key)] }
 

@@ -63,7 +63,7 @@ func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 func (b *Block) needsRerun() bool {
 	l := b.job.referee.ledger
 	hasServed := func(v voter) bool { return v.role == quorum.Voided && l.Worker(v.id).MayVote() }
-	return b.closable == 0 && len(b.voters) >= quorum.Full && b.reruns < mostReruns && l.RulesVersion() >= 4 &&
+	return b.closable == 0 && len(b.voters) >= quorum.Full && b.reruns < mostReruns &&
 		(b.contested || slices.ContainsFunc(b.voters, hasServed)) && b.job.isSmall(func(*ledger.Worker) bool { return false }, b.voters)
 }
 

@@ -121,10 +121,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		v.Spent = uint32(b.spent.Total())
 	}
 
-	v.Class = m.model.Class
-	if r.ledger.RulesVersion() >= 3 {
-		v.Maker = m.model.Maker
-	}
+	v.Class, v.Maker = m.model.Class, m.model.Maker
 	if job.Runs() == 0 {
 		roster := r.Roster(job.Order().Group)
 		if c.Job == nil { // it is paused, and may count on all
@@ -140,7 +137,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
-	v.SmallPool = c.Job.small && r.ledger.RulesVersion() >= 4
+	v.SmallPool = c.Job.small
 	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other.id) && !c.GaveUp(other))
 	})

@@ -30,9 +30,6 @@ export const prefix = () => `${localStorage.getItem("folder") ?? "."}/api/v1`;
 // Longer than a fail-over, so that only a real outage is shown as one.
 const timeoutMs = 10_000;
 
-// Whether the pool knows the copies of a request apart from new ones. It does not until all its coordinators are of 0.5.0.
-export let heedsIds = false;
-
 export class Refusal extends Error {
   /**
    * @param {number} status
@@ -53,7 +50,6 @@ export async function call(path, options) {
   const response = await fetch(prefix() + path, { signal: AbortSignal.timeout(timeoutMs), ...options });
   const folder = response.headers.get("Tidepool-Folder");
   if (folder) localStorage.setItem("folder", folder);
-  heedsIds ||= response.headers.has("Tidepool-Once");
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error);
   return body;

@@ -3,7 +3,7 @@
 // A request that got no answer may still arrive, and undo a later one. So a change is stored, even across
 // a reload, until the pool has decided on it, and the next one is not sent before that.
 
-import { call, heedsIds, Refusal } from "./api.js";
+import { call, Refusal } from "./api.js";
 
 /**
  * `deed` is the change in the analyst's words.
@@ -81,7 +81,7 @@ export function change(deed, method, path, body) {
     const earlier = undecided();
     if (earlier) await withdraw(earlier);
     if (earlier?.deed === deed && earlier.body === next.body) tell(""); // this click tries it again
-    if (heedsIds) localStorage.setItem(undecidedKey, JSON.stringify(next));
+    localStorage.setItem(undecidedKey, JSON.stringify(next));
     return send(next);
   });
 }
