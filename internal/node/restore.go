@@ -54,7 +54,7 @@ func Restore(config *Config, from []string, options RestoreOptions) (restored ba
 	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from,
 		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss})
 	if errors.Is(err, backup.ErrNotWhole) {
-		return restored, fmt.Errorf("%w\nName the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
+		return restored, fmt.Errorf("%w Name the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
 	}
 	if errors.Is(err, replica.ErrLeavesOut) {
 		return restored, fmt.Errorf("%w: to put it in the pool's place, add --replace-pool. To try the backup beside the pool, set `drill = true` at the top of %s on each of the drill's nodes", err, ConfigFile)
