@@ -43,7 +43,7 @@ func (e Engine) compile(admitted []byte) (code []byte, err error) {
 		code, err = engine.CompileWasmtime(m)
 	case Wazero:
 		code, err = engine.CompileWazero(m)
-	case interpreter:
+	case Interpreter:
 		code, err = engine.PrepareInterpreted(m)
 	default:
 		return nil, fmt.Errorf("there is no engine %q: choose from %v", e, Engines())
@@ -63,7 +63,7 @@ func (e Engine) open(code []byte) (c compiled, err error) {
 	switch e {
 	case Wazero:
 		open = engine.OpenWazero
-	case interpreter:
+	case Interpreter:
 		open = engine.OpenInterpreted
 	}
 	c.engine, c.firstPages = e, binary.LittleEndian.Uint32(code[end:])

@@ -109,7 +109,7 @@ func inParallel(t *testing.T, test func(*testing.T, Engine)) {
 }
 
 // withSpare lists every engine that may give an answer.
-var withSpare = append(Engines(), interpreter)
+var withSpare = AllEngines()
 
 func onEachEngine(t *testing.T, test func(*testing.T, Engine)) {
 	on(t, Engines(), test)

@@ -48,7 +48,7 @@ func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, 
 }
 
 func (l Loader) spare() Loader {
-	l.Engine = map[Engine]Engine{Wasmtime: Wazero, Wazero: interpreter}[l.Engine]
+	l.Engine = map[Engine]Engine{Wasmtime: Wazero, Wazero: Interpreter}[l.Engine]
 	return l
 }
 

@@ -60,7 +60,7 @@ func TestBitsInCrowdedLoops(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			module, ends := crowdedLoops(t, seed)
-			want := output(t, job{module: module}.load(t, interpreter), 0)
+			want := output(t, job{module: module}.load(t, Interpreter), 0)
 			for _, e := range Engines() {
 				got, from := output(t, job{module: module}.load(t, e), 0), 0
 				for i, op := range computations() {

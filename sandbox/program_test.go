@@ -50,7 +50,7 @@ func TestFailuresAreTheSameOnEveryEngine(t *testing.T) {
 	} {
 		module := wat(t, command(`(memory 1) (table 2 funcref) (elem (i32.const 1) $main) (func $main (param $shard i32) `+body+`)`))
 		for _, e := range withSpare {
-			if e == interpreter && want == deep {
+			if e == Interpreter && want == deep {
 				continue // the next test has its deepest case
 			}
 			if got := failure(t, job{module: module}.load(t, e), 0).Reason; got != want {
@@ -65,7 +65,7 @@ func TestTheInterpreterHoldsTheMostFramesThatThereCanBe(t *testing.T) {
 		t.Skip("takes half a GiB of stack, and gigabytes under the race detector")
 	}
 	module := wat(t, command(`(memory 1) (func $least (call $least)) (func $main (param i32) (call $least))`))
-	if got := failure(t, job{module: module}.load(t, interpreter), 0).Reason; got != "passed the limit on the depth of calls" {
+	if got := failure(t, job{module: module}.load(t, Interpreter), 0).Reason; got != "passed the limit on the depth of calls" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -31,8 +31,9 @@ const (
 	Wasmtime Engine = "wasmtime"
 	Wazero   Engine = "wazero"
 
-	// interpreter is wazero's. It is far slower still, and only ever a [spare].
-	interpreter Engine = "interpreter"
+	// Interpreter is wazero's. It is far slower still, so [Engines] leaves it out. It takes the shards that
+	// need more stack than a compiler gives, and it decides when the compilers disagree.
+	Interpreter Engine = "interpreter"
 )
 
 // DefaultEngine is the fastest engine in this build.
@@ -46,9 +47,12 @@ func Engines() []Engine {
 	return []Engine{Wazero}
 }
 
+// AllEngines is [Engines], and then the [Interpreter].
+func AllEngines() []Engine { return append(Engines(), Interpreter) }
+
 // Version names the engine with its release, such as "wasmtime-48". Machines that share it share its faults.
 func (e Engine) Version() string {
-	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease}[e]
+	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease, Interpreter: engine.WazeroRelease}[e]
 }
 
 // MostShards returns how many of a job's shards can run at once, if the system limits a process's addresses.

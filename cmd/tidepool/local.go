@@ -34,7 +34,7 @@ type localFlags struct {
 }
 
 func (f *localFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.engine, "engine", string(sandbox.DefaultEngine), fmt.Sprintf("WebAssembly engine, one of %v", sandbox.Engines()))
+	cmd.Flags().StringVar(&f.engine, "engine", string(sandbox.DefaultEngine), fmt.Sprintf("WebAssembly engine, one of %v", sandbox.AllEngines()))
 	cmd.Flags().Uint16Var(&f.cores, "cores", 0, "shards to run at once (default: one on each core)")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 0, "limit on a shard's running time (default: the job file's, or none)")
 	cmd.Flags().Func("compile-memory", "limit on the memory `size` that compiling the kernel may take (default 1.25GiB)", func(text string) (err error) {
@@ -42,8 +42,8 @@ func (f *localFlags) register(cmd *cobra.Command) {
 		return err
 	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if !slices.Contains(sandbox.Engines(), sandbox.Engine(f.engine)) {
-			return fmt.Errorf("there is no engine %q: choose from %v", f.engine, sandbox.Engines())
+		if !slices.Contains(sandbox.AllEngines(), sandbox.Engine(f.engine)) {
+			return fmt.Errorf("there is no engine %q: choose from %v", f.engine, sandbox.AllEngines())
 		}
 		if f.timeout < 0 {
 			return errors.New("--timeout must be positive")

@@ -47,6 +47,8 @@ type Config struct {
 	Gateways []string
 	Dialer   Dialer
 	Runner   Runner
+	// Engines are those that the runner has, its own first. Without any, the pool assigns none.
+	Engines []sandbox.Engine
 	// Office, unless it is nil, is asked for kernels and inputs before the gateway is.
 	Office *OfficeCache
 	// Spool keeps leases and answers through a restart. Nil keeps nothing.

@@ -55,8 +55,9 @@ func (a *Agent) resumeAside() (all bool) {
 	}
 }
 
-func (a *Agent) isStandingAside(job *Job) bool {
-	return slices.ContainsFunc(a.aside, func(r *run) bool { return r.lease.job.ContractHash == job.ContractHash })
+// isStandingAside leaves out other engines, so that a slow compiler holds up none of the job's ordinary leases.
+func (a *Agent) isStandingAside(l *lease) bool {
+	return slices.ContainsFunc(a.aside, func(r *run) bool { return r.lease.job.ContractHash == l.job.ContractHash && r.lease.engine == l.engine })
 }
 
 func without(runs []*run, r *run) []*run {

@@ -50,6 +50,7 @@ type world struct {
 	asked   int    // how often one was asked that
 	dialled []dial
 	ran     []uint64
+	ranOn   []sandbox.Engine
 }
 
 type dial struct {
@@ -91,7 +92,7 @@ func (w *world) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ran = append(w.ran, shard.Index)
+	w.ran, w.ranOn = append(w.ran, shard.Index), append(w.ranOn, shard.Engine)
 	if w.outcome != nil {
 		return w.outcome(shard.Index)
 	}

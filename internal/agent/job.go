@@ -24,6 +24,8 @@ type Shard struct {
 	Job   *Job
 	Block reduce.Block
 	Index uint64
+	// Engine is the one that the pool has assigned, or empty for the runner's own.
+	Engine sandbox.Engine
 	// Blobs supplies the job's kernel and inputs.
 	Blobs BlobSource
 	// Office, unless it is nil, is asked for them first.

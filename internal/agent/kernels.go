@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ type Kernels struct {
 	thrift   thrift
 	loader   sandbox.Loader
 	programs *programs
+	engines  []sandbox.Engine
 
 	codeBytes atomic.Uint64
 	limits    atomic.Pointer[sandbox.Limits]
@@ -79,7 +81,7 @@ func OpenKernels(config KernelsConfig) (*Kernels, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &Kernels{config: config, cache: cache}
+	k := &Kernels{config: config, cache: cache, engines: config.soundEngines()}
 	k.programs = newPrograms(k.load, config.MaxIdle)
 	k.loader = sandbox.Loader{
 		Engine: config.Engine,
@@ -91,6 +93,25 @@ func OpenKernels(config KernelsConfig) (*Kernels, error) {
 	k.SetCacheBytes(config.CacheBytes)
 	return k, nil
 }
+
+// soundEngines returns the machine's own engine, and then the others that pass the self-test.
+func (c KernelsConfig) soundEngines() []sandbox.Engine {
+	engines := []sandbox.Engine{c.Engine}
+	for _, other := range sandbox.AllEngines() {
+		if other == c.Engine {
+			continue
+		}
+		if err := (KernelsConfig{Engine: other, InProcess: c.InProcess}).selfTest(); err == nil {
+			engines = append(engines, other)
+		} else if c.Logger != nil {
+			c.Logger.Warn("this machine checks no answers on one of its engines", "error", err)
+		}
+	}
+	return engines
+}
+
+// Engines returns those that shards can be run on, for [Config.Engines].
+func (k *Kernels) Engines() []sandbox.Engine { return k.engines }
 
 func bytesForCode(diskBytes uint64) uint64 { return min(diskBytes/codeShare, maxCodeBytes) }
 
@@ -127,6 +148,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	if k.config.InProcess {
 		shard.Paused = nil // other agents may be waiting for what it loads
 	}
+	shard.Engine = cmp.Or(shard.Engine, k.config.Engine)
 	ctx = fetchingFor(ctx, shard)
 	defer k.thrift.use(shard.Job)()
 	p := k.programs.acquire(ctx, shard)
@@ -138,7 +160,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 		debug.FreeOSMemory() // this shard has booked the memory that an earlier one's copies still take
 	}
 	result, err := p.Run(ctx, shard.Index, sandbox.RunOptions{
-		Timeout: shard.Job.Timeout, Gate: shard.Gate, Room: shard.Room, RoomForRows: shard.RoomForRows, WantedUpTo: shard.Block.End(),
+		Timeout: timeoutOn(shard.Engine, k.config.Engine, shard.Job.Timeout), Gate: shard.Gate, Room: shard.Room, RoomForRows: shard.RoomForRows, WantedUpTo: shard.Block.End(),
 	})
 	if !k.config.InProcess && sandbox.AreLarge(result.Outputs) {
 		k.hasGarbage.Store(true)
@@ -148,6 +170,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {
 	c, loader := shard.Job.Contract, k.loader
+	loader.Engine = shard.Engine
 	files := &jobFiles{cache: k.cache, thrift: &k.thrift, turns: make(chan struct{}, requestsPerJob)}
 	set, err := files.open(ctx, c)
 	if err != nil {

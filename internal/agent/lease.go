@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A lease is queued, then running, then answered. It ends with a final Ack, or
@@ -17,6 +18,8 @@ type lease struct {
 	grant *wire.Lease
 	key   wire.BlockKey
 	job   *Job // nil for an answer from before a restart
+	// engine is empty for the runner's own.
+	engine sandbox.Engine
 
 	ctx    context.Context // ends with the lease, and stops its shards
 	cancel context.CancelFunc
@@ -65,10 +68,18 @@ func (l *lease) answerFrame() *wire.Answer {
 	return frame
 }
 
+// servesFor reports whether the lease's work is what a new grant of its block asks for. job is nil if it is unknown.
+func (l *lease) servesFor(grant *wire.Lease, job *Job) bool {
+	if l.withdrawn && (job == nil || job.ContractHash != l.job.ContractHash || job.Timeout != l.job.Timeout) {
+		return false
+	}
+	return grant.Engine == l.grant.Engine
+}
+
 // take accepts a lease from the pool, or gives it straight back. job is nil if it is unknown.
 func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 	key := grant.GetBlock().Key()
-	if held := a.leases[key]; held != nil && held.withdrawn && (job == nil || job.ContractHash != held.job.ContractHash || job.Timeout != held.job.Timeout) {
+	if held := a.leases[key]; held != nil && !held.servesFor(grant, job) {
 		a.forget(held)
 	}
 	if held := a.leases[key]; held != nil {
@@ -87,7 +98,9 @@ func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 	if job == nil {
 		a.config.Logger.Warn("giving a lease back", "block", l.block(), "error", "the pool has not sent its job, or this release cannot read it")
 	}
-	if job == nil || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
+	var hasEngine bool
+	l.engine, hasEngine = a.engineFor(grant)
+	if job == nil || !hasEngine || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
 		a.session.sendRelease(grant.GetBlock())
 		return nil
 	}

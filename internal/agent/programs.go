@@ -24,22 +24,27 @@ const (
 	slotPatience = time.Second
 )
 
-// programs loads each job's kernel once for all its shards. No job waits for another's.
+// programs loads each job's kernel once for all its shards on one engine. No job waits for another's.
 type programs struct {
 	load    func(context.Context, Shard) (sandbox.Runner, error)
 	maxIdle int
 
-	mu         sync.Mutex
-	byContract map[contract.Hash]*program
-	// latest is the one in byContract that was last acquired, or nil. Slots that run
+	mu    sync.Mutex
+	byKey map[programKey]*program
+	// latest is the one in byKey that was last acquired, or nil. Slots that run
 	// short shards would queue for the lock, so they join and leave a busy program without it.
 	latest atomic.Pointer[program]
 }
 
-type program struct {
+type programKey struct {
 	contract contract.Hash
-	stop     context.CancelFunc
-	loaded   chan struct{} // is closed once there is a runner or an error
+	engine   sandbox.Engine
+}
+
+type program struct {
+	key    programKey
+	stop   context.CancelFunc
+	loaded chan struct{} // is closed once there is a runner or an error
 	sandbox.Runner
 	err error
 
@@ -50,24 +55,25 @@ type program struct {
 }
 
 func newPrograms(load func(context.Context, Shard) (sandbox.Runner, error), maxIdle int) *programs {
-	ps := &programs{load: load, maxIdle: maxIdle, byContract: map[contract.Hash]*program{}}
+	ps := &programs{load: load, maxIdle: maxIdle, byKey: map[programKey]*program{}}
 	time.AfterFunc(startUp, ps.expire)
 	return ps
 }
 
 // acquire returns the shard's program, which may still be loading. The caller releases it.
 func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
-	if p := ps.latest.Load(); p != nil && p.contract == shard.Job.ContractHash && p.addIfBusy(+1) {
+	key := programKey{shard.Job.ContractHash, shard.Engine}
+	if p := ps.latest.Load(); p != nil && p.key == key && p.addIfBusy(+1) {
 		return p
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	p := ps.byContract[shard.Job.ContractHash]
+	p := ps.byKey[key]
 	if p == nil {
 		// Loading outlives this shard, so it must neither end with it nor stop its clock.
 		ctx, stop := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), runKey{}, nil))
-		p = &program{contract: shard.Job.ContractHash, stop: stop, loaded: make(chan struct{}), expiry: time.AfterFunc(programLinger, ps.expire)}
-		ps.byContract[p.contract] = p
+		p = &program{key: key, stop: stop, loaded: make(chan struct{}), expiry: time.AfterFunc(programLinger, ps.expire)}
+		ps.byKey[p.key] = p
 		go ps.fill(ctx, p, shard)
 	}
 	p.users.Add(1)
@@ -90,7 +96,7 @@ func (p *program) addIfBusy(change int64) bool {
 
 // forget needs the lock held.
 func (ps *programs) forget(p *program) {
-	delete(ps.byContract, p.contract)
+	delete(ps.byKey, p.key)
 	ps.latest.CompareAndSwap(p, nil)
 }
 
@@ -100,7 +106,7 @@ func (ps *programs) fill(ctx context.Context, p *program, shard Shard) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	// Any other error may pass, so the next shard tries again.
-	if p.err != nil && !errors.Is(p.err, sandbox.ErrTooCostly) && ps.byContract[p.contract] == p {
+	if p.err != nil && !errors.Is(p.err, sandbox.ErrTooCostly) && ps.byKey[p.key] == p {
 		ps.forget(p)
 	} else if p.users.Load() == 0 {
 		p.expiry.Reset(programLinger)
@@ -170,7 +176,7 @@ func (ps *programs) close() { ps.closeIdle(0, func(*program) bool { return true 
 func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
 	ps.mu.Lock()
 	var idle []*program
-	for _, p := range ps.byContract {
+	for _, p := range ps.byKey {
 		if p.users.Load() == 0 && due(p) {
 			idle = append(idle, p)
 		}
@@ -182,7 +188,7 @@ func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
 		p.expiry.Stop()
 		p.stop()
 	}
-	left = len(ps.byContract)
+	left = len(ps.byKey)
 	ps.mu.Unlock()
 
 	for _, p := range idle {

@@ -62,7 +62,7 @@ func (a *Agent) progress() (all []*wire.Progress) {
 		if l.results == nil || l.withdrawn {
 			continue
 		}
-		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor), Loading: a.isStandingAside(l.job)}
+		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor), Loading: a.isStandingAside(l)}
 		for _, r := range a.runs {
 			if r.lease == l {
 				ran := seconds(r.watch.elapsed())

@@ -131,6 +131,7 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 		Maker:     cpuid.CPU.VendorString,
 		Cached:    a.config.Office != nil,
 		Farewell:  a.config.Farewell,
+		Engines:   a.offeredEngines(),
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

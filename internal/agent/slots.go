@@ -88,7 +88,7 @@ func (a *Agent) nextToRun(asGuest bool) *lease {
 func (a *Agent) inLine(yield func(*lease) bool) {
 	for _, urgent := range []bool{true, false} {
 		for _, l := range a.unfinished {
-			if l.grant.Urgent == urgent && l.canStartShard() && !a.isStandingAside(l.job) && !yield(l) {
+			if l.grant.Urgent == urgent && l.canStartShard() && !a.isStandingAside(l) && !yield(l) {
 				return
 			}
 		}
@@ -126,7 +126,7 @@ func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, runKey{}, r)
-		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: &r.gate, Paused: &a.gate})
+		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Engine: l.engine, Blobs: a, Office: a.config.Office, Gate: &r.gate, Paused: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -99,6 +100,7 @@ func copyHello(h *wire.Hello) *wire.Hello {
 	return &wire.Hello{
 		Protocol: h.Protocol, PublicKey: h.PublicKey, InvitationProof: h.InvitationProof, KeyRequest: h.KeyRequest, Instance: h.Instance,
 		Name: h.Name, Version: h.Version, Platform: h.Platform, Maker: h.Maker, Cached: h.Cached, Capacity: h.Capacity, Farewell: h.Farewell,
+		Engines: slices.Clone(h.Engines[:min(len(h.Engines), wire.MaxEngines)]),
 	}
 }
 
@@ -188,7 +190,7 @@ func cleanLease(l *wire.Lease) (*wire.Lease, error) {
 		return nil, violation("a ticket is too long")
 	}
 	block, err := cleanBlock(l.GetBlock())
-	return &wire.Lease{Block: block, Ticket: l.GetTicket(), Urgent: l.GetUrgent()}, err
+	return &wire.Lease{Block: block, Ticket: l.GetTicket(), Urgent: l.GetUrgent(), Engine: l.GetEngine()}, err
 }
 
 func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {

@@ -32,6 +32,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A way to run a kernel. All give the same bits, unless one has a fault.
+type Engine int32
+
+const (
+	// Whichever the agent uses by itself.
+	Engine_ENGINE_OWN      Engine = 0
+	Engine_ENGINE_WASMTIME Engine = 1
+	Engine_ENGINE_WAZERO   Engine = 2
+	// wazero's, which compiles nothing.
+	Engine_ENGINE_INTERPRETER Engine = 3
+)
+
+// Enum value maps for Engine.
+var (
+	Engine_name = map[int32]string{
+		0: "ENGINE_OWN",
+		1: "ENGINE_WASMTIME",
+		2: "ENGINE_WAZERO",
+		3: "ENGINE_INTERPRETER",
+	}
+	Engine_value = map[string]int32{
+		"ENGINE_OWN":         0,
+		"ENGINE_WASMTIME":    1,
+		"ENGINE_WAZERO":      2,
+		"ENGINE_INTERPRETER": 3,
+	}
+)
+
+func (x Engine) Enum() *Engine {
+	p := new(Engine)
+	*p = x
+	return p
+}
+
+func (x Engine) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Engine) Descriptor() protoreflect.EnumDescriptor {
+	return file_agent_proto_enumTypes[0].Descriptor()
+}
+
+func (Engine) Type() protoreflect.EnumType {
+	return &file_agent_proto_enumTypes[0]
+}
+
+func (x Engine) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Engine.Descriptor instead.
+func (Engine) EnumDescriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{0}
+}
+
 type Refusal_Reason int32
 
 const (
@@ -83,11 +138,11 @@ func (x Refusal_Reason) String() string {
 }
 
 func (Refusal_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_agent_proto_enumTypes[0].Descriptor()
+	return file_agent_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Reason) Type() protoreflect.EnumType {
-	return &file_agent_proto_enumTypes[0]
+	return &file_agent_proto_enumTypes[1]
 }
 
 func (x Refusal_Reason) Number() protoreflect.EnumNumber {
@@ -143,11 +198,11 @@ func (x Answer_Kind) String() string {
 }
 
 func (Answer_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_agent_proto_enumTypes[1].Descriptor()
+	return file_agent_proto_enumTypes[2].Descriptor()
 }
 
 func (Answer_Kind) Type() protoreflect.EnumType {
-	return &file_agent_proto_enumTypes[1]
+	return &file_agent_proto_enumTypes[2]
 }
 
 func (x Answer_Kind) Number() protoreflect.EnumNumber {
@@ -195,11 +250,11 @@ func (x Ack_Outcome) String() string {
 }
 
 func (Ack_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_agent_proto_enumTypes[2].Descriptor()
+	return file_agent_proto_enumTypes[3].Descriptor()
 }
 
 func (Ack_Outcome) Type() protoreflect.EnumType {
-	return &file_agent_proto_enumTypes[2]
+	return &file_agent_proto_enumTypes[3]
 }
 
 func (x Ack_Outcome) Number() protoreflect.EnumNumber {
@@ -429,7 +484,9 @@ type Hello struct {
 	// The maker of its processor, if it knows.
 	Maker string `protobuf:"bytes,40,opt,name=maker,proto3" json:"maker,omitempty"`
 	// Set by `tidepool leave`. The answer is a Refusal.
-	Farewell      *Farewell `protobuf:"bytes,46,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	Farewell *Farewell `protobuf:"bytes,46,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	// Those that have passed its self-test, its own first. It is assigned no other, and none if this is empty.
+	Engines       []Engine `protobuf:"varint,230,rep,packed,name=engines,proto3,enum=tidepool.wire.Engine" json:"engines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +615,13 @@ func (x *Hello) GetMaker() string {
 func (x *Hello) GetFarewell() *Farewell {
 	if x != nil {
 		return x.Farewell
+	}
+	return nil
+}
+
+func (x *Hello) GetEngines() []Engine {
+	if x != nil {
+		return x.Engines
 	}
 	return nil
 }
@@ -1024,7 +1088,7 @@ func (x *Job) GetCacheSecret() []byte {
 }
 
 // The 2^level shards from start. An agent holds at most one lease on a block:
-// a second replaces the first one's ticket and urgency.
+// a second replaces the first one's ticket and urgency, and starts afresh if it names another engine.
 type Block struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1092,7 +1156,9 @@ type Lease struct {
 	Block  *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Ticket []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Goes ahead of all leases that are not, even running ones, between two shards.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The engine that must run it. On one that is slower than the agent's own, a shard gets so much more time.
+	Engine        Engine `protobuf:"varint,4,opt,name=engine,proto3,enum=tidepool.wire.Engine" json:"engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1212,13 @@ func (x *Lease) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Lease) GetEngine() Engine {
+	if x != nil {
+		return x.Engine
+	}
+	return Engine_ENGINE_OWN
 }
 
 // How far a lease has come. Times leave out pauses, downloads and compiling.
@@ -1551,7 +1624,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\x95\x04\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xc7\x04\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -1569,7 +1642,8 @@ const file_agent_proto_rawDesc = "" +
 	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\x12\x16\n" +
 	"\x06cached\x18- \x01(\bR\x06cached\x12\x14\n" +
 	"\x05maker\x18( \x01(\tR\x05maker\x123\n" +
-	"\bfarewell\x18. \x01(\v2\x17.tidepool.wire.FarewellR\bfarewellJ\x04\b\x04\x10\x05\"G\n" +
+	"\bfarewell\x18. \x01(\v2\x17.tidepool.wire.FarewellR\bfarewell\x120\n" +
+	"\aengines\x18\xe6\x01 \x03(\x0e2\x15.tidepool.wire.EngineR\aenginesJ\x04\b\x04\x10\x05\"G\n" +
 	"\bFarewell\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1c\n" +
@@ -1618,11 +1692,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x05Block\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x03 \x01(\rR\x05level\"c\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\"\x92\x01\n" +
 	"\x05Lease\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\xea\x01\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12-\n" +
+	"\x06engine\x18\x04 \x01(\x0e2\x15.tidepool.wire.EngineR\x06engine\"\xea\x01\n" +
 	"\bProgress\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12'\n" +
 	"\x0ffinished_shards\x18\x02 \x01(\x04R\x0efinishedShards\x12%\n" +
@@ -1671,7 +1746,13 @@ const file_agent_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x16\n" +
 	"\x06parcel\x182 \x01(\x04R\x06parcel\x12!\n" +
-	"\fparcel_bytes\x183 \x01(\rR\vparcelBytesB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
+	"\fparcel_bytes\x183 \x01(\rR\vparcelBytes*X\n" +
+	"\x06Engine\x12\x0e\n" +
+	"\n" +
+	"ENGINE_OWN\x10\x00\x12\x13\n" +
+	"\x0fENGINE_WASMTIME\x10\x01\x12\x11\n" +
+	"\rENGINE_WAZERO\x10\x02\x12\x16\n" +
+	"\x12ENGINE_INTERPRETER\x10\x03B4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
 
 var (
 	file_agent_proto_rawDescOnce sync.Once
@@ -1685,60 +1766,63 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_agent_proto_goTypes = []any{
-	(Refusal_Reason)(0),     // 0: tidepool.wire.Refusal.Reason
-	(Answer_Kind)(0),        // 1: tidepool.wire.Answer.Kind
-	(Ack_Outcome)(0),        // 2: tidepool.wire.Ack.Outcome
-	(*FromAgent)(nil),       // 3: tidepool.wire.FromAgent
-	(*ToAgent)(nil),         // 4: tidepool.wire.ToAgent
-	(*Hello)(nil),           // 5: tidepool.wire.Hello
-	(*Farewell)(nil),        // 6: tidepool.wire.Farewell
-	(*InvitationProof)(nil), // 7: tidepool.wire.InvitationProof
-	(*KeyRequest)(nil),      // 8: tidepool.wire.KeyRequest
-	(*Capacity)(nil),        // 9: tidepool.wire.Capacity
-	(*Welcome)(nil),         // 10: tidepool.wire.Welcome
-	(*Refusal)(nil),         // 11: tidepool.wire.Refusal
-	(*Job)(nil),             // 12: tidepool.wire.Job
-	(*Block)(nil),           // 13: tidepool.wire.Block
-	(*Lease)(nil),           // 14: tidepool.wire.Lease
-	(*Progress)(nil),        // 15: tidepool.wire.Progress
-	(*Answer)(nil),          // 16: tidepool.wire.Answer
-	(*Ack)(nil),             // 17: tidepool.wire.Ack
-	(*Piece)(nil),           // 18: tidepool.wire.Piece
+	(Engine)(0),             // 0: tidepool.wire.Engine
+	(Refusal_Reason)(0),     // 1: tidepool.wire.Refusal.Reason
+	(Answer_Kind)(0),        // 2: tidepool.wire.Answer.Kind
+	(Ack_Outcome)(0),        // 3: tidepool.wire.Ack.Outcome
+	(*FromAgent)(nil),       // 4: tidepool.wire.FromAgent
+	(*ToAgent)(nil),         // 5: tidepool.wire.ToAgent
+	(*Hello)(nil),           // 6: tidepool.wire.Hello
+	(*Farewell)(nil),        // 7: tidepool.wire.Farewell
+	(*InvitationProof)(nil), // 8: tidepool.wire.InvitationProof
+	(*KeyRequest)(nil),      // 9: tidepool.wire.KeyRequest
+	(*Capacity)(nil),        // 10: tidepool.wire.Capacity
+	(*Welcome)(nil),         // 11: tidepool.wire.Welcome
+	(*Refusal)(nil),         // 12: tidepool.wire.Refusal
+	(*Job)(nil),             // 13: tidepool.wire.Job
+	(*Block)(nil),           // 14: tidepool.wire.Block
+	(*Lease)(nil),           // 15: tidepool.wire.Lease
+	(*Progress)(nil),        // 16: tidepool.wire.Progress
+	(*Answer)(nil),          // 17: tidepool.wire.Answer
+	(*Ack)(nil),             // 18: tidepool.wire.Ack
+	(*Piece)(nil),           // 19: tidepool.wire.Piece
 }
 var file_agent_proto_depIdxs = []int32{
-	5,  // 0: tidepool.wire.FromAgent.hello:type_name -> tidepool.wire.Hello
-	9,  // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
-	16, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
-	13, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
-	15, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
-	18, // 5: tidepool.wire.FromAgent.pieces:type_name -> tidepool.wire.Piece
-	10, // 6: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
-	11, // 7: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
-	12, // 8: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
-	17, // 9: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
-	13, // 10: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
-	14, // 11: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
-	7,  // 12: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
-	8,  // 13: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
-	9,  // 14: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
-	14, // 15: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
-	6,  // 16: tidepool.wire.Hello.farewell:type_name -> tidepool.wire.Farewell
-	0,  // 17: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
-	13, // 18: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
-	13, // 19: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
-	14, // 20: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
-	1,  // 21: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
-	13, // 22: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
-	2,  // 23: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
-	13, // 24: tidepool.wire.Piece.block:type_name -> tidepool.wire.Block
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 0: tidepool.wire.FromAgent.hello:type_name -> tidepool.wire.Hello
+	10, // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
+	17, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
+	14, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
+	16, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
+	19, // 5: tidepool.wire.FromAgent.pieces:type_name -> tidepool.wire.Piece
+	11, // 6: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
+	12, // 7: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
+	13, // 8: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
+	18, // 9: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
+	14, // 10: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
+	15, // 11: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
+	8,  // 12: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
+	9,  // 13: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
+	10, // 14: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
+	15, // 15: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
+	7,  // 16: tidepool.wire.Hello.farewell:type_name -> tidepool.wire.Farewell
+	0,  // 17: tidepool.wire.Hello.engines:type_name -> tidepool.wire.Engine
+	1,  // 18: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
+	14, // 19: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
+	0,  // 20: tidepool.wire.Lease.engine:type_name -> tidepool.wire.Engine
+	14, // 21: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
+	15, // 22: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
+	2,  // 23: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
+	14, // 24: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
+	3,  // 25: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
+	14, // 26: tidepool.wire.Piece.block:type_name -> tidepool.wire.Block
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1752,7 +1836,7 @@ func file_agent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

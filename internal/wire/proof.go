@@ -144,16 +144,18 @@ func (k *VoteKey) Signed(contractHash [sha256.Size]byte, answer *Answer) bool {
 //
 // The contract is there because the agent had it from the gateway, which could otherwise
 // make an honest worker compute the wrong thing. The ticket keeps an old answer from
-// being passed off as the reply to a new lease.
+// being passed off as the reply to a new lease. The lease's engine is in the upper half of
+// the kind's number, so that no gateway can pass one engine's answer off as another's.
 func (k *VoteKey) sum(contractHash [sha256.Size]byte, a *Answer) []byte {
 	var digest [sha256.Size]byte
 	if copy(digest[:], a.Hash); a.Kind != Answer_KIND_VALUE {
 		digest = sha256.Sum256(a.Value)
 	}
 	block := a.GetLease().GetBlock().Key()
+	kind := uint64(a.GetLease().GetEngine())<<32 | uint64(uint32(a.Kind))
 	text := k.text[:0]
 	text = append(text, contractHash[:]...)
-	for _, number := range [...]uint64{block.Job, block.Start, uint64(block.Level), uint64(a.Kind), a.Shard, a.TimeoutMs} {
+	for _, number := range [...]uint64{block.Job, block.Start, uint64(block.Level), kind, a.Shard, a.TimeoutMs} {
 		text = binary.BigEndian.AppendUint64(text, number)
 	}
 	text = append(append(text, digest[:]...), a.GetLease().GetTicket()...)

@@ -56,6 +56,7 @@ func TestAMACCoversAllThatDecidesAVote(t *testing.T) {
 			"start":    func(a *Answer) { a.Lease.Block.Start += 4 },
 			"level":    func(a *Answer) { a.Lease.Block.Level-- },
 			"ticket":   func(a *Answer) { a.Lease.Ticket[0]++ },
+			"engine":   func(a *Answer) { a.Lease.Engine = Engine_ENGINE_WAZERO },
 			"kind":     func(a *Answer) { a.Kind = Answer_KIND_OVERFLOW },
 			"shard":    func(a *Answer) { a.Shard++ },
 			"time-out": func(a *Answer) { a.TimeoutMs++ },

@@ -48,6 +48,8 @@ const (
 	MaxHeld = 8 * MaxSlots
 	// MaxLabelBytes bounds an agent's name, version and platform.
 	MaxLabelBytes = 100
+	// MaxEngines bounds those that an agent says it has.
+	MaxEngines = 16
 )
 
 const (
