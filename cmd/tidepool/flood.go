@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/basin"
@@ -76,6 +78,15 @@ func usualResultsDir(studyPath string) string {
 	return strings.TrimSuffix(studyPath, filepath.Ext(studyPath)) + "-results"
 }
 
+// holdResults keeps other commands out of a results folder. A study reads back the jobs that it writes there, and would compute another's.
+func holdResults(dir string) (release func(), err error) {
+	release, err = atomicfile.HoldFolder(dir)
+	if errors.Is(err, atomicfile.ErrHeld) {
+		return nil, fmt.Errorf("cannot use the folder %s: %w; wait for that, or choose another folder with -o", dir, err)
+	}
+	return release, err
+}
+
 // studyCommand makes a command that computes some of a study.
 func studyCommand(name, short, example string, action func(*cobra.Command, studyRun) error) *cobra.Command {
 	var local bool
@@ -99,6 +110,11 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 			defer run.pool.Close()
 			run.runner = &flood.Pool{Client: run.pool, Progress: bars.set}
 		}
+		release, err := holdResults(run.dir)
+		if err != nil {
+			return err
+		}
+		defer release()
 		return action(cmd, run)
 	}
 	return cmd

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -82,6 +80,11 @@ func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
+	release, err := holdResults(dir)
+	if err != nil {
+		return err
+	}
+	defer release()
 	one, err := flood.Solve(cmd.Context(), s, scenario, event, points, dir, flood.Local{})
 	if err != nil {
 		return err
@@ -143,8 +146,7 @@ func writeHistory(path string, s *study.Study, one *flood.OneFlood) error {
 		}
 		rows = append(rows, row)
 	}
-	var text bytes.Buffer
-	return errors.Join(csv.NewWriter(&text).WriteAll(rows), os.WriteFile(path, text.Bytes(), 0o644))
+	return report.WriteFile(path, func(w io.Writer) error { return csv.NewWriter(w).WriteAll(rows) })
 }
 
 func (o *floodSolve) load(path string) (s *study.Study, scenario *study.Scenario, err error) {

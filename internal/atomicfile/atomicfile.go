@@ -1,4 +1,4 @@
-// Package atomicfile replaces a file whole or not at all.
+// Package atomicfile replaces a file whole or not at all, and keeps a folder to one writer.
 package atomicfile
 
 import (
@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/gofrs/flock"
 	"github.com/rogpeppe/go-internal/robustio"
 )
 
@@ -47,22 +46,8 @@ func claim(partial string) (release func(), ok bool) {
 	if info, err := os.Lstat(partial); partial == "" || err == nil && !info.Mode().IsRegular() {
 		return nil, false
 	}
-	// Windows would keep us from writing to a file that is itself locked.
-	lock := flock.New(partial + ".lock")
-	if locked, _ := lock.TryLock(); !locked {
-		return nil, false
-	}
-	held, _ := lock.Stat()
-	if named, _ := os.Stat(lock.Path()); !os.SameFile(held, named) { // its last holder has just removed it
-		_ = lock.Close()
-		return nil, false
-	}
-	return func() {
-		removed := os.Remove(lock.Path()) == nil
-		if _ = lock.Close(); !removed {
-			_ = os.Remove(lock.Path()) // Windows removes no file that is open
-		}
-	}, true
+	release, err := hold(partial + ".lock") // Windows would keep us from writing to a file that is itself locked
+	return release, err == nil
 }
 
 // Resume is [Stream] for a long download, which it writes to the file at partial, [Beside] path. However it ends, the

@@ -69,7 +69,9 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 		e.Method, e.RawFiles = method.Number, verdict.RawFiles
 		return e, err
 	}
-	loaded, err := study.Load(studyPath, study.WithYears(saved.YearsOverride))
+	name, locate := study.Files(studyPath)
+	raw := watchedFiles{}
+	loaded, err := study.LoadFrom(name, func(name string) string { return raw.watch(locate(name)) }, study.WithYears(saved.YearsOverride))
 	if err != nil {
 		return Exported{}, err
 	}
@@ -81,7 +83,29 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 		return Exported{}, changed(err)
 	}
 	e.RawFiles = len(loaded.Sources)
-	return e, pack(w, results, jobs)
+	if err := pack(w, results, jobs); err != nil {
+		return Exported{}, err
+	}
+	return e, raw.checkUnchanged()
+}
+
+// watchedFiles has each raw file as it was before the study read it. An export reads it once more, to pack it.
+type watchedFiles map[string]os.FileInfo
+
+func (files watchedFiles) watch(path string) string {
+	if info, err := os.Stat(path); err == nil && files[path] == nil {
+		files[path] = info
+	}
+	return path
+}
+
+func (files watchedFiles) checkUnchanged() error {
+	for path, before := range files {
+		if now, err := os.Stat(path); err != nil || !os.SameFile(before, now) || now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime()) {
+			return fmt.Errorf("%s changed while it was being exported, so the export would not verify; export it again", path)
+		}
+	}
+	return nil
 }
 
 func laterMethod(method int) error {

@@ -316,3 +316,23 @@ func TestAStudyFileWithALatin1NameVerifies(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// editor changes a file when the export's first bytes are written.
+type editor struct {
+	once sync.Once
+	edit func()
+}
+
+func (e *editor) Write(p []byte) (int, error) {
+	e.once.Do(e.edit)
+	return len(p), nil
+}
+
+func TestARawFileThatChangesDuringAnExportIsNamed(t *testing.T) {
+	t.Parallel()
+	s := seal(t, brook.Mapped("depth"), 0)
+	w := &editor{edit: func() { _ = os.WriteFile(filepath.Join(filepath.Dir(s.path), "buildings.csv"), []byte("id\n"), 0o644) }}
+	if _, err := Export(t.Context(), w, s.path, s.results, s.fetch); err == nil || !strings.Contains(err.Error(), "buildings.csv changed while") {
+		t.Error(err)
+	}
+}
