@@ -42,6 +42,10 @@ type Bucket struct {
 	pagePatience time.Duration
 }
 
+const defaultRegion = "us-east-1"
+
+var errNotTheBucket = errors.New("something else answers in its place, such as a proxy")
+
 // OpenBucket checks the settings, but does not call the server.
 func OpenBucket(config BucketConfig) (*Bucket, error) {
 	at, err := url.Parse(config.URL)
@@ -60,7 +64,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
 	transport.ResponseHeaderTimeout = 0 // each request has its own limit, and on a slow link that is longer
-	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*at), "us-east-1")
+	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*at), defaultRegion)
 	b.client, err = minio.New(at.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
 		Secure: at.Scheme == "https", Region: region, Transport: transport, MaxRetries: tries,
@@ -70,7 +74,24 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	}
 	// Or the client swaps Amazon's host for another, which a firewall or a private endpoint does not know.
 	b.client.SetS3EnableDualstack(strings.Contains(at.Host, ".dualstack."))
-	return b, nil
+	return b, b.keepToRegion(*at, region)
+}
+
+// keepToRegion is for a region of Amazon's that is newer than the client's table, whose requests it would send to us-east-1.
+// The endpoint for accelerated transfers is the only one that it uses as it is given.
+func (b *Bucket) keepToRegion(at url.URL, region string) error {
+	if !s3utils.IsAmazonEndpoint(at) {
+		return nil
+	}
+	// Signing an address sends nothing.
+	signed, err := b.client.PresignedGetObject(context.Background(), b.bucket, "x", time.Minute, nil)
+	if err != nil || region == defaultRegion || !strings.HasSuffix(signed.Host, "."+defaultRegion+".amazonaws.com") {
+		return err
+	} else if strings.Contains(b.bucket, ".") {
+		return fmt.Errorf("in the region %s, this program can only use a bucket that has no dot in its name", region)
+	}
+	b.client.SetS3TransferAccelerate(strings.Replace(strings.TrimPrefix(signed.Host, b.bucket+"."), defaultRegion, region, 1))
+	return nil
 }
 
 // location names the bucket and prefix, without the keys.
@@ -78,9 +99,10 @@ func (b *Bucket) location() string { return path.Join(b.client.EndpointURL().Hos
 
 func (b *Bucket) folder() string { return b.folderOf(b.epoch()) }
 
-func (b *Bucket) folderOf(epoch uint64) string {
-	return path.Join(b.prefix, strconv.FormatUint(epoch, 10)) + "/"
-}
+func (b *Bucket) folderOf(epoch uint64) string { return b.root() + strconv.FormatUint(epoch, 10) + "/" }
+
+// root starts every key. It is cleaned as a path is, since S3 would take each slash of "team//data" as it stands.
+func (b *Bucket) root() string { return strings.TrimSuffix(path.Join(b.prefix, "x"), "x") }
 
 // Write implements [Shelf].
 func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
@@ -104,7 +126,10 @@ func (b *Bucket) put(ctx context.Context, key string, data []byte) error {
 	defer stop()
 	// The server checks the MD5, so it cannot acknowledge other bytes.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
-	_, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	stored, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	if err == nil && stored.ETag == "" {
+		err = fmt.Errorf("%w: a write was answered without an ETag", errNotTheBucket)
+	}
 	return b.explain(err)
 }
 
@@ -122,6 +147,8 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 	}
 	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, folder+name.String(), options)
 	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == minio.NoSuchKey && refusal.XMLName.Local == "": // the client makes that code up for any 404
+		return nil, b.explain(fmt.Errorf("%w: a read got status 404 without S3's error", errNotTheBucket))
 	case refusal.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
@@ -190,7 +217,7 @@ func (b *Bucket) explain(err error) error {
 
 // folders returns those of all epochs.
 func (b *Bucket) folders(ctx context.Context) ([]string, error) {
-	keys, err := b.keys(ctx, strings.TrimPrefix(b.prefix+"/", "/"))
+	keys, err := b.keys(ctx, b.root())
 	return slices.DeleteFunc(keys, func(key string) bool { return !strings.HasSuffix(key, "/") }), err
 }
 

@@ -73,7 +73,7 @@ func TestBucketSettingsAreChecked(t *testing.T) {
 
 // Signing an address sends nothing, and shows where a request would go.
 func TestABucketAtAmazonIsAskedAtTheHostInItsURL(t *testing.T) {
-	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com"} {
+	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com", "s3.eu-west-19.amazonaws.com", "s3.dualstack.eu-west-19.amazonaws.com"} {
 		b, err := OpenBucket(BucketConfig{URL: "https://" + host + "/floods", AccessKey: "a", SecretKey: "s"})
 		if err != nil {
 			t.Fatal(err)
@@ -81,6 +81,36 @@ func TestABucketAtAmazonIsAskedAtTheHostInItsURL(t *testing.T) {
 		signed, err := b.client.PresignedGetObject(t.Context(), b.bucket, "x", time.Minute, nil)
 		if err != nil || signed.Host != "floods."+host || !strings.Contains(signed.RawQuery, "eu-west-1") {
 			t.Errorf("%s: %v, %v", host, signed, err)
+		}
+	}
+}
+
+func TestEarlierEpochsAreFoundHoweverThePrefixIsSpelt(t *testing.T) {
+	for prefix, folder := range map[string]string{"": "0/", "team/data": "team/data/0/", "team//data/": "team/data/0/", "/team": "/team/0/", "./team": "team/0/"} {
+		b, name := must(OpenBucket(*startMockBucket(t).config(prefix))), NameOf(1, nil)
+		if must(0, b.Write(t.Context(), name, nil)); b.folder() != folder {
+			t.Errorf("%q uses %q, where stored pools have %q", prefix, b.folder(), folder)
+		}
+		b.epoch = func() uint64 { return 1 }
+		if _, err := (otherEpochs{b}).Read(t.Context(), name, name.Whole()); err != nil {
+			t.Errorf("%q: %v", prefix, err)
+		}
+	}
+}
+
+func TestAProxysAnswerIsNotTakenForTheBuckets(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusOK} {
+		bucket := startMockBucket(t)
+		bucket.SetFault(func(w http.ResponseWriter, _ *http.Request) bool {
+			http.Error(w, "<html>no such route</html>", status)
+			return true
+		})
+		b, name := must(OpenBucket(*bucket.config("pool"))), NameOf(1, []byte("depths"))
+		_, unread := b.Read(t.Context(), name, name.Whole())
+		for what, err := range map[string]error{"read": unread, "probe": b.probe(t.Context()), "write": b.Write(t.Context(), name, []byte("depths"))} {
+			if err == nil || lacks(err) {
+				t.Errorf("with status %d, a %s gave %v", status, what, err)
+			}
 		}
 	}
 }
@@ -147,6 +177,7 @@ func TestNothingCountsAsInANewEpochsFolderUntilItIsCopiedThere(t *testing.T) {
 		case r.Method == http.MethodPut && !listable.Load():
 			close(putBegan)
 			<-epochRose
+			w.Header().Set("ETag", `"stored"`)
 		case r.URL.Query().Get("prefix") == "2/" && listable.Load():
 			fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
 		case r.URL.Query().Get("prefix") == "1/":

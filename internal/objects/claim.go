@@ -58,7 +58,7 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 	if err := s.Lead(ctx); err != nil { // so that the ledger is loaded
 		return errNotLeading
 	}
-	epoch, before := s.Inventory.currentEpoch(), s.Inventory.Held()
+	epoch, finish := s.Inventory.beginListing()
 	folder := s.Bucket.folderOf(epoch)
 	keys, err := s.Bucket.keys(ctx, folder)
 	if err != nil {
@@ -77,7 +77,7 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 		found.forked = true
 	}
 	c.epoch, c.marks, c.spent = epoch, found, s.spentAmong(found, namesAmong(keys))
-	s.noteListing(epoch, before, namesAmong(keys))
+	finish(namesAmong(keys))
 	s.Inventory.setClaimed(epoch, found.forked)
 	return nil
 }

@@ -111,7 +111,7 @@ func TestAnObjectThatABucketDeniedForAWhileIsFoundAgain(t *testing.T) {
 	eventually(t, "the folder was claimed", h.Inventory.Claimed)
 	bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
 		if !r.URL.Query().Has("list-type") {
-			http.NotFound(w, r)
+			mockbucket.NoSuchKey(w)
 		}
 		return !r.URL.Query().Has("list-type")
 	})

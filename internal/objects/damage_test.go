@@ -73,3 +73,23 @@ func TestOneBadReadDoesNotDeleteTheOnlyCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingDoesNotTakeADamagedCopyBack(t *testing.T) {
+	for _, change := range []func(Name) Change{
+		func(name Name) Change { return Change{Added: []Name{name}, Spared: []Name{name}} },
+		func(Name) Change { return Change{} }, // its ledger lags
+	} {
+		h, name := startHolders(t, 1, nil)[0], NameOf(1, []byte("depths"))
+		must(0, h.keep(t.Context(), name, []byte("depths")))
+		h.Inventory.Follow(change(name))
+		must(0, os.WriteFile(h.Folder.path(name), []byte("dePths"), 0o600))
+		if _, err := h.Get(t.Context(), name); err == nil {
+			t.Fatal("it was read")
+		}
+		if held := must(h.onOwnDisk(t.Context())); len(held) > 0 {
+			t.Errorf("a removal would count on %v", held)
+		}
+		h.Inventory.Follow(Change{Dropped: []Name{name}, Floor: 2})
+		eventually(t, "the dead file was deleted", func() bool { _, err := os.Stat(h.Folder.path(name)); return err != nil })
+	}
+}

@@ -20,21 +20,56 @@ func (s set) has(name Name) bool { _, ok := s[name]; return ok }
 func (s set) add(name Name)      { s[name] = struct{}{} }
 func (s set) sorted() []Name     { return slices.SortedFunc(maps.Keys(s), compareNames) }
 
+// A need is what the ledger asks of this shelf for one object.
+type need uint8
+
+const (
+	unwanted need = iota
+	spared        // wanted, but it need not be on this shelf
+	required
+)
+
+// A stock is what this shelf has of one object.
+type stock uint8
+
+const (
+	absent stock = iota
+	// A damaged file was wrong when last read. It is no copy, whatever a listing says. But it is not deleted
+	// for that: the read may have been at fault, and there may be no other. A sound one replaces it.
+	damaged
+	sound
+)
+
+// A state is all that an inventory knows of one object. That of one which it has never heard of is zero.
+type state struct {
+	need  need
+	stock stock
+	// lost says that it is missing, and that no other holder has it either.
+	lost bool
+}
+
+// missing holds for a spared object that is damaged too, since a removal may have counted on that copy.
+func (s state) missing() bool {
+	return s.need == required && s.stock != sound || s.need == spared && s.stock == damaged
+}
+
+func (s state) surplus() bool { return s.need == unwanted && s.stock != absent }
+func (s state) wanted() bool  { return s.need != unwanted }
+func (s state) held() bool    { return s.stock == sound }
+
 // An Inventory compares the objects that a ledger wants with those on a shelf.
 // It does no I/O, and is safe for concurrent use.
 type Inventory struct {
-	mu           sync.Mutex
-	wanted, held set
-	// spared are wanted, but need not be on this shelf.
-	spared set
-	// The two differences, kept up to date so that a large idle store costs nothing.
-	missing, unwanted set
-	// lost are those of the missing that no other holder has either.
-	lost                     set
-	heldBytes, unwantedBytes uint64
-	floor                    uint64
-	epoch                    uint64
-	pins                     map[*Pin]bool
+	mu     sync.Mutex
+	states map[Name]state
+	// These follow from the states, and only edit changes them. They let a large idle store cost nothing.
+	missing, surplus        set
+	lost                    int
+	heldBytes, surplusBytes uint64
+
+	floor uint64
+	epoch uint64
+	pins  map[*Pin]bool
 	// shelfPerEpoch says that a new epoch starts with an empty shelf, as in a bucket.
 	shelfPerEpoch bool
 	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
@@ -45,7 +80,7 @@ type Inventory struct {
 
 // NewInventory returns one that wants and holds nothing.
 func NewInventory() *Inventory {
-	return &Inventory{wanted: set{}, held: set{}, spared: set{}, missing: set{}, unwanted: set{}, lost: set{}, pins: map[*Pin]bool{}}
+	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, pins: map[*Pin]bool{}}
 }
 
 // A Change is what one command did to the ledger's objects.
@@ -68,7 +103,7 @@ func (v *Inventory) Follow(change Change) {
 func (v *Inventory) Replace(all Change) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: all.Epoch})
+	v.follow(Change{Dropped: v.where(state.wanted), Epoch: all.Epoch})
 	v.follow(all)
 	v.claimed = false
 	v.loads++
@@ -76,60 +111,137 @@ func (v *Inventory) Replace(all Change) {
 
 func (v *Inventory) follow(change Change) {
 	if v.shelfPerEpoch && change.Epoch != v.epoch {
-		v.setHeld(false, slices.Collect(maps.Keys(v.held)))
+		v.setStock(absent, slices.Collect(maps.Keys(v.states))...)
 		v.claimed, v.forked = false, false
 	}
 	v.floor, v.epoch = change.Floor, change.Epoch
-	for _, name := range change.Added {
-		v.wanted.add(name)
-		delete(v.spared, name)
-		v.compare(name)
-		for pin := range v.pins {
+	v.setNeed(required, change.Added)
+	v.setNeed(spared, change.Spared)
+	v.setNeed(unwanted, change.Dropped)
+	for pin := range v.pins {
+		for _, name := range change.Added {
 			if pin.open {
 				pin.names.add(name)
 			}
 		}
 	}
-	for _, name := range change.Spared {
-		v.spared.add(name)
-		v.compare(name)
-	}
-	for _, name := range change.Dropped {
-		delete(v.wanted, name)
-		delete(v.spared, name)
-		v.compare(name)
+}
+
+func (v *Inventory) setNeed(to need, names []Name) {
+	for _, name := range names {
+		v.edit(name, func(s *state) { s.need, s.lost = to, false })
 	}
 }
 
-func (v *Inventory) compare(name Name) {
-	if v.unwanted.has(name) {
-		v.unwantedBytes -= name.Size
+func (v *Inventory) setStock(to stock, names ...Name) {
+	for _, name := range names {
+		v.edit(name, func(s *state) { s.stock = to })
+	}
+}
+
+// edit is the one place where an object's state changes.
+func (v *Inventory) edit(name Name, change func(*state)) {
+	s := v.states[name]
+	if s.held() {
+		v.heldBytes -= name.Size
+	}
+	if s.surplus() {
+		v.surplusBytes -= name.Size
+	}
+	if s.lost {
+		v.lost--
 	}
 	delete(v.missing, name)
-	delete(v.unwanted, name)
-	delete(v.lost, name)
-	switch wanted, held := v.wanted.has(name), v.held.has(name); {
-	case wanted && !held && !v.spared.has(name):
+	delete(v.surplus, name)
+
+	change(&s)
+	s.lost = s.lost && s.missing()
+
+	if s.held() {
+		v.heldBytes += name.Size
+	}
+	if s.surplus() {
+		v.surplusBytes += name.Size
+		v.surplus.add(name)
+	}
+	if s.missing() {
 		v.missing.add(name)
-	case held && !wanted:
-		v.unwanted.add(name)
-		v.unwantedBytes += name.Size
+	}
+	if s.lost {
+		v.lost++
+	}
+	if v.states[name] = s; s == (state{}) {
+		delete(v.states, name)
 	}
 }
 
-// SetHeld notes that the shelf has the objects, or that it has no sound copy of them.
+func (v *Inventory) where(holds func(state) bool) (names []Name) {
+	for name, s := range v.states {
+		if holds(s) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (v *Inventory) all(holds func(state) bool) []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.where(holds)
+}
+
+func (v *Inventory) stateOf(name Name) state {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.states[name]
+}
+
+// SetHeld notes that the shelf has sound copies of the objects, or no files of them at all.
 func (v *Inventory) SetHeld(held bool, names ...Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.setHeld(held, names)
+	if held {
+		v.setStock(sound, names...)
+	} else {
+		v.setStock(absent, names...)
+	}
 }
 
-// setHeldIn notes objects that were written or listed in an epoch, unless its shelf has been left since.
-func (v *Inventory) setHeldIn(epoch uint64, names ...Name) {
+func (v *Inventory) setDamaged(name Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.shelfPerEpoch || epoch == v.epoch {
-		v.setHeld(true, names)
+	v.setStock(damaged, name)
+}
+
+// setHeldIn notes an object that was written or checked in an epoch, unless its shelf has been left since.
+func (v *Inventory) setHeldIn(epoch uint64, name Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.usesShelfOf(epoch) {
+		v.setStock(sound, name)
+	}
+}
+
+func (v *Inventory) usesShelfOf(epoch uint64) bool { return !v.shelfPerEpoch || epoch == v.epoch }
+
+// beginListing returns what takes a listing of the shelf. An object that is written meanwhile may not be in that.
+func (v *Inventory) beginListing() (epoch uint64, finish func(listed []Name)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	epoch, before := v.epoch, v.where(func(s state) bool { return s.stock != absent })
+	return epoch, func(listed []Name) {
+		gone := slices.DeleteFunc(before, setOf(listed).has)
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if !v.usesShelfOf(epoch) {
+			return
+		}
+		for _, name := range listed {
+			if v.states[name].stock == absent {
+				v.setStock(sound, name)
+			}
+		}
+		v.setStock(absent, gone...)
 	}
 }
 
@@ -139,43 +251,19 @@ func (v *Inventory) useShelfPerEpoch() {
 	v.shelfPerEpoch = true
 }
 
-func (v *Inventory) setHeld(held bool, names []Name) {
-	for _, name := range names {
-		switch {
-		case held == v.held.has(name):
-			continue
-		case held:
-			v.held.add(name)
-			v.heldBytes += name.Size
-		default:
-			delete(v.held, name)
-			v.heldBytes -= name.Size
-		}
-		v.compare(name)
-	}
-}
-
 // SetLost notes that a missing object cannot be had from anywhere.
 func (v *Inventory) SetLost(name Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.missing.has(name) {
-		v.lost.add(name)
-	}
+	v.edit(name, func(s *state) { s.lost = true })
 }
 
 // IsLost reports whether [Inventory.SetLost] still holds for an object.
-func (v *Inventory) IsLost(name Name) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.lost.has(name)
-}
+func (v *Inventory) IsLost(name Name) bool { return v.stateOf(name).lost }
 
-// Held returns what the shelf has, oldest first.
+// Held returns what the shelf has sound copies of, oldest first.
 func (v *Inventory) Held() []Name {
-	v.mu.Lock()
-	names := slices.Collect(maps.Keys(v.held))
-	v.mu.Unlock()
+	names := v.all(state.held)
 	slices.SortFunc(names, compareNames)
 	return names
 }
@@ -188,7 +276,7 @@ func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 	for name := range v.missing {
 		if len(names) == limit {
 			break
-		} else if lostToo || !v.lost.has(name) {
+		} else if lostToo || !v.states[name].lost {
 			names = append(names, name)
 		}
 	}
@@ -200,7 +288,7 @@ func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 func (v *Inventory) unclaimedBytes() uint64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.unwantedBytes
+	return v.surplusBytes
 }
 
 func (v *Inventory) currentEpoch() uint64 {
@@ -234,29 +322,10 @@ func (v *Inventory) setClaimed(epoch uint64, forked bool) {
 	}
 }
 
-func (v *Inventory) allWanted() []Name {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return slices.Collect(maps.Keys(v.wanted))
-}
-
-func (v *Inventory) isHeld(name Name) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.held.has(name)
-}
-
-func (v *Inventory) isWanted(name Name) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.wanted.has(name)
-}
-
-func (v *Inventory) isMissing(name Name) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.missing.has(name)
-}
+func (v *Inventory) allWanted() []Name        { return v.all(state.wanted) }
+func (v *Inventory) isHeld(name Name) bool    { return v.stateOf(name).held() }
+func (v *Inventory) isWanted(name Name) bool  { return v.stateOf(name).wanted() }
+func (v *Inventory) isMissing(name Name) bool { return v.stateOf(name).missing() }
 
 // Dead returns the objects on the shelf that no ledger will ever want again.
 func (v *Inventory) Dead() []Name {
@@ -265,7 +334,7 @@ func (v *Inventory) Dead() []Name {
 	if v.shelfPerEpoch && (!v.claimed || v.forked) {
 		return nil
 	}
-	return slices.DeleteFunc(v.unwanted.sorted(), v.mayBeNeeded)
+	return slices.DeleteFunc(v.surplus.sorted(), v.mayBeNeeded)
 }
 
 // mayBeNeeded is for an object that is not wanted now.
@@ -280,7 +349,7 @@ func (v *Inventory) mayBeNeeded(name Name) bool {
 func (v *Inventory) deadAmong(names []Name) []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.DeleteFunc(names, func(name Name) bool { return v.wanted.has(name) || v.mayBeNeeded(name) })
+	return slices.DeleteFunc(names, func(name Name) bool { return v.states[name].wanted() || v.mayBeNeeded(name) })
 }
 
 // BucketFilled reports whether the bucket is known to have had all that the ledger wanted, at some time since that was loaded.
@@ -316,5 +385,5 @@ type Counts struct {
 func (v *Inventory) Counts() Counts {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - len(v.lost), Lost: len(v.lost), Forked: v.forked}
+	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - v.lost, Lost: v.lost, Forked: v.forked}
 }

@@ -30,7 +30,7 @@ const PathPrefix = "/objects/1/"
 
 const reportName, heldName, pinName, partsName, deadName, provedName = "report", "held", "pin", "parts", "dead", "proved"
 
-// The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
+// The errors that callers branch on.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
 
 // ServeHTTP answers another coordinator.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -25,7 +24,7 @@ type Pin struct {
 func (v *Inventory) PinAll() *Pin {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	pin := &Pin{inventory: v, names: maps.Clone(v.wanted), open: true}
+	pin := &Pin{inventory: v, names: setOf(v.where(state.wanted)), open: true}
 	v.pins[pin] = true
 	return pin
 }
@@ -115,7 +114,7 @@ func (v *Inventory) newestStamp() uint64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	newest := v.floor
-	for name := range v.wanted {
+	for _, name := range v.where(state.wanted) {
 		newest = max(newest, name.Stamp)
 	}
 	return newest

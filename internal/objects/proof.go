@@ -3,7 +3,6 @@ package objects
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -73,8 +71,7 @@ func (s *Store) prove(ctx context.Context) error {
 		if _, err := s.readHome(ctx, name, name.Whole()); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil && !lacks(err) { // one that cannot be read is no copy either
-			s.setDamaged(name, true)
-			s.Inventory.SetHeld(false, name)
+			s.Inventory.setDamaged(name)
 		}
 	}
 	return nil
@@ -108,8 +105,5 @@ func (s *Store) askForProof(ctx context.Context, member Member) (proved outcome,
 	ctx, stop := context.WithTimeout(ctx, transferPatience)
 	defer stop()
 	err = s.remote(member).call(ctx, http.MethodGet, provedName, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&proved) })
-	if refusal, ok := errors.AsType[peer.Refusal](err); ok && refusal.Status == http.StatusInternalServerError {
-		return outcome{Done: true}, nil // an earlier release takes the path for an object's bad name, and cannot be asked
-	}
 	return proved, err
 }

@@ -14,7 +14,7 @@ type Report struct {
 	Space
 	Counts
 	InBucket bool `json:"in_bucket,omitempty"`
-	// Bucket is its host, name and prefix. Releases before 0.5.0 do not give it.
+	// Bucket is its host, name and prefix.
 	Bucket string `json:"bucket,omitempty"`
 	// BucketFolder is the one that this pool uses. Only [Store.Inspect] gives it, once it has listed that folder.
 	BucketFolder string `json:"-"`

@@ -75,9 +75,6 @@ type Store struct {
 	buckets map[string]string
 	// turns has a token for each copy that is on its way to a coordinator.
 	turns map[string]chan struct{}
-	// damaged are on the shelf, but were wrong when last read. They are never deleted for that:
-	// the read may have been at fault, and there may be no other copy. A sound one replaces them.
-	damaged set
 }
 
 const (
@@ -121,7 +118,7 @@ func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *St
 func newStore(config Config, home Shelf) *Store {
 	return &Store{
 		Config: config, home: home, client: peer.NewClient(config.TLS),
-		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{}, damaged: set{},
+		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{},
 	}
 }
 
@@ -286,7 +283,6 @@ func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	epoch := s.Inventory.currentEpoch()
 	err := s.writes.unlessHung(patienceIn(ctx, name.Size), func() error { return s.home.Write(ctx, name, data) })
 	if err == nil {
-		s.setDamaged(name, false)
 		s.Inventory.setHeldIn(epoch, name)
 	} else if denied(err) {
 		s.writeDenied.Store(true)
@@ -336,31 +332,16 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) (data []byt
 		data, err = readPart(ctx, s.home, name, part)
 		return err
 	})
-	if errors.Is(err, ErrDamaged) {
+	switch {
+	case errors.Is(err, ErrDamaged):
 		s.Logger.Warn("an object is damaged, and will be fetched again", "error", err)
-		s.setDamaged(name, true)
-	}
-	if lacks(err) {
+		s.Inventory.setDamaged(name)
+	case errors.Is(err, ErrNotFound):
 		s.Inventory.SetHeld(false, name)
-	} else if ctx.Err() == nil {
+	case ctx.Err() == nil:
 		s.noteTrouble(reading, err)
 	}
 	return data, err
-}
-
-func (s *Store) setDamaged(name Name, damaged bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.damaged, name)
-	if damaged {
-		s.damaged.add(name)
-	}
-}
-
-func (s *Store) isDamaged(name Name) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.damaged.has(name)
 }
 
 // earlierHomes are where objects were kept before the pool was given its bucket, or was restored.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,23 +60,12 @@ func (s *Store) survey(ctx context.Context) error {
 	if s.Bucket != nil {
 		return s.surveyBucket(ctx)
 	}
-	before := s.Inventory.Held()
+	_, finish := s.Inventory.beginListing()
 	listed, err := s.Folder.List(ctx)
 	if err == nil {
-		s.noteListing(0, before, listed)
+		finish(listed)
 	}
 	return err
-}
-
-// noteListing needs what was held before the listing, since what is written during one may not be in it.
-func (s *Store) noteListing(epoch uint64, before, listed []Name) {
-	listed = slices.DeleteFunc(listed, func(name Name) bool { return s.isDamaged(name) && s.Inventory.isMissing(name) })
-	slices.SortFunc(listed, compareNames)
-	s.Inventory.setHeldIn(epoch, listed...)
-	s.Inventory.SetHeld(false, slices.DeleteFunc(before, func(name Name) bool {
-		_, found := slices.BinarySearchFunc(listed, name, compareNames)
-		return found
-	})...)
 }
 
 func each(names []Name, do func(Name)) {
@@ -99,7 +87,6 @@ func (s *Store) delete(ctx context.Context, dead []Name) {
 	each(dead, func(name Name) {
 		if err := s.home.Delete(ctx, name); err == nil {
 			s.noteTrouble(deleting, nil)
-			s.setDamaged(name, false)
 			s.Inventory.SetHeld(false, name)
 		} else if denied(err) {
 			s.noteTrouble(deleting, fmt.Errorf("its key may not delete from the bucket, so deleted jobs' files stay there: %w", err))
@@ -143,10 +130,9 @@ func (s *Store) tryFetch(ctx context.Context, name Name) error {
 	if !s.Inventory.isMissing(name) {
 		return nil
 	}
-	if s.isDamaged(name) || s.Bucket != nil { // which may deny for a while what it has
+	if s.Inventory.stateOf(name).stock == damaged || s.Bucket != nil { // which may deny for a while what it has
 		epoch := s.Inventory.currentEpoch()
 		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil {
-			s.setDamaged(name, false)
 			s.Inventory.setHeldIn(epoch, name)
 			s.noteTrouble(writing, nil) // a write that ran out of time may have arrived
 			return nil

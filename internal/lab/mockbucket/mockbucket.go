@@ -81,6 +81,7 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch data, found := b.files[key]; {
 	case r.Method == http.MethodPut:
 		b.files[key] = string(body)
+		w.Header().Set("ETag", `"stored"`)
 	case r.Method == http.MethodDelete:
 		delete(b.files, key)
 		w.WriteHeader(http.StatusNoContent)
@@ -98,6 +99,11 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case found:
 		http.ServeContent(w, r, "", time.Now(), strings.NewReader(data))
 	default:
-		http.NotFound(w, r)
+		NoSuchKey(w)
 	}
+}
+
+// NoSuchKey answers as S3 does for a key that it lacks.
+func NoSuchKey(w http.ResponseWriter) {
+	http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 }
