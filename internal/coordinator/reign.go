@@ -111,7 +111,7 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 		for _, l := range r.links {
 			if r.sealerOf[j.ID()] != nil && !j.Settings().Paused {
 				l.announce(j) // so that gateways fetch its blobs before agents ask
-			} else if !j.Running() && j.Unsettled() == 0 {
+			} else if !j.Running() && j.Unsettled() == 0 && !r.dispatcher.IsChecking(j.ID()) {
 				l.retire(j.ID())
 			}
 		}

@@ -110,8 +110,9 @@ func TestRechecksOfManyJobsTakeTurnsAndAllEnd(t *testing.T) {
 		for id, leases := range r.holds {
 			for _, lease := range slices.Clone(leases) {
 				r.letGo(id, lease.Job, lease.Span)
-				vote := r.dispatcher.Answer(r.now, id, dispatch.Answer{Lease: lease, Hash: testKernel, Seconds: 0.01})
-				r.count(vote)
+				if vote := r.dispatcher.Answer(r.now, id, dispatch.Answer{Lease: lease, Hash: testKernel, Seconds: 0.01}); vote != nil {
+					r.count(vote)
+				}
 			}
 		}
 		r.wait(100 * time.Millisecond)

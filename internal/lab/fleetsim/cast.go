@@ -84,6 +84,8 @@ func (c *cast) liars(profile fleet.Profile, rate float64) fleet.Liars {
 	case Sleeper:
 		busy := scale(profile.ShardTime.Duration, 2*float64(c.Shards)/float64(max(c.Agents, 1)*usualSlots(profile)))
 		liars.Kind, liars.After.Duration = fleet.Always, c.submitAt+time.Duration(c.random.Int64N(int64(busy)+1))
+	case Turncoat:
+		liars.Kind, liars.After.Duration = fleet.Always, never
 	case ClassBug:
 		liars.Kind = fleet.SameBug
 	case Office, Accomplice:

@@ -89,3 +89,12 @@ func (l *leader) followJobs() {
 		j.end(l.sim.now)
 	}
 }
+
+// FinishChecks lets time pass until a sealed job is disputed, or has nothing left to check or recheck. It reports false if the pool seems stuck.
+func (s *Sim) FinishChecks(j *Job) bool {
+	return s.RunUntil(s.deadline(j)-j.Submitted, func() bool {
+		l := s.Ledger()
+		sealed := l.Job(j.ID)
+		return sealed.Dispute() != nil || sealed.Unsettled() == 0 && !l.Recounting() && !slices.ContainsFunc(ledger.CheckKinds, sealed.NeedsChecks)
+	})
+}

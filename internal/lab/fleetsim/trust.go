@@ -20,6 +20,8 @@ import (
 const (
 	// Sleeper is honest until a random moment in the job, and from then on always wrong.
 	Sleeper fleet.Kind = "sleeper"
+	// Turncoat is honest until the job is sealed, and from then on always wrong, as after a bad update. A second job follows.
+	Turncoat fleet.Kind = "turncoat"
 	// ClassBug is one more class of machine, all of which are wrong alike on a few shards.
 	ClassBug fleet.Kind = "class-bug"
 	// Office has the largest office plot with one machine of another owner. The office gambles.
@@ -33,7 +35,7 @@ const (
 
 // Kinds lists the kinds of trial.
 func Kinds() []fleet.Kind {
-	return []fleet.Kind{fleet.Always, fleet.Flaky, fleet.SameBug, Sleeper, ClassBug, fleet.Plotter, Office, Accomplice, SmallPool}
+	return []fleet.Kind{fleet.Always, fleet.Flaky, fleet.SameBug, Sleeper, Turncoat, ClassBug, fleet.Plotter, Office, Accomplice, SmallPool}
 }
 
 // A Policy is one of Tidepool's assurances, or a [Rival].
@@ -127,6 +129,11 @@ type Risk struct {
 	// to count well. So ExpectedByTwo adds up the exact odds of their draws, which need far fewer jobs.
 	WrongByTwo    int     `json:"wrong_by_two,omitempty"`
 	ExpectedByTwo float64 `json:"expected_by_two,omitempty"`
+	// Undisputed are the wrong seals that still stood once the pool had nothing left to check, and UndisputedByTwo those of them that a pair won.
+	Undisputed      int `json:"undisputed"`
+	UndisputedByTwo int `json:"undisputed_by_two,omitempty"`
+	// Slandered are the right seals that were disputed. Only a trial of turncoats looks for those.
+	Slandered int `json:"slandered,omitempty"`
 	// OneClass is the share of the shards that rest on one class of machine, and OneMaker of those that rest on one maker too.
 	OneClass     float64 `json:"one_class"`
 	OneMaker     float64 `json:"one_maker"`
@@ -169,6 +176,7 @@ func (r *Risk) add(one Risk) {
 	r.OneClass += (one.OneClass - r.OneClass) / float64(r.Jobs)
 	r.OneMaker += (one.OneMaker - r.OneMaker) / float64(r.Jobs)
 	r.Stuck += one.Stuck
+	r.Undisputed, r.UndisputedByTwo, r.Slandered = r.Undisputed+one.Undisputed, r.UndisputedByTwo+one.UndisputedByTwo, r.Slandered+one.Slandered
 	if len(r.Seeds) < seedsShown {
 		r.Seeds = append(r.Seeds, one.Seeds...)
 	}
@@ -208,8 +216,29 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		}
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 		risk.OneMaker = float64(s.Ledger().Job(j.ID).OneMakerShards()) / float64(j.Shards)
+		c.followSeal(s, j, &risk)
 	}
-	return risk, nil
+	return risk, ctx.Err()
+}
+
+// followSeal lets the pool check and recheck a sealed job, if that could change anything.
+func (c *cast) followSeal(s *Sim, j *Job, risk *Risk) {
+	if !s.Ledger().Job(j.ID).Sealed() || !j.Wrong && c.Kind != Turncoat {
+		return
+	}
+	if c.Kind == Turncoat {
+		c.config.Fleet.Liars[0].After.Duration = s.now
+		s.Finish(s.Submit(c.order))
+	}
+	if !s.FinishChecks(j) {
+		risk.Stuck = 1
+	}
+	switch disputed := s.Ledger().Job(j.ID).Dispute() != nil; {
+	case j.Wrong && !disputed:
+		risk.Undisputed, risk.UndisputedByTwo = 1, risk.WrongByTwo
+	case !j.Wrong && disputed:
+		risk.Slandered = 1
+	}
 }
 
 func stuck(seed int64) error { return fmt.Errorf("with seed %d, a job did not end", seed) }

@@ -25,6 +25,7 @@ type agent struct {
 	stoppedAt float64
 	slots     int // that it has when it works
 	workload
+	checkLine
 
 	held         []*lease // sent and not answered, in the order that they run
 	owed         []*lease // drawn for it and not sent, in the order that they will be
@@ -96,6 +97,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	d.referee.Connect(&a.Machine, w, presence)
 	a.setSpeed(a.timedSpeed)
 	d.fit(a, hadPaused)
+	a.forgetSentChecks()
 	d.reconcile(a, held)
 	d.fill(a)
 }

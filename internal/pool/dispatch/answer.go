@@ -42,6 +42,9 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	if !valid || !answer.fits(span) {
 		return nil
 	}
+	if proof.IsProbe() && (d.hearCheck(a, answer, proof) || d.isOfNoUse(a, job, span)) {
+		return nil
+	}
 	d.wake(job)
 	v := answer.vote()
 
@@ -76,6 +79,12 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		d.fill(a)
 	}
 	return v
+}
+
+// isOfNoUse is for a probe. One of a sealed job is a check that was cancelled, or another leader's, and would only have its page read back.
+func (d *Dispatcher) isOfNoUse(a *agent, job uint64, span reduce.Block) bool {
+	j := d.ledger.Job(job)
+	return j != nil && j.Sealed() && !a.hasLease(job, span)
 }
 
 func (d *Dispatcher) circumstances(job uint64, span reduce.Block) (c trust.Circumstances) {
@@ -113,7 +122,7 @@ func (a Answer) fits(span reduce.Block) bool {
 func (d *Dispatcher) take(l *lease) {
 	a := l.agent
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
-	l.state, l.startedAt, l.late = uncounted, d.now, l.reclaimed
+	l.state, l.startedAt, l.late, a.leasedAt = uncounted, d.now, l.reclaimed, d.now
 	delete(l.task.work.rests, a.ID())
 	l.task.work.setbacks.count = 0
 	d.startNext(a)
@@ -160,6 +169,7 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 		l = find(a.uncounted, job, span)
 	}
 	if l == nil {
+		d.releaseCheck(a, job, span)
 		return
 	}
 	w := l.task.work

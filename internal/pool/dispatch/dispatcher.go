@@ -73,6 +73,7 @@ type Dispatcher struct {
 	fairShare
 	habits
 
+	checking     checking
 	recalling    recalling
 	recountAsked bool
 	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
@@ -96,6 +97,10 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
+	}
+	d.checking.hasTurn = map[turnKey]bool{}
+	for _, j := range l.Jobs() {
+		d.followChecks(j)
 	}
 	d.moveUpLines()
 	return d
@@ -127,6 +132,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome ledger.Outcome) {
 	d.now = now.Seconds()
 	d.referee.Observe(command, outcome)
+	d.observeChecks(command, outcome)
 	d.observeRecount(command, outcome)
 	d.recalling.observe(command.GetRecall(), outcome.Err)
 	for _, j := range outcome.Changed {
@@ -190,6 +196,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		d.tend(w, elapsed, (float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work)))/2)
 	}
 	d.feedInTurn(elapsed)
+	d.advanceChecks(elapsed)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil

@@ -31,6 +31,7 @@
 //   - Many jobs: queue.go has those that wait, reclaim.go takes slots back, retire.go and stopping.go end jobs early.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
+//   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.
 //   - Few owners: closing.go and pairing.go.
 //   - Large inputs: crew.go and loading.go.
 //   - A leader that is short of CPU: pace.go and prefetch.go.

@@ -137,7 +137,8 @@ func (a *agent) takeOwed(at int) {
 // send hands a lease to its agent.
 func (d *Dispatcher) send(l *lease) {
 	a, at := l.agent, len(l.agent.held)
-	l.state, l.urgent, l.sentAt = held, l.task.urgent(), d.now
+	l.state, l.urgent, l.sentAt, a.leasedAt = held, l.task.urgent(), d.now, d.now
+	d.suspendChecks(a)
 	for l.urgent && at > 0 && !a.held[at-1].running() && !a.held[at-1].urgent {
 		at--
 	}

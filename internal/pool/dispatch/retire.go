@@ -21,7 +21,9 @@ func (d *Dispatcher) retire(w *work) {
 	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
 	delete(d.workByID, w.id)
 	d.discharge(w)
-	d.out.Retire(w.id)
+	if !d.IsChecking(w.id) {
+		d.out.Retire(w.id)
+	}
 }
 
 func (d *Dispatcher) sweep() {

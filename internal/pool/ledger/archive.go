@@ -59,6 +59,9 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 				part.SpanSteps, next = append(part.SpanSteps, span-next), span
 				part.Fingerprints = append(part.Fingerprints, winnerOf(b).Hash[:fingerprintBytes]...)
 				book.addBackers(part, j, b)
+				if book.RulesVersion() >= 5 {
+					part.OnTwo = append(part.OnTwo, b.OnTwo)
+				}
 			}
 		}
 	}

@@ -86,6 +86,11 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
 	case *schema.Command_OldestAgent:
 		return fmt.Sprintf("set the oldest agent to %q", op.OldestAgent)
+	case *schema.Command_ChecksOff:
+		if op.ChecksOff {
+			return "turned idle machines' checks of sealed jobs off"
+		}
+		return "turned idle machines' checks of sealed jobs on"
 	case *schema.Command_KeeperFault:
 		return fmt.Sprintf("overruled %s: %s", op.KeeperFault.Keeper, op.KeeperFault.What)
 	case *schema.Command_Note:

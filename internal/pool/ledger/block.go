@@ -23,7 +23,7 @@ type block struct {
 	Winner  uint32
 	Level   uint8
 
-	Settled, Accepted, Screened, Inherited bool
+	Settled, Accepted, Screened, Inherited, OnTwo bool
 
 	answerSpace [1]Answer
 	voteSpace   [quorum.Trusted]vote
@@ -55,6 +55,7 @@ type vote struct {
 	Index, Drawn                               uint64
 	Worker, Answer, Spent, Stake, Class, Maker uint32
 	Seconds                                    float32
+	Owners                                     uint8
 
 	Trusted, Judged, Dominant, Vouched, ArbiterAtHand, Slipped, Doubted, SmallPool bool
 }
@@ -91,7 +92,7 @@ func hasValue(b *block) bool { return b.Inherited || b.Winner != 0 && winnerOf(b
 func blockFrom(r *schema.PageBlock) *block {
 	b := newBlock(reduce.Block{Start: r.Start, Level: uint8(r.Level)})
 	b.Closing, b.Winner, b.Settled, b.Accepted, b.Screened, b.Inherited = r.Closing, r.Winner, r.Settled, r.Accepted, r.Screened, r.Inherited
-	b.Vouched = r.Vouched
+	b.Vouched, b.OnTwo = r.Vouched, r.OnTwo
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
@@ -102,6 +103,7 @@ func blockFrom(r *schema.PageBlock) *block {
 		b.Votes = append(b.Votes, vote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
+			Owners: uint8(v.Owners),
 		})
 	}
 	return b
@@ -111,7 +113,7 @@ func blockFrom(r *schema.PageBlock) *block {
 func (b *block) fill(r *schema.PageBlock) {
 	*r = schema.PageBlock{
 		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Vouched: b.Vouched,
-		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited,
+		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited, OnTwo: b.OnTwo,
 	}
 	for i := range b.Answers {
 		a := &b.Answers[i]
@@ -124,6 +126,7 @@ func (b *block) fill(r *schema.PageBlock) {
 		*extend(&r.Votes) = schema.PageVote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
+			Owners: uint32(v.Owners),
 		}
 	}
 }

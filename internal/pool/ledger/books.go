@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
 func (l *Ledger) CheckBooks() error {
 	errs := []error{l.checkLists(), l.checkObjects(), l.CheckEstimates()}
 	for _, j := range l.remembered {
-		errs = append(errs, l.checkJob(j))
+		errs = append(errs, l.checkJob(j), j.checkPairs())
 	}
 	for _, j := range l.open {
 		errs = append(errs, l.checkBatches(j))
@@ -67,6 +69,22 @@ func (l *Ledger) checkJob(j *Job) error {
 	}
 	if settled != j.settled || accepted != j.Accepted() {
 		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.Accepted(), settled, accepted)
+	}
+	return nil
+}
+
+func (j *Job) checkPairs() error {
+	pairs, onTwo := j.checksOf(schema.CheckKind_CHECK_KIND_THIRD_VOTE), uint64(0)
+	if j.readBack != nil || j.record.Archived || j.Sealed() && pairs.GetShards() == 0 {
+		return nil
+	}
+	for _, p := range j.pages {
+		for _, b := range p.blocks() {
+			onTwo += bit(b.OnTwo && !hasBit(pairs.GetPages(), p.number)) * spanOf(b).Size()
+		}
+	}
+	if onTwo != pairs.GetShards() {
+		return fmt.Errorf("job %d counts %d shards on two votes, but has %d", j.ID(), pairs.GetShards(), onTwo)
 	}
 	return nil
 }

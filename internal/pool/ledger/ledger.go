@@ -61,6 +61,8 @@ type Outcome struct {
 	Caught []Catch
 	// Reopened lists the blocks that need more votes because their job's assurance was raised.
 	Reopened []BlockRef
+	// ToCheck lists sealed jobs that may have come to need checks, other than those that have changed.
+	ToCheck []*Job
 	// Objects lists those that the ledger has come to hold, spares nobody any more, or has let go of.
 	Objects []ObjectName
 
@@ -197,6 +199,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_OldestAgent:
 		l.pool.OldestAgent = op.OldestAgent
+	case *schema.Command_ChecksOff:
+		l.pool.ChecksOff = op.ChecksOff
 	case *schema.Command_PutAccount:
 		return l.putAccount(op.PutAccount)
 	case *schema.Command_SignOut:
@@ -282,6 +286,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.vouch(op.Vouch)
 	case *schema.Command_Recall:
 		return l.recall(op.Recall)
+	case *schema.Command_Checked:
+		return l.noteChecked(op.Checked)
 	case *schema.Command_Close:
 		if j := l.Job(op.Close.Job); j != nil && j.Sealed() && l.RulesVersion() >= 4 {
 			return l.closeVote(j, op.Close) // even if it is deleted, since others rest on it

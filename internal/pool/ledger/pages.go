@@ -49,10 +49,14 @@ func (j *Job) page(number int) *page {
 }
 
 // pageOf makes the page that holds a shard.
-func (j *Job) pageOf(shard uint64) *page {
-	p := j.page(int(shard >> j.pageLevel))
-	for p.span.End() <= shard {
-		p = j.page(p.number + 1)
+func (j *Job) pageOf(shard uint64) *page { return j.page(j.pageNumber(shard)) }
+
+func (j *Job) pageNumber(shard uint64) int {
+	number := int(shard >> j.pageLevel)
+	if number < int(j.contract.Shards>>j.pageLevel) {
+		return number
 	}
-	return p
+	// The shard's page is that of the highest bit in which it differs from the job's length.
+	rest := j.contract.Shards & (1<<j.pageLevel - 1)
+	return number + bits.OnesCount64(rest>>bits.Len64(shard^j.contract.Shards))
 }

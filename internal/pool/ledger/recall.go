@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // One step of a search looks at about searchBudget blocks or jobs, which is about a millisecond. A read costs as much as readCost.
@@ -162,21 +163,7 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 	}
 	for i, packed := range recall.Spans {
 		span := packedSpan(packed).unpack()
-		if span.Validate(j.contract) != nil {
-			continue
-		}
-		l.rememberAgain(j)
-		p := j.pageOf(span.Start)
-		l.thaw(p)
-		b, free := p.search(span)
-		if free {
-			b = p.cut(span)
-			b.Answers = append(b.Answers, Answer{Hash: hashFrom(recall.Fingerprints[i*fingerprintBytes:][:fingerprintBytes]), Abridged: true})
-			b.Winner, b.Accepted, b.Screened = 1, true, true
-			p.takeFromArchive(b)
-			p.count(b, +1)
-			j.recheckBlocks, l.recheckBlocks = j.recheckBlocks+1, l.recheckBlocks+1
-		}
+		b := l.recallBlock(j, span, recall.Fingerprints[i*fingerprintBytes:][:fingerprintBytes])
 		if b == nil {
 			continue
 		}
@@ -189,6 +176,26 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 	l.saveJob(j)
 	l.forgetOldestSealed()
 	return nil
+}
+
+// recallBlock returns an archived job's block, ready to be changed, or nil if the job can have none at that span.
+func (l *Ledger) recallBlock(j *Job, span reduce.Block, fingerprint []byte) *block {
+	if span.Validate(j.contract) != nil {
+		return nil
+	}
+	l.rememberAgain(j)
+	p := j.pageOf(span.Start)
+	l.thaw(p)
+	b, free := p.search(span)
+	if free {
+		b = p.cut(span)
+		b.Answers = append(b.Answers, Answer{Hash: hashFrom(fingerprint), Abridged: true})
+		b.Winner, b.Accepted, b.Screened = 1, true, true
+		p.takeFromArchive(b)
+		p.count(b, +1)
+		j.recheckBlocks, l.recheckBlocks = j.recheckBlocks+1, l.recheckBlocks+1
+	}
+	return b
 }
 
 func (book *jobBook) rememberAgain(j *Job) {

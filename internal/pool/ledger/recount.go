@@ -49,7 +49,7 @@ func (book *voteBook) recount(j *Job, r *schema.Recount) {
 // recountSince has the pages with votes from a log index on counted again. If an earlier such pass is not over, one new pass
 // serves for both. A large fleet loses dozens of gambles in a job, and a pass for each would take far longer than the job.
 func (book *voteBook) recountSince(j *Job, index uint64) {
-	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised && !r.Archive })
+	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised && !r.Archive && !r.Pairs })
 	if at < 0 {
 		book.recount(j, &schema.Recount{Since: index})
 		return
@@ -73,6 +73,7 @@ func (book *voteBook) goOnRecounting() {
 		}
 		if book.advanceRecount(j, j.record.Recounts[0]) {
 			j.record.Recounts = j.record.Recounts[1:]
+			book.offerChecks(j)
 		}
 		if !j.recounting() {
 			book.recounting = unlist(book.recounting, j)
@@ -121,6 +122,8 @@ func (book *voteBook) recountPage(r *schema.Recount, p *page) int {
 	switch {
 	case r.Raised:
 		book.unsettleScreened(p)
+	case r.Pairs:
+		book.findPairs(p)
 	case r.Worker != 0:
 		w := book.Worker(WorkerID(r.Worker))
 		book.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })

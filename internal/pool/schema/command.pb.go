@@ -80,6 +80,8 @@ type Command struct {
 	//	*Command_Compare
 	//	*Command_Recount
 	//	*Command_Recall
+	//	*Command_Checked
+	//	*Command_ChecksOff
 	//	*Command_OldestAgent
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -565,6 +567,24 @@ func (x *Command) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Command) GetChecked() *Checked {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Checked); ok {
+			return x.Checked
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChecksOff() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ChecksOff); ok {
+			return x.ChecksOff
+		}
+	}
+	return false
+}
+
 func (x *Command) GetOldestAgent() string {
 	if x != nil {
 		if x, ok := x.Op.(*Command_OldestAgent); ok {
@@ -782,6 +802,15 @@ type Command_Recall struct {
 	Recall *Recall `protobuf:"bytes,150,opt,name=recall,proto3,oneof"`
 }
 
+type Command_Checked struct {
+	Checked *Checked `protobuf:"bytes,220,opt,name=checked,proto3,oneof"`
+}
+
+type Command_ChecksOff struct {
+	// Sets the pool's checks_off.
+	ChecksOff bool `protobuf:"varint,221,opt,name=checks_off,json=checksOff,proto3,oneof"`
+}
+
 type Command_OldestAgent struct {
 	// The oldest version of agent that may take work. Empty is any.
 	OldestAgent string `protobuf:"bytes,80,opt,name=oldest_agent,json=oldestAgent,proto3,oneof"`
@@ -878,6 +907,10 @@ func (*Command_Compare) isCommand_Op() {}
 func (*Command_Recount) isCommand_Op() {}
 
 func (*Command_Recall) isCommand_Op() {}
+
+func (*Command_Checked) isCommand_Op() {}
+
+func (*Command_ChecksOff) isCommand_Op() {}
 
 func (*Command_OldestAgent) isCommand_Op() {}
 
@@ -1039,6 +1072,8 @@ type Vote struct {
 	Maker uint32 `protobuf:"varint,40,opt,name=maker,proto3" json:"maker,omitempty"`
 	// Its job's pool had so few owners and machines that two of one class may be a quorum.
 	SmallPool bool `protobuf:"varint,41,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
+	// In a sealed job, about how many owners could have been asked, as far as that matters.
+	Owners uint32 `protobuf:"varint,220,opt,name=owners,proto3" json:"owners,omitempty"`
 	// Takes the place of value for one that is in a batch.
 	Batch         uint64 `protobuf:"fixed64,50,opt,name=batch,proto3" json:"batch,omitempty"`
 	Offset        uint32 `protobuf:"varint,51,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1229,6 +1264,13 @@ func (x *Vote) GetSmallPool() bool {
 		return x.SmallPool
 	}
 	return false
+}
+
+func (x *Vote) GetOwners() uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return 0
 }
 
 func (x *Vote) GetBatch() uint64 {
@@ -2759,6 +2801,179 @@ func (x *Recall) GetVouched() []*ArchivedVotes {
 	return nil
 }
 
+// What has come of some checks of a sealed job.
+type Checked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Kind  CheckKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=tidepool.schema.CheckKind" json:"kind,omitempty"`
+	// The pages in which every check has upheld its block, and the shards of those checks in each.
+	Pages  []uint32 `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	Shards []uint64 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// No page is left.
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// The shard runs that agreed.
+	Runs          uint64     `protobuf:"varint,6,opt,name=runs,proto3" json:"runs,omitempty"`
+	Dissents      []*Dissent `protobuf:"bytes,7,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked) Reset() {
+	*x = Checked{}
+	mi := &file_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked) ProtoMessage() {}
+
+func (x *Checked) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked.ProtoReflect.Descriptor instead.
+func (*Checked) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Checked) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Checked) GetKind() CheckKind {
+	if x != nil {
+		return x.Kind
+	}
+	return CheckKind_CHECK_KIND_THIRD_VOTE
+}
+
+func (x *Checked) GetPages() []uint32 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Checked) GetShards() []uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Checked) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Checked) GetRuns() uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return 0
+}
+
+func (x *Checked) GetDissents() []*Dissent {
+	if x != nil {
+		return x.Dissents
+	}
+	return nil
+}
+
+// A check that gave another answer, and what its block needs if its job is archived by now. The fields are as in an ArchivePart.
+type Dissent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vote          *Vote                  `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
+	Fingerprint   []byte                 `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Backers       []uint32               `protobuf:"varint,3,rep,packed,name=backers,proto3" json:"backers,omitempty"`
+	Vouched       []bool                 `protobuf:"varint,4,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
+	Since         uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dissent) Reset() {
+	*x = Dissent{}
+	mi := &file_command_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dissent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dissent) ProtoMessage() {}
+
+func (x *Dissent) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
+func (*Dissent) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Dissent) GetVote() *Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *Dissent) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Dissent) GetBackers() []uint32 {
+	if x != nil {
+		return x.Backers
+	}
+	return nil
+}
+
+func (x *Dissent) GetVouched() []bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
+func (x *Dissent) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // Starts a pool. It does nothing to one that has started.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2772,7 +2987,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2999,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3012,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2835,7 +3050,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3062,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3075,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -2896,7 +3111,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3123,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3136,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -2949,7 +3164,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x8c\x11\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe5\x11\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -3004,7 +3219,10 @@ const file_command_proto_rawDesc = "" +
 	"raiseRules\x12\x1a\n" +
 	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
 	"\arecount\x18+ \x01(\bH\x00R\arecount\x122\n" +
-	"\x06recall\x18\x96\x01 \x01(\v2\x17.tidepool.schema.RecallH\x00R\x06recall\x12#\n" +
+	"\x06recall\x18\x96\x01 \x01(\v2\x17.tidepool.schema.RecallH\x00R\x06recall\x125\n" +
+	"\achecked\x18\xdc\x01 \x01(\v2\x18.tidepool.schema.CheckedH\x00R\achecked\x12 \n" +
+	"\n" +
+	"checks_off\x18\xdd\x01 \x01(\bH\x00R\tchecksOff\x12#\n" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgentB\x04\n" +
 	"\x02op\"[\n" +
 	"\x06Origin\x12\x1d\n" +
@@ -3015,7 +3233,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xcd\x05\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xe6\x05\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -3042,7 +3260,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05stake\x18\x1d \x01(\rR\x05stake\x12\x14\n" +
 	"\x05maker\x18( \x01(\rR\x05maker\x12\x1d\n" +
 	"\n" +
-	"small_pool\x18) \x01(\bR\tsmallPool\x12\x14\n" +
+	"small_pool\x18) \x01(\bR\tsmallPool\x12\x17\n" +
+	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\x12\x14\n" +
 	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x184 \x01(\rR\x06lengthB\t\n" +
@@ -3151,7 +3370,21 @@ const file_command_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
 	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x128\n" +
-	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"k\n" +
+	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\xd7\x01\n" +
+	"\aChecked\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12.\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x14\n" +
+	"\x05pages\x18\x03 \x03(\rR\x05pages\x12\x16\n" +
+	"\x06shards\x18\x04 \x03(\x04R\x06shards\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12\x12\n" +
+	"\x04runs\x18\x06 \x01(\x04R\x04runs\x124\n" +
+	"\bdissents\x18\a \x03(\v2\x18.tidepool.schema.DissentR\bdissents\"\xa0\x01\n" +
+	"\aDissent\x12)\n" +
+	"\x04vote\x18\x01 \x01(\v2\x15.tidepool.schema.VoteR\x04vote\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x18\n" +
+	"\abackers\x18\x03 \x03(\rR\abackers\x12\x18\n" +
+	"\avouched\x18\x04 \x03(\bR\avouched\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -3177,7 +3410,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -3207,22 +3440,25 @@ var file_command_proto_goTypes = []any{
 	(*Vouch)(nil),         // 25: tidepool.schema.Vouch
 	(*Close)(nil),         // 26: tidepool.schema.Close
 	(*Recall)(nil),        // 27: tidepool.schema.Recall
-	(*Found)(nil),         // 28: tidepool.schema.Found
-	(*Trim)(nil),          // 29: tidepool.schema.Trim
-	(*Rescue)(nil),        // 30: tidepool.schema.Rescue
-	(*KeeperFault)(nil),   // 31: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 32: tidepool.schema.Blob
-	(*Pack)(nil),          // 33: tidepool.schema.Pack
-	(*Account)(nil),       // 34: tidepool.schema.Account
-	(*Invitation)(nil),    // 35: tidepool.schema.Invitation
-	(*Failure)(nil),       // 36: tidepool.schema.Failure
-	(*Object)(nil),        // 37: tidepool.schema.Object
-	(*Subtree)(nil),       // 38: tidepool.schema.Subtree
-	(*Result)(nil),        // 39: tidepool.schema.Result
-	(*Order)(nil),         // 40: tidepool.schema.Order
-	(*Settings)(nil),      // 41: tidepool.schema.Settings
-	(*Set)(nil),           // 42: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 43: tidepool.schema.ArchivedVotes
+	(*Checked)(nil),       // 28: tidepool.schema.Checked
+	(*Dissent)(nil),       // 29: tidepool.schema.Dissent
+	(*Found)(nil),         // 30: tidepool.schema.Found
+	(*Trim)(nil),          // 31: tidepool.schema.Trim
+	(*Rescue)(nil),        // 32: tidepool.schema.Rescue
+	(*KeeperFault)(nil),   // 33: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 34: tidepool.schema.Blob
+	(*Pack)(nil),          // 35: tidepool.schema.Pack
+	(*Account)(nil),       // 36: tidepool.schema.Account
+	(*Invitation)(nil),    // 37: tidepool.schema.Invitation
+	(*Failure)(nil),       // 38: tidepool.schema.Failure
+	(*Object)(nil),        // 39: tidepool.schema.Object
+	(*Subtree)(nil),       // 40: tidepool.schema.Subtree
+	(*Result)(nil),        // 41: tidepool.schema.Result
+	(*Order)(nil),         // 42: tidepool.schema.Order
+	(*Settings)(nil),      // 43: tidepool.schema.Settings
+	(*Set)(nil),           // 44: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 45: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 46: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -3234,57 +3470,61 @@ var file_command_proto_depIdxs = []int32{
 	26, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	31, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	33, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
 	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	32, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	33, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	29, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	30, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	34, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	35, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	31, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	32, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
 	16, // 16: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	19, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	20, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
 	17, // 19: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
 	18, // 20: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
 	21, // 21: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	34, // 22: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	35, // 23: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	36, // 22: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	37, // 23: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
 	22, // 24: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
 	23, // 25: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
 	25, // 26: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
 	24, // 27: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	28, // 28: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	30, // 28: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
 	27, // 29: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	3,  // 30: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	36, // 31: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 32: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	37, // 33: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	37, // 34: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 35: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 36: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 37: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 38: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	38, // 39: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 40: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	38, // 41: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	39, // 42: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 43: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 44: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	36, // 45: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	40, // 46: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	41, // 47: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	42, // 48: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	20, // 49: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	41, // 50: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	43, // 51: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	34, // 52: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	33, // 53: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	33, // 54: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	28, // 30: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	3,  // 31: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	38, // 32: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 33: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	39, // 34: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	39, // 35: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 36: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 37: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 38: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 39: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	40, // 40: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 41: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	40, // 42: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	41, // 43: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 44: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 45: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	38, // 46: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	42, // 47: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	43, // 48: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	44, // 49: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	20, // 50: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	43, // 51: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	45, // 52: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	46, // 53: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	29, // 54: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	3,  // 55: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	36, // 56: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	35, // 57: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	35, // 58: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3340,6 +3580,8 @@ func file_command_proto_init() {
 		(*Command_Compare)(nil),
 		(*Command_Recount)(nil),
 		(*Command_Recall)(nil),
+		(*Command_Checked)(nil),
+		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 	}
 	file_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -3349,7 +3591,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

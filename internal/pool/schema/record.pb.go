@@ -227,6 +227,51 @@ func (SetKind) EnumDescriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
+// Why idle machines run a sealed block once more.
+type CheckKind int32
+
+const (
+	// It rests on two votes.
+	CheckKind_CHECK_KIND_THIRD_VOTE CheckKind = 0
+)
+
+// Enum value maps for CheckKind.
+var (
+	CheckKind_name = map[int32]string{
+		0: "CHECK_KIND_THIRD_VOTE",
+	}
+	CheckKind_value = map[string]int32{
+		"CHECK_KIND_THIRD_VOTE": 0,
+	}
+)
+
+func (x CheckKind) Enum() *CheckKind {
+	p := new(CheckKind)
+	*p = x
+	return p
+}
+
+func (x CheckKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CheckKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_record_proto_enumTypes[4].Descriptor()
+}
+
+func (CheckKind) Type() protoreflect.EnumType {
+	return &file_record_proto_enumTypes[4]
+}
+
+func (x CheckKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CheckKind.Descriptor instead.
+func (CheckKind) EnumDescriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{4}
+}
+
 type Pool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the rules in force. Zero until the pool is founded.
@@ -269,7 +314,9 @@ type Pool struct {
 	// Every gateway that a leader has heard, by name.
 	Gateways []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The log index of the last catch or ban, from version 4 on.
-	LastVoid      uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
+	LastVoid uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
+	// The operator has said that idle machines are not to check sealed jobs.
+	ChecksOff     bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +503,13 @@ func (x *Pool) GetLastVoid() uint64 {
 		return x.LastVoid
 	}
 	return 0
+}
+
+func (x *Pool) GetChecksOff() bool {
+	if x != nil {
+		return x.ChecksOff
+	}
+	return false
 }
 
 // A server has got a value wrong, and others have overruled it.
@@ -2478,10 +2532,16 @@ type Job struct {
 	// It was stopped early, and this shorter job has taken over its first blocks.
 	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
-	FirstId       uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	ValueSerial   uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstId     uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	// What idle machines are to check once it is sealed, from version 5 on.
+	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
+	// The log index at which it was asked to seal, if it was paired until then.
+	RaisedAt uint64 `protobuf:"varint,221,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
+	// The shards that had been accepted when it last had to start again, since its votes were gone.
+	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -2780,7 +2840,28 @@ func (x *Job) GetValueSerial() uint64 {
 	return 0
 }
 
-// The blocks of a job that must be counted again, for one of four reasons.
+func (x *Job) GetChecks() []*Checks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *Job) GetRaisedAt() uint64 {
+	if x != nil {
+		return x.RaisedAt
+	}
+	return 0
+}
+
+func (x *Job) GetAcceptedBefore() uint64 {
+	if x != nil {
+		return x.AcceptedBefore
+	}
+	return 0
+}
+
+// The blocks of a job that must be counted again, for one of five reasons.
 type Recount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first page that is still to do.
@@ -2792,7 +2873,9 @@ type Recount struct {
 	// Screening is no longer enough.
 	Raised bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
 	// Nothing is counted. The votes, as they stood at since, go into the job's archive.
-	Archive       bool `protobuf:"varint,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive bool `protobuf:"varint,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The job is from before version 5, and has yet to mark the blocks that rest on two votes.
+	Pairs         bool `protobuf:"varint,220,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2862,6 +2945,76 @@ func (x *Recount) GetArchive() bool {
 	return false
 }
 
+func (x *Recount) GetPairs() bool {
+	if x != nil {
+		return x.Pairs
+	}
+	return false
+}
+
+// How far a job's checks of one kind have come.
+type Checks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  CheckKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tidepool.schema.CheckKind" json:"kind,omitempty"`
+	// The shards that have yet to be checked.
+	Shards uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// A bit for each page that is done, from the lowest bit of the first byte on. It is empty again once all are.
+	Pages         []byte `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checks) Reset() {
+	*x = Checks{}
+	mi := &file_record_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checks) ProtoMessage() {}
+
+func (x *Checks) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checks.ProtoReflect.Descriptor instead.
+func (*Checks) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Checks) GetKind() CheckKind {
+	if x != nil {
+		return x.Kind
+	}
+	return CheckKind_CHECK_KIND_THIRD_VOTE
+}
+
+func (x *Checks) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Checks) GetPages() []byte {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 // Some blocks of a sealed job whose votes are dropped, in order.
 type ArchivePart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2874,14 +3027,16 @@ type ArchivePart struct {
 	// Each block's backers, and then a zero.
 	Backers []uint32 `protobuf:"varint,4,rep,packed,name=backers,proto3" json:"backers,omitempty"`
 	// In a job that asked for vouched votes, whether each item of backers gave one.
-	Vouched       []bool `protobuf:"varint,5,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []bool `protobuf:"varint,5,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
+	// From version 5 on, whether each block was sealed on two votes.
+	OnTwo         []bool `protobuf:"varint,220,rep,packed,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3048,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3061,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -2944,6 +3099,13 @@ func (x *ArchivePart) GetVouched() []bool {
 	return nil
 }
 
+func (x *ArchivePart) GetOnTwo() []bool {
+	if x != nil {
+		return x.OnTwo
+	}
+	return nil
+}
+
 // The vouched votes that an archive has for a block's sealed answer.
 type ArchivedVotes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2956,7 +3118,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3130,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3143,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -3011,7 +3173,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3185,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3198,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -3071,7 +3233,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3245,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3258,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -3129,7 +3291,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3303,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3316,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Page) GetFolded() bool {
@@ -3192,12 +3354,14 @@ type PageBlock struct {
 	Answers []*PageAnswer          `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
 	Votes   []*PageVote            `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// One more than the place in answers of the one that last won, or zero.
-	Winner    uint32   `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
-	Settled   bool     `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Accepted  bool     `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Screened  bool     `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
-	Inherited bool     `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Closing   *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
+	Winner    uint32 `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
+	Settled   bool   `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Accepted  bool   `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Screened  bool   `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
+	Inherited bool   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// Its quorum has only two backers. That is not changed after the seal.
+	OnTwo   bool     `protobuf:"varint,10,opt,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
+	Closing *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Set if it was recalled in a job that asked for vouched votes. These settle nothing, but weigh against a dispute.
 	Vouched       *ArchivedVotes `protobuf:"bytes,150,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3206,7 +3370,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3382,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3395,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -3297,6 +3461,13 @@ func (x *PageBlock) GetInherited() bool {
 	return false
 }
 
+func (x *PageBlock) GetOnTwo() bool {
+	if x != nil {
+		return x.OnTwo
+	}
+	return false
+}
+
 func (x *PageBlock) GetClosing() *Closing {
 	if x != nil {
 		return x.Closing
@@ -3327,7 +3498,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3510,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3523,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -3412,7 +3583,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3595,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3608,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -3525,13 +3696,14 @@ type PageVote struct {
 	Doubted       bool   `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	Maker         uint32 `protobuf:"varint,42,opt,name=maker,proto3" json:"maker,omitempty"`
 	SmallPool     bool   `protobuf:"varint,43,opt,name=small_pool,json=smallPool,proto3" json:"small_pool,omitempty"`
+	Owners        uint32 `protobuf:"varint,220,opt,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3715,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3728,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -3678,6 +3850,13 @@ func (x *PageVote) GetSmallPool() bool {
 	return false
 }
 
+func (x *PageVote) GetOwners() uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return 0
+}
+
 type AuditEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -3689,7 +3868,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3880,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3893,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3742,7 +3921,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xef\x05\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x8f\x06\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3771,7 +3950,9 @@ const file_record_proto_rawDesc = "" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x1c\n" +
-	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\"c\n" +
+	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12\x1e\n" +
+	"\n" +
+	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
@@ -3952,8 +4133,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xce\n" +
-	"\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xc8\v\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3997,21 +4177,30 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
-	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\t\n" +
-	"\a_budget\"}\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x120\n" +
+	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
+	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12(\n" +
+	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBeforeB\t\n" +
+	"\a_budget\"\x94\x01\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
-	"\aarchive\x18\x05 \x01(\bR\aarchive\"\x9a\x01\n" +
+	"\aarchive\x18\x05 \x01(\bR\aarchive\x12\x15\n" +
+	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"f\n" +
+	"\x06Checks\x12.\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x14\n" +
+	"\x05pages\x18\x03 \x01(\fR\x05pages\"\xb2\x01\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
 	"span_steps\x18\x02 \x03(\x04R\tspanSteps\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x18\n" +
 	"\abackers\x18\x04 \x03(\rR\abackers\x12\x18\n" +
-	"\avouched\x18\x05 \x03(\bR\avouched\"?\n" +
+	"\avouched\x18\x05 \x03(\bR\avouched\x12\x16\n" +
+	"\x06on_two\x18\xdc\x01 \x03(\bR\x05onTwo\"?\n" +
 	"\rArchivedVotes\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\"D\n" +
@@ -4027,7 +4216,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\x96\x03\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\xad\x03\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -4037,7 +4226,9 @@ const file_record_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x1a\n" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
-	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\x12\x15\n" +
+	"\x06on_two\x18\n" +
+	" \x01(\bR\x05onTwo\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
 	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
@@ -4056,7 +4247,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\b \x01(\rR\x06length\x12\x1a\n" +
-	"\babridged\x18\t \x01(\bR\babridged\"\xbb\x03\n" +
+	"\babridged\x18\t \x01(\bR\babridged\"\xd4\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -4076,7 +4267,8 @@ const file_record_proto_rawDesc = "" +
 	"\adoubted\x18) \x01(\bR\adoubted\x12\x14\n" +
 	"\x05maker\x18* \x01(\rR\x05maker\x12\x1d\n" +
 	"\n" +
-	"small_pool\x18+ \x01(\bR\tsmallPool\"N\n" +
+	"small_pool\x18+ \x01(\bR\tsmallPool\x12\x17\n" +
+	"\x06owners\x18\xdc\x01 \x01(\rR\x06owners\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -4098,7 +4290,9 @@ const file_record_proto_rawDesc = "" +
 	"\rSTATE_DELETED\x10\x05*1\n" +
 	"\aSetKind\x12\x12\n" +
 	"\x0eSET_KIND_STUDY\x10\x00\x12\x12\n" +
-	"\x0eSET_KIND_SWEEP\x10\x01B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x0eSET_KIND_SWEEP\x10\x01*&\n" +
+	"\tCheckKind\x12\x19\n" +
+	"\x15CHECK_KIND_THIRD_VOTE\x10\x00B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -4112,83 +4306,87 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
 	(State)(0),            // 2: tidepool.schema.State
 	(SetKind)(0),          // 3: tidepool.schema.SetKind
-	(*Pool)(nil),          // 4: tidepool.schema.Pool
-	(*KeeperFault)(nil),   // 5: tidepool.schema.KeeperFault
-	(*Period)(nil),        // 6: tidepool.schema.Period
-	(*Account)(nil),       // 7: tidepool.schema.Account
-	(*Request)(nil),       // 8: tidepool.schema.Request
-	(*Invitation)(nil),    // 9: tidepool.schema.Invitation
-	(*Owner)(nil),         // 10: tidepool.schema.Owner
-	(*Worker)(nil),        // 11: tidepool.schema.Worker
-	(*Doubt)(nil),         // 12: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 13: tidepool.schema.Verdict
-	(*Blob)(nil),          // 14: tidepool.schema.Blob
-	(*Pack)(nil),          // 15: tidepool.schema.Pack
-	(*Extent)(nil),        // 16: tidepool.schema.Extent
-	(*Object)(nil),        // 17: tidepool.schema.Object
-	(*Batch)(nil),         // 18: tidepool.schema.Batch
-	(*Subtree)(nil),       // 19: tidepool.schema.Subtree
-	(*Upload)(nil),        // 20: tidepool.schema.Upload
-	(*Order)(nil),         // 21: tidepool.schema.Order
-	(*Reading)(nil),       // 22: tidepool.schema.Reading
-	(*Set)(nil),           // 23: tidepool.schema.Set
-	(*Settings)(nil),      // 24: tidepool.schema.Settings
-	(*Columns)(nil),       // 25: tidepool.schema.Columns
-	(*Job)(nil),           // 26: tidepool.schema.Job
-	(*Recount)(nil),       // 27: tidepool.schema.Recount
-	(*ArchivePart)(nil),   // 28: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 29: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 30: tidepool.schema.Result
-	(*Failure)(nil),       // 31: tidepool.schema.Failure
-	(*Page)(nil),          // 32: tidepool.schema.Page
-	(*PageBlock)(nil),     // 33: tidepool.schema.PageBlock
-	(*Closing)(nil),       // 34: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 35: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 36: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 37: tidepool.schema.AuditEntry
+	(CheckKind)(0),        // 4: tidepool.schema.CheckKind
+	(*Pool)(nil),          // 5: tidepool.schema.Pool
+	(*KeeperFault)(nil),   // 6: tidepool.schema.KeeperFault
+	(*Period)(nil),        // 7: tidepool.schema.Period
+	(*Account)(nil),       // 8: tidepool.schema.Account
+	(*Request)(nil),       // 9: tidepool.schema.Request
+	(*Invitation)(nil),    // 10: tidepool.schema.Invitation
+	(*Owner)(nil),         // 11: tidepool.schema.Owner
+	(*Worker)(nil),        // 12: tidepool.schema.Worker
+	(*Doubt)(nil),         // 13: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 14: tidepool.schema.Verdict
+	(*Blob)(nil),          // 15: tidepool.schema.Blob
+	(*Pack)(nil),          // 16: tidepool.schema.Pack
+	(*Extent)(nil),        // 17: tidepool.schema.Extent
+	(*Object)(nil),        // 18: tidepool.schema.Object
+	(*Batch)(nil),         // 19: tidepool.schema.Batch
+	(*Subtree)(nil),       // 20: tidepool.schema.Subtree
+	(*Upload)(nil),        // 21: tidepool.schema.Upload
+	(*Order)(nil),         // 22: tidepool.schema.Order
+	(*Reading)(nil),       // 23: tidepool.schema.Reading
+	(*Set)(nil),           // 24: tidepool.schema.Set
+	(*Settings)(nil),      // 25: tidepool.schema.Settings
+	(*Columns)(nil),       // 26: tidepool.schema.Columns
+	(*Job)(nil),           // 27: tidepool.schema.Job
+	(*Recount)(nil),       // 28: tidepool.schema.Recount
+	(*Checks)(nil),        // 29: tidepool.schema.Checks
+	(*ArchivePart)(nil),   // 30: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 31: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 32: tidepool.schema.Result
+	(*Failure)(nil),       // 33: tidepool.schema.Failure
+	(*Page)(nil),          // 34: tidepool.schema.Page
+	(*PageBlock)(nil),     // 35: tidepool.schema.PageBlock
+	(*Closing)(nil),       // 36: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 37: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 38: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 39: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	6,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
-	5,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
+	7,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	6,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
 	0,  // 2: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	13, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	12, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	16, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	17, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	17, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	17, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	14, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	13, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	17, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	18, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	18, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	18, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
 	1,  // 9: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	22, // 10: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	23, // 10: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
 	3,  // 11: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	24, // 12: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	25, // 12: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
 	1,  // 13: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	25, // 14: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	21, // 15: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	24, // 16: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	26, // 14: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	22, // 15: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	25, // 16: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 17: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	30, // 18: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	31, // 19: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	13, // 20: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	27, // 21: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	33, // 22: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	35, // 23: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	36, // 24: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	34, // 25: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	29, // 26: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	31, // 27: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	17, // 28: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	32, // 18: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	33, // 19: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	14, // 20: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	28, // 21: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	29, // 22: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 23: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	35, // 24: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	37, // 25: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	38, // 26: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	36, // 27: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	31, // 28: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	33, // 29: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	18, // 30: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -4197,14 +4395,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[22].OneofWrappers = []any{}
-	file_record_proto_msgTypes[27].OneofWrappers = []any{}
+	file_record_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   34,
+			NumEnums:      5,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,299 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
+)
+
+// A round is one pass over the blocks of a sealed job that are owed one kind of check. It logs each page that
+// it has finished, so a new leader repeats only those that were open. The newest jobs have their rounds first.
+
+const (
+	mostRounds = 64
+	// The rounds keep checksPerSlot checks open, or leastChecks on a small fleet of short blocks.
+	checksPerSlot, leastChecks = 4, 256
+	// They draw, and look at, so many checks a second. That is a small part of the leader's time.
+	checkDrawsPerSecond, checkVisitsPerSecond = 25_000, 100_000
+	// An open check is looked at, and a round logs what it has, every roundPeriod seconds. A report may take reportPatience to be applied.
+	roundPeriod, reportPatience = 0.5, 30
+	// A round lists no more blocks once it has had to leave mostSkipped.
+	mostSkipped = 8
+	// A job that still needs checks after a round rests for firstRoundRest seconds, doubled each time up to longestRoundRest.
+	firstRoundRest, longestRoundRest = 2, 3600
+	// Agents are timed only while mostlyIdle of the slots are idle. A draw that passes over the busy then at most doubles a colluder's odds.
+	mostlyIdle = 0.5
+)
+
+// checking is the dispatcher's part that has idle machines check sealed jobs.
+type checking struct {
+	// due are the jobs that wait for a round, the next one last. resting are those that must wait for a time, in the order of that.
+	due, resting []turn
+	rounds       []*round
+	// hasTurn is set for all of those.
+	hasTurn map[turnKey]bool
+	// clock counts the seconds in which most of the fleet was idle.
+	clock float64
+}
+
+type turnKey struct {
+	id   uint64
+	kind schema.CheckKind
+}
+
+// A turn is a job's claim to a round.
+type turn struct {
+	turnKey
+	job       *ledger.Job
+	rests     int
+	restUntil float64
+}
+
+type round struct {
+	turn
+	trust *trust.Job
+	heavy bool
+	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
+	crewSize, crewShards float64
+
+	cursor ledger.CheckCursor
+	// ahead are the blocks that have been listed, and have yet to be drawn for.
+	ahead       []ledger.OwedBlock
+	open        []*check
+	nextToVisit int
+	visitsDue   float64
+	pages       map[int]*checkedPage
+	skipped     int
+
+	// report gathers what is yet to be logged. Only one is on its way at a time, so no page counts as done if a dissent in it was refused.
+	report     *schema.Checked
+	reportedAt float64
+	reporting  bool
+	ended      bool
+}
+
+// A checkedPage has so many blocks that have yet to be upheld, and so many shards to check in all.
+type checkedPage struct {
+	open   int
+	shards uint64
+}
+
+// followChecks gives a job the turns that its state asks for, and ends the rounds that it no longer needs.
+func (d *Dispatcher) followChecks(j *ledger.Job) {
+	for _, kind := range ledger.CheckKinds {
+		key := turnKey{j.ID(), kind}
+		switch wanted := j.NeedsChecks(kind); {
+		case wanted && !d.checking.hasTurn[key]:
+			d.checking.hasTurn[key], d.checking.due = true, append(d.checking.due, turn{turnKey: key, job: j})
+		case !wanted && d.checking.hasTurn[key]:
+			d.endRound(d.roundOf(key))
+		}
+	}
+}
+
+func (d *Dispatcher) roundOf(key turnKey) *round {
+	if at := slices.IndexFunc(d.checking.rounds, func(r *round) bool { return r.turnKey == key }); at >= 0 {
+		return d.checking.rounds[at]
+	}
+	return nil
+}
+
+// IsChecking reports whether agents may be running checks of a sealed job.
+func (d *Dispatcher) IsChecking(job uint64) bool {
+	return slices.ContainsFunc(d.checking.rounds, func(r *round) bool { return r.id == job })
+}
+
+// observeChecks comes before all else that follows from a command, so that no check is sent of a job that it has deleted.
+func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outcome) {
+	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
+		d.followChecks(j)
+	}
+	for d.ledger.Pool().ChecksOff && len(d.checking.rounds) > 0 {
+		d.endRound(d.checking.rounds[0])
+	}
+	if report := command.GetChecked(); report != nil {
+		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && r.job.NeedsChecks(r.kind) {
+			r.reporting = false
+		} else {
+			d.endRound(r)
+		}
+	}
+}
+
+// advanceChecks is the rounds' part of a tick. It does next to nothing while the fleet or the leader is busy.
+func (d *Dispatcher) advanceChecks(elapsed float64) {
+	s := &d.checking
+	for len(s.resting) > 0 && d.now >= s.resting[0].restUntil {
+		s.due, s.resting = append(s.due, s.resting[0]), s.resting[1:]
+	}
+	if len(s.rounds)+len(s.due) == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
+		return
+	}
+	for _, r := range slices.Clone(s.rounds) {
+		d.reportRound(r)
+	}
+	if d.now >= d.everyone.census.takenAt+quietSeconds {
+		d.takeCensus(d.everyone)
+	}
+	if d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields {
+		return
+	}
+	if d.everyone.census.idleShare >= mostlyIdle {
+		s.clock += elapsed
+	}
+	room := d.roomForChecks(d.everyone.Size())
+	for _, r := range s.rounds {
+		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
+		room -= len(r.open)
+	}
+	d.openChecks(min(room, int(math.Ceil(checkDrawsPerSecond*d.pace.stride))))
+}
+
+func (d *Dispatcher) roomForChecks(agents int) int {
+	return max(leastChecks, int(checksPerSlot*d.everyone.census.meanSlots*float64(agents)))
+}
+
+func (d *Dispatcher) visitChecks(r *round, elapsed, most float64) {
+	for r.visitsDue = min(r.visitsDue+float64(len(r.open))*elapsed/roundPeriod, max(most, 1)); r.visitsDue >= 1 && len(r.open) > 0; r.visitsDue-- {
+		r.nextToVisit = (r.nextToVisit + 1) % len(r.open)
+		d.visitCheck(r.open[r.nextToVisit])
+	}
+}
+
+// openChecks draws for at most so many blocks. If the rounds under way have none to give, it begins another.
+func (d *Dispatcher) openChecks(most int) {
+	for _, r := range d.checking.rounds {
+		room := min(most, d.roomForChecks(r.trust.Roster().Size())-len(r.open))
+		if room > 0 && len(r.ahead) == 0 && !r.cursor.Done {
+			r.list(d.ledger.BlocksToCheck(r.job, r.kind, &r.cursor))
+			if len(r.ahead) == 0 && !r.cursor.Done {
+				return // to list takes time, even if it finds nothing
+			}
+		}
+		for ; room > 0 && len(r.ahead) > 0; room, most = room-1, most-1 {
+			c := &check{OwedBlock: r.ahead[0], round: r, place: len(r.open)}
+			if r.ahead, r.open = r.ahead[1:], append(r.open, c); c.Met {
+				r.finish(c)
+			} else {
+				d.drawChecker(c)
+			}
+		}
+		if r.heavy && r.crewShards >= crewShards*r.crewSize {
+			d.growCrew(r)
+		}
+	}
+	if most > 0 && len(d.checking.rounds) < mostRounds {
+		d.beginRound()
+	}
+}
+
+func (d *Dispatcher) beginRound() {
+	s := &d.checking
+	for len(s.due) > 0 {
+		t := s.due[len(s.due)-1]
+		if s.due = s.due[:len(s.due)-1]; !t.job.NeedsChecks(t.kind) {
+			delete(s.hasTurn, t.turnKey)
+			continue
+		}
+		r := &round{turn: t, heavy: isHeavy(t.job.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
+		r.trust = d.referee.NewJob(t.job, r.heavy)
+		if r.heavy {
+			d.growCrew(r)
+		}
+		s.rounds = append(s.rounds, r)
+		return
+	}
+}
+
+// growCrew starts with the agents that the job itself started with, and doubles them as they earn their downloads.
+func (d *Dispatcher) growCrew(r *round) {
+	r.crewSize, r.crewShards = max(float64(int(minCrew)<<min(r.rests, 16)), 2*r.crewSize), 0
+	rank := r.crewSize / float64(len(d.referee.Connected(r.job.Order().Group)))
+	for range r.trust.Recruit(rank, rank) {
+		continue
+	}
+}
+
+func (r *round) list(blocks []ledger.OwedBlock) {
+	r.ahead = blocks
+	for _, b := range blocks {
+		if r.pages[b.Page] == nil {
+			r.pages[b.Page] = &checkedPage{}
+		}
+		r.pages[b.Page].open++
+		r.pages[b.Page].shards += b.Span.Size()
+	}
+}
+
+func (r *round) uphold(c *check) {
+	r.report.Runs += c.Span.Size()
+	r.crewShards += float64(c.Span.Size())
+	r.finish(c)
+}
+
+func (r *round) finish(c *check) {
+	r.close(c)
+	page := r.pages[c.Page]
+	if page.open--; page.open == 0 {
+		delete(r.pages, c.Page)
+		r.report.Pages, r.report.Shards = append(r.report.Pages, uint32(c.Page)), append(r.report.Shards, page.shards)
+	}
+}
+
+// skip leaves a block that nobody can check now, and so its page, to a later round.
+func (r *round) skip(c *check) {
+	r.close(c)
+	if r.skipped++; r.skipped >= mostSkipped {
+		r.ahead, r.cursor.Done = nil, true
+	}
+}
+
+func (r *round) close(c *check) {
+	last := r.open[len(r.open)-1]
+	r.open[c.place], last.place = last, c.place
+	r.open[len(r.open)-1] = nil
+	r.open = r.open[:len(r.open)-1]
+}
+
+// reportRound logs what a round has found, and ends it once there is no more.
+func (d *Dispatcher) reportRound(r *round) {
+	report, isOver := r.report, r.cursor.Done && len(r.ahead)+len(r.open) == 0
+	report.Done = isOver && r.skipped == 0
+	switch hasNews := report.Done || report.Runs > 0 || len(report.Pages)+len(report.Dissents) > 0; {
+	case r.reporting && d.now > r.reportedAt+reportPatience, !r.reporting && isOver && !hasNews:
+		d.endRound(r)
+	case !r.reporting && hasNews && (isOver || len(report.Dissents) > 0 || d.now >= r.reportedAt+roundPeriod):
+		report.Job, report.Kind = r.id, r.kind
+		r.report, r.reporting, r.reportedAt = &schema.Checked{}, true, d.now
+		d.out.Propose(&schema.Command{Op: &schema.Command_Checked{Checked: report}})
+	}
+}
+
+// endRound takes nil for none. A large round has too many checks to cancel at once, so its agents' lines shed them later.
+func (d *Dispatcher) endRound(r *round) {
+	if r == nil {
+		return
+	}
+	s := &d.checking
+	s.rounds, r.ended = slices.DeleteFunc(s.rounds, func(other *round) bool { return other == r }), true
+	for _, c := range r.open[:min(len(r.open), leasesPerCall)] {
+		d.cancelCheck(c)
+		c.leaveAgent()
+	}
+	r.open, r.ahead, r.pages = nil, nil, nil
+	if d.workByID[r.id] == nil && !d.IsChecking(r.id) {
+		d.out.Retire(r.id)
+	}
+	if !r.job.NeedsChecks(r.kind) {
+		delete(s.hasTurn, r.turnKey)
+		return
+	}
+	t := r.turn
+	t.rests, t.restUntil = t.rests+1, d.now+min(firstRoundRest*math.Exp2(float64(t.rests)), longestRoundRest)
+	at, _ := slices.BinarySearchFunc(s.resting, t, func(a, b turn) int { return cmp.Compare(a.restUntil, b.restUntil) })
+	s.resting = slices.Insert(s.resting, at, t)
+}

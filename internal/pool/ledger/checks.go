@@ -1,0 +1,249 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A check is one more run of a sealed block, on a machine that has nothing else to do. Nobody waits for it.
+//
+// The leader compares its answer with the sealed one. Nearly all agree, and of those the log has only which pages are
+// done. So a check needs no vote's memory, brings no archived block back, and puts no job in doubt. One that differs
+// is logged as an ordinary vote, and the block is then rechecked as any other that is contested.
+
+// CheckKinds lists the reasons for a check.
+var CheckKinds = []schema.CheckKind{schema.CheckKind_CHECK_KIND_THIRD_VOTE}
+
+// owes reports whether a block of a sealed job is due a check of some kind.
+func (book *jobBook) owes(_ *Job, kind schema.CheckKind, b OwedBlock) bool {
+	return kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE && b.onTwo
+}
+
+// checksOf returns nil for a job that an earlier version of the rules has archived.
+func (j *Job) checksOf(kind schema.CheckKind) *schema.Checks {
+	if at := slices.IndexFunc(j.record.Checks, func(c *schema.Checks) bool { return c.Kind == kind }); at >= 0 {
+		return j.record.Checks[at]
+	}
+	return nil
+}
+
+// Unchecked returns how many of a sealed job's own shards have yet to get a check of some kind, if that is known.
+func (j *Job) Unchecked(kind schema.CheckKind) (shards uint64, known bool) {
+	c := j.checksOf(kind)
+	return c.GetShards(), c != nil && j.Sealed() && !j.findingPairs()
+}
+
+// NeedsChecks reports whether idle machines should check the job. Once it is disputed they could add nothing.
+func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
+	shards, known := j.Unchecked(kind)
+	return known && shards > 0 && j.hasVotes() && j.Dispute() == nil
+}
+
+// TwoVoteShards returns how many shards of a sealed job still rest on two votes, with those of the jobs that it extends.
+func (book *jobBook) TwoVoteShards(j *Job) (shards uint64, known bool) {
+	for known = true; j != nil && known; j = book.Job(j.record.Order.Extends) {
+		var own uint64
+		own, known = j.Unchecked(schema.CheckKind_CHECK_KIND_THIRD_VOTE)
+		shards += own
+	}
+	return shards, known
+}
+
+// pairs returns the job's count of the shards that rest on two votes, which it starts if need be.
+func (j *Job) pairs() *schema.Checks {
+	const kind = schema.CheckKind_CHECK_KIND_THIRD_VOTE
+	if j.checksOf(kind) == nil {
+		j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: kind})
+	}
+	return j.checksOf(kind)
+}
+
+// notePair follows each count of a block up to the seal. Any recheck after that includes a vote that was drawn later, as a check is.
+func (c *clerk) notePair(j *Job, b *block, t tally) {
+	if c.RulesVersion() < 5 {
+		return
+	}
+	if checks, onTwo := j.pairs(), t.Reached() && t.Backers < quorum.Full && hasValue(b); onTwo != b.OnTwo {
+		b.OnTwo = onTwo
+		checks.Shards += (2*bit(onTwo) - 1) * spanOf(b).Size()
+		c.saveJob(j)
+	}
+}
+
+func (j *Job) findingPairs() bool {
+	return slices.ContainsFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Pairs })
+}
+
+func (book *voteBook) findPairs(p *page) {
+	for _, b := range p.blocks() {
+		if wasOnTwo := b.OnTwo; !b.Inherited {
+			if book.notePair(p.job, b, book.tally(p.job, b)); b.OnTwo != wasOnTwo {
+				book.saveBlock(p, b)
+			}
+		}
+	}
+}
+
+// offerChecks tells the leader of a job that has come to need checks in some other way than by its seal.
+func (c *clerk) offerChecks(j *Job) {
+	if j.NeedsChecks(schema.CheckKind_CHECK_KIND_THIRD_VOTE) {
+		c.outcome.ToCheck = append(c.outcome.ToCheck, j)
+	}
+}
+
+// An OwedBlock has all that the leader needs to check a sealed block, and to log a dissent even if the job is archived meanwhile.
+type OwedBlock struct {
+	Span        reduce.Block
+	Page        int
+	Fingerprint [fingerprintBytes]byte
+	// Backers gave the sealed answer, and their votes stood at the log index Since. Vouched may say of each whether it was vouched for.
+	Backers []uint32
+	Vouched []bool
+	Since   uint64
+	// Met says that a recheck has given it the vote that it was owed.
+	Met bool
+
+	onTwo bool
+}
+
+// IsUpheldBy reports whether a hash is that of the sealed answer. A failure has none.
+func (b *OwedBlock) IsUpheldBy(hash []byte) bool {
+	return len(hash) >= fingerprintBytes && [fingerprintBytes]byte(hash) == b.Fingerprint
+}
+
+// Dissent returns what to log of a check whose answer differs.
+func (b *OwedBlock) Dissent(v *schema.Vote) *schema.Dissent {
+	return &schema.Dissent{Vote: v, Fingerprint: b.Fingerprint[:], Backers: b.Backers, Vouched: b.Vouched, Since: b.Since}
+}
+
+// A CheckCursor is how far a leader has listed the blocks of a job that are owed a check. The zero value has yet to begin.
+type CheckCursor struct {
+	page int
+	part uint32
+	// Done says that it has come to the job's end.
+	Done bool
+}
+
+// BlocksToCheck lists the blocks that are owed a check in some more of a job's pages, in order. That takes about a millisecond.
+func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCursor) []OwedBlock {
+	var blocks []OwedBlock
+	checks, from := j.checksOf(kind), cursor.page
+	if j.record.Archived {
+		blocks = l.listArchived(j, cursor)
+	} else {
+		blocks = l.listRemembered(j, checks, cursor)
+	}
+	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || !l.owes(j, kind, b) })
+}
+
+func (l *Ledger) listRemembered(j *Job, checks *schema.Checks, cursor *CheckCursor) (blocks []OwedBlock) {
+	const decodingCost = 4
+	for budget := searchBudget; budget > 0 && cursor.page < j.Pages(); cursor.page++ {
+		if hasBit(checks.Pages, cursor.page) {
+			continue
+		}
+		for _, b := range j.peek(cursor.page).blocks() {
+			if budget -= decodingCost; b.Inherited {
+				continue
+			}
+			archived := schema.ArchivePart{Since: l.pool.Applied + 1}
+			l.addBackers(&archived, j, b)
+			owed := OwedBlock{Span: spanOf(b), Page: cursor.page, Fingerprint: [fingerprintBytes]byte(winnerOf(b).Hash[:]), Since: l.pool.Applied, onTwo: b.OnTwo}
+			owed.takeBackers(&archived, 0)
+			owed.Met = b.OnTwo && b.Settled && len(b.Votes) >= quorum.Full && l.tally(j, b).Backers >= quorum.Full
+			blocks = append(blocks, owed)
+		}
+	}
+	cursor.Done = cursor.page == j.Pages()
+	return blocks
+}
+
+// listArchived reads one part. Each has whole pages, but for those that rechecks have added since, which repeat earlier ones.
+func (l *Ledger) listArchived(j *Job, cursor *CheckCursor) (blocks []OwedBlock) {
+	if cursor.Done = cursor.part == j.record.ArchiveParts; cursor.Done {
+		return nil
+	}
+	part := l.readArchive(j, cursor.part)
+	if part == nil {
+		return nil
+	}
+	cursor.part++
+	packed, at := uint64(0), 0
+	for i, step := range part.SpanSteps {
+		packed += step
+		span := packedSpan(packed).unpack()
+		owed := OwedBlock{
+			Span: span, Page: j.pageNumber(span.Start), Fingerprint: [fingerprintBytes]byte(part.Fingerprints[i*fingerprintBytes:]),
+			Since: part.Since, onTwo: i < len(part.OnTwo) && part.OnTwo[i],
+		}
+		at = owed.takeBackers(part, at)
+		blocks, cursor.page = append(blocks, owed), max(cursor.page, owed.Page+1)
+	}
+	return blocks
+}
+
+// takeBackers takes one block's from a place in a part's list, and returns where the next block's are.
+func (b *OwedBlock) takeBackers(part *schema.ArchivePart, at int) (next int) {
+	end := at + slices.Index(part.Backers[at:], 0)
+	if b.Backers = part.Backers[at:end:end]; len(part.Vouched) > 0 {
+		b.Vouched = part.Vouched[at:end:end]
+	}
+	return end + 1
+}
+
+func hasBit(bits []byte, place int) bool {
+	return place/8 < len(bits) && bits[place/8]>>(place%8)&1 != 0
+}
+
+// noteChecked is for a job that may be deleted, since others may rest on it.
+func (l *Ledger) noteChecked(report *schema.Checked) error {
+	j := l.Job(report.Job)
+	// A dissent must not go into votes that are about to be dropped.
+	if j == nil || !j.NeedsChecks(report.Kind) || len(report.Pages) != len(report.Shards) || j.archiving() && len(report.Dissents) > 0 {
+		return ErrStale
+	}
+	checks := j.checksOf(report.Kind)
+	for i, page := range report.Pages {
+		if page < reduce.MaxKept && !hasBit(checks.Pages, int(page)) {
+			checks.Pages = append(checks.Pages, make([]byte, max(int(page)/8+1-len(checks.Pages), 0))...)
+			checks.Pages[page/8] |= 1 << (page % 8)
+			checks.Shards -= min(report.Shards[i], checks.Shards)
+		}
+	}
+	if report.Done || checks.Shards == 0 {
+		checks.Shards, checks.Pages = 0, nil
+	}
+	j.record.Runs += report.Runs
+	l.saveJob(j)
+	var votes []*schema.Vote
+	for _, dissent := range report.Dissents {
+		if dissent.Vote.GetJob() == j.ID() && len(dissent.Fingerprint) == fingerprintBytes {
+			l.recallWithBackers(j, dissent)
+			votes = append(votes, dissent.Vote)
+		}
+	}
+	if len(votes) > 0 {
+		l.countVotes(&schema.Votes{Votes: votes})
+	}
+	return nil
+}
+
+// recallWithBackers gives an archived block its votes back, so that those who cast them are caught if it is overturned.
+func (l *Ledger) recallWithBackers(j *Job, dissent *schema.Dissent) {
+	if !j.record.Archived {
+		return
+	}
+	b := l.recallBlock(j, SpanOf(dissent.Vote), dissent.Fingerprint)
+	if b == nil || len(b.Votes) > 0 {
+		return
+	}
+	for i, id := range dissent.Backers {
+		v := vote{Worker: id, Index: dissent.Since, Drawn: dissent.Since, Judged: true, Vouched: i < len(dissent.Vouched) && dissent.Vouched[i]}
+		b.Votes = append(b.Votes, v)
+		l.noteVote(j.pageOf(b.Start), v)
+	}
+	l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
+}
