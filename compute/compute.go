@@ -47,10 +47,15 @@ func Shard(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard 
 
 // ShardWithLog is [Shard], and also returns the log, however the shard ended.
 func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, []byte, error) {
+	return ShardWithOptions(ctx, p, c, shard, sandbox.RunOptions{Timeout: timeout})
+}
+
+// ShardWithOptions is [ShardWithLog] for a caller that wants more of the sandbox, such as the shard's files.
+func ShardWithOptions(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, []byte, error) {
 	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
 		return nil, nil, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
 	}
-	result, err := run(ctx, p, shard, sandbox.RunOptions{Timeout: timeout})
+	result, err := run(ctx, p, shard, opts)
 	if err != nil {
 		return nil, result.Log, err
 	}

@@ -78,6 +78,9 @@ type RunOptions struct {
 	// WantedUpTo says that the shards after this one and below it will be asked for
 	// next, with the same options. An [Isolated] then runs short ones in batches.
 	WantedUpTo uint64
+	// Files, if not nil, is shown each file that the shard has left in /out, however it ended. It must copy
+	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. Only a [Program] calls it.
+	Files func(name string, data []byte)
 }
 
 // Result is what a shard wrote. The caller owns it.
@@ -139,7 +142,11 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 
 	s.watch(ctx, opts)
 	status, err := s.machine.Run()
-	if stopped := s.unwatch(); stopped != nil && err != nil {
+	stopped := s.unwatch()
+	if opts.Files != nil && !errors.Is(err, engine.ErrStack) { // or the spare runs it again
+		s.system.ShowFiles(opts.Files)
+	}
+	if stopped != nil && err != nil {
 		return Result{Log: s.system.Log()}, stopped
 	}
 	if err := s.system.HostFault(); err != nil {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -252,4 +254,21 @@ func TestShortcutsKeepTheBitsAndGiveWayAtTheLimitOnLocals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAShardShowsItsFilesHoweverItEnds(t *testing.T) {
+	inParallel(t, func(t *testing.T, e Engine) {
+		p := job{module: wat(t, script(`(call $answer (i64.const 7))
+			(if (i32.eq (local.get $shard) (i32.const 1)) (then unreachable))
+			(if (i32.eq (local.get $shard) (i32.const 2)) (then (loop (br 0))))`))}.load(t, e)
+		for shard, timeout := range []time.Duration{0, 0, 200 * time.Millisecond} {
+			var shown []string
+			_, err := p.Run(t.Context(), uint64(shard), RunOptions{Timeout: timeout, Files: func(name string, data []byte) {
+				shown = append(shown, fmt.Sprintf("%s%v", name, data))
+			}})
+			if (err == nil) != (shard == 0) || !slices.Equal(shown, []string{"a[7 0 0 0 0 0 0 0]"}) {
+				t.Errorf("shard %d ended with %v, and showed %q", shard, err, shown)
+			}
+		}
+	})
 }

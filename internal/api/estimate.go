@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -26,20 +28,24 @@ func (s *server) getEstimate(c *call) (any, error) {
 	seconds, badSeconds := c.number("shard_seconds", maxShardSeconds)
 	longest, badLongest := c.number("longest_seconds", maxShardSeconds)
 	resultBytes, badBytes := c.number("result_bytes", math.MaxInt64)
+	memory, badMemory := c.number("memory_bytes", contract.MaxMemoryBytes)
 	assurance, badAssurance := parseAssurance(c.parameter("assurance"))
-	if err := cmp.Or(badShards, badSeconds, badLongest, badBytes, badAssurance); err != nil {
+	if err := cmp.Or(badShards, badSeconds, badLongest, badBytes, badMemory, badAssurance); err != nil {
 		return nil, err
 	}
 	if shards < 1 || seconds == 0 {
 		return nil, invalid("an estimate needs shards and shard_seconds")
 	}
-	fleet, err := s.node.Fleet(c.parameter("group"))
+	fleet, tooSmall, err := s.node.Fleet(c.parameter("group"), uint64(memory))
 	if err != nil {
 		return nil, err
 	}
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
 		job = forecast(job, assurance, fleet, fairShare(l, c.account))
+		if job.Waiting != "" && tooSmall > 0 {
+			job.Waiting += fmt.Sprintf("; %d more agents offer under the %s of memory that it may use", tooSmall, humanize.IBytes(uint64(memory)))
+		}
 		job.Advice = advise(job, longest)
 		return job, s.checkStorage(l, c.account.Name, theResult, uint64(resultBytes))
 	})

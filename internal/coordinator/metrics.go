@@ -111,7 +111,7 @@ func (m *metrics) collectStorage(s *samples) {
 }
 
 func (m *metrics) collectFleet(s *samples) {
-	fleet, notLeading := m.c.Fleet("")
+	fleet, _, notLeading := m.c.Fleet("", 0)
 	if notLeading != nil {
 		return
 	}

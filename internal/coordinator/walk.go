@@ -48,16 +48,20 @@ func (c *Coordinator) WalkWorkers(after int, visit func(*ledger.Ledger, *dispatc
 	})
 }
 
-// Fleet returns the figures for a group's agents, or for all if group is empty.
-func (c *Coordinator) Fleet(group string) (dispatch.Fleet, error) {
-	fleet := dispatch.NewFleet()
-	err := c.WalkWorkers(0, func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
-		if _, _, attached := d.Presence(w.ID()); attached && (group == "" || group == w.Group()) {
+// Fleet returns the figures for a group's agents, or for all if group is empty. It leaves out those that offer under so much memory, and counts them.
+func (c *Coordinator) Fleet(group string, memoryBytes uint64) (fleet dispatch.Fleet, tooSmall int, err error) {
+	fleet = dispatch.NewFleet()
+	err = c.WalkWorkers(0, func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		switch presence, _, attached := d.Presence(w.ID()); {
+		case !attached || group != "" && group != w.Group():
+		case presence.Capacity.Slots > 0 && presence.Capacity.MemoryBytes < memoryBytes:
+			tooSmall++
+		default:
 			d.AddToFleet(&fleet, w.ID())
 		}
 		return true
 	})
-	return fleet, err
+	return fleet, tooSmall, err
 }
 
 // WalkJobs visits the jobs that are open when it starts, until visit returns false.

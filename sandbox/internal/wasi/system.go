@@ -166,6 +166,13 @@ func (s *System) Output(name string) (data []byte, ok bool) {
 	return s.out.entries[i].data.whole(), true
 }
 
+// ShowFiles passes each file in /out to show, in the order of their names.
+func (s *System) ShowFiles(show func(name string, data []byte)) {
+	for _, file := range s.out.entries {
+		show(file.name, file.data.whole())
+	}
+}
+
 // RowBytes returns the size of the outputs that may have any number of rows. A concat past its limit fails the shard, and is left out.
 func (s *System) RowBytes() (bytes uint64) {
 	for _, output := range s.contract.Outputs {
