@@ -27,8 +27,8 @@ const (
 type backlog struct {
 	spans  lowestFirst
 	shards uint64
-	// open counts the tasks that came from it and have not been dropped.
-	open int
+	// open counts the reopened tasks that have not been dropped, and slots about how many they fill.
+	open, slots int
 }
 
 // lowestFirst is a heap, since sealing a job reopens blocks below those that wait already.
@@ -84,6 +84,7 @@ func (w *work) readLedger() {
 
 // catchUp draws for some of the blocks that wait, or are in a backlog. The jobs that have any share one call's worth.
 func (d *Dispatcher) catchUp() {
+	d.countRecheckSlots()
 	var behind []*work
 	for _, w := range d.work {
 		if len(w.waiting)+len(w.backlog.spans) > 0 {
@@ -98,32 +99,21 @@ func (d *Dispatcher) catchUp() {
 }
 
 func (d *Dispatcher) admitBacklog(w *work, most int) {
-	q, room := &w.backlog, max(minReopened, reopenedPerSlot*w.roster.census.slots)
+	q := &w.backlog
 	// A job that may run only its lowest blocks needs those, however many later ones have tasks.
 	isNeeded := func() bool { return w.confinedTo != math.MaxUint64 && q.startsBefore(w.confinedTo) }
-	for ; most > 0 && len(q.spans) > 0 && (q.open < room || isNeeded()); most-- {
+	for ; most > 0 && len(q.spans) > 0 && (d.hasRoomToReopen(w) || isNeeded()); most-- {
 		span := heap.Pop(&q.spans).(reduce.Block)
 		q.shards -= span.Size()
 		t := d.reopen(w, span)
 		if t == nil {
 			continue
 		}
-		if !t.Waived() {
-			t.fromBacklog = true
-			q.open++
-		}
 		if w.job.Sealed() {
 			d.closeIfAllHeard(t) // or it would queue behind all that have a waiver
 		}
 		d.supply(t)
-	}
-}
-
-// leaveBacklog lets another block of the backlog have a task.
-func (t *task) leaveBacklog() {
-	if t.fromBacklog {
-		t.fromBacklog = false
-		t.work.backlog.open--
+		d.countAsReopened(t)
 	}
 }
 

@@ -75,6 +75,7 @@ type Dispatcher struct {
 
 	checking     checking
 	recalling    recalling
+	recheckSlots float64 // that the rechecks of sealed jobs fill
 	recountAsked bool
 	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
 	searchFunds  float64  // seconds of work

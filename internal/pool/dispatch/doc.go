@@ -29,7 +29,7 @@
 // Each of these can be read alone, and an ordinary job on a sound pool hardly meets it.
 //
 //   - Many jobs: queue.go has those that wait, reclaim.go takes slots back, retire.go and stopping.go end jobs early.
-//   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none.
+//   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.
 //   - Few owners: closing.go and pairing.go.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Sealed jobs are dealt into recheckLines lines. One that is not done after
-	// recheckTurn seconds goes on, and lets the next start: it may wait long for voters.
+	// recheckTurn seconds goes on, and lets the next start, unless it only waits for its share of the slots.
 	recheckLines, recheckTurn = 16, 2
 )
 
@@ -96,7 +96,7 @@ func (d *Dispatcher) moveUpLines() {
 // moveUp gives a line the first job that it should have.
 func (d *Dispatcher) moveUp(l *line) {
 	switch w := l.first; {
-	case w == nil, l.recheckLine > 0 && !w.retired && d.now < w.began+recheckTurn:
+	case w == nil, l.recheckLine > 0 && !w.retired && (d.now < w.began+recheckTurn || len(w.backlog.spans) > 0 && len(w.waiting) == 0):
 	case w.retired || w.cuts > 0 || w.uncut.shards < w.contract.Shards:
 		l.first = nil
 	case len(l.rest) > 0 && compareUnbegun(l.rest[0], w.job) < 0:

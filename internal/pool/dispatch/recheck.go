@@ -38,6 +38,9 @@ func (w *work) isStuck() bool { return w.stuck != nil && !w.stuck.Waived() }
 func (d *Dispatcher) awaitRecheck(w *work, source *ledger.Job) {
 	d.wake(source.ID())
 	recheck := d.workByID[source.ID()]
+	if recheck != nil {
+		recheck.lender = w
+	}
 	if recheck == nil || w.job.Unsettled() > 0 {
 		return
 	}

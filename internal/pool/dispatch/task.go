@@ -120,11 +120,16 @@ func (d *Dispatcher) dropTask(t *task) {
 
 // reconsider brings the dispatcher up to date with a block that the ledger has counted again.
 func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
-	w := d.workByID[ref.Job.ID()]
-	if w == nil {
-		d.follow(ref.Job)
-		return
+	if d.workByID[ref.Job.ID()] == nil {
+		if d.lineOf[ref.Job.ID()] == nil || !ref.Job.Sealed() {
+			d.follow(ref.Job)
+		}
+		if !ref.Job.Sealed() || !d.isContested(ref.Job.Block(ref.Span)) {
+			return
+		}
+		d.wake(ref.Job.ID())
 	}
+	w := d.workByID[ref.Job.ID()]
 	if ref.Job.VotesDropped() {
 		d.retire(w)
 		return
@@ -145,9 +150,14 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		if b.Accepted() && b.HasValue() {
 			w.known = ref.Span
 		}
+	case t == nil && b.Accepted() && !d.hasRoomToReopen(w) && !d.isContested(b):
+		w.backlog.add(ref.Span)
 	default:
 		if t == nil {
 			t = d.addTask(w, ref.Span)
+			if b.Accepted() {
+				defer d.countAsReopened(t)
+			}
 		}
 		d.recount(t, b)
 		d.noteIfHopeless(t)
@@ -155,6 +165,12 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		d.closeIfAllHeard(t)
 		d.supply(t)
 	}
+}
+
+// isContested is true of a block that waits in no line, since it has a liar in it who is still voting.
+func (d *Dispatcher) isContested(b ledger.Block) bool {
+	var space [quorum.Full]ledger.Voter
+	return b.Exists() && !b.Settled() && d.ledger.Count(b, space[:]).Contested()
 }
 
 // yield makes way for a block that this leader did not cut: an answer to an

@@ -63,8 +63,8 @@ type work struct {
 	givenUp  bool
 	retired  bool
 
-	// awaits is the recheck that a running job last had to wait for.
-	awaits *work
+	// awaits is the recheck that a running job last had to wait for, and lender the job that a recheck has its share from.
+	awaits, lender *work
 	// For a recheck: the longest timeout of the jobs that have waited for it, and a task that would be hopeless in a running job.
 	lentMs uint64
 	stuck  *task
