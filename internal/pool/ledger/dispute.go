@@ -14,7 +14,7 @@ const PoolActor = "pool"
 // DisputedJobs returns the jobs that have a dispute, deleted ones too, in order of submission.
 func (book *jobBook) DisputedJobs() []*Job { return book.disputed }
 
-// disputeIfContradicted marks a sealed job once a quorum gives another answer for a block.
+// disputeIfContradicted marks a sealed job once a quorum gives another answer for a block, with a [quorum.DisputeLead] or nobody left to ask.
 //
 // To overturn the block, that answer must also outvote the sealed one's remaining
 // backers, and a small pool may not have the owners for that. Whoever relies on the
@@ -25,7 +25,7 @@ func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
 		return
 	}
 	for answer := range uint32(len(b.Answers)) {
-		if answer == b.Winner-1 {
+		if answer == b.Winner-1 || !quorum.Contradicts(book.appendVotes(nil, j, b), answer, termsOf(j, b)) {
 			continue
 		}
 		standing := slices.DeleteFunc(book.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void })

@@ -39,7 +39,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: budget,
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
-			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
+			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand, Owners: int(v.Owners),
 		})
 	}
 	return votes
@@ -47,6 +47,9 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 
 func termsOf(j *Job, b *block) quorum.Terms {
 	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
+	if j.Sealed() {
+		terms.Sealed = b.Winner
+	}
 	if b.Closing != nil && !b.Closing.Waiver {
 		terms.Closing = closingOf(b)
 	}

@@ -116,7 +116,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
 			earlier.Drawn, earlier.Spent, newRun = v.Drawn, v.Spent, v.Awaited
-			earlier.Dominant, earlier.ArbiterAtHand = v.Dominant, v.ArbiterAtHand
+			earlier.Dominant, earlier.ArbiterAtHand, earlier.Owners = v.Dominant, v.ArbiterAtHand, uint8(v.Owners)
 		}
 		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
 			book.keepValue(j, &b.Answers[answer], v)
@@ -155,7 +155,7 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Worker: v.Worker, Answer: uint32(answer), Index: book.index, Drawn: v.Drawn,
 		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
-		SmallPool: v.SmallPool,
+		SmallPool: v.SmallPool, Owners: uint8(v.Owners),
 	}
 	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
 	book.noteVote(p, added)

@@ -12,6 +12,7 @@
 //     Either way their classes must differ. See [Vote.MixedPairs].
 //   - An answer whose first vote is [Vote.Doubted] needs one more than [Full].
 //   - Each owner who gave another answer adds one to the number.
+//   - An answer that contradicts a seal needs a [DisputeLead].
 //   - A small pool may not have so many. See [Closing].
 //
 // Its votes are not all from one class of machine. See [Vote.Class].

@@ -12,6 +12,12 @@ const (
 // in five is honest, so many liars are drawn before any of those less than one time in 1,000.
 const Overrule = 32
 
+// DisputeLead is how many more owners than the sealed answer another needs, while more can be asked.
+//
+// A dispute is for good, and costs a whole job. If a tenth of the fleet goes wrong alike, thousands of sealed blocks
+// are rechecked by machines that are not caught yet, and each block gives them a chance of one in 9 to the power of this lead.
+const DisputeLead = 7
+
 // A Tally is how near a block's leading answer is to winning.
 type Tally struct {
 	// First is the place of the earliest standing vote for the answer, or -1 if no vote stands.
@@ -41,6 +47,8 @@ type Tally struct {
 	Vouched bool
 	// Closable says that the answer lacks nothing that a [Closing] would not excuse.
 	Closable bool
+	// Unproven is how many more owners the answer needs for a [DisputeLead], if it contradicts a seal.
+	Unproven int
 }
 
 // Reached reports whether the answer has a quorum.
@@ -60,7 +68,37 @@ func Count(votes []Vote, terms Terms) Tally {
 			best = t
 		}
 	}
+	// That comes last, so that an answer which is ahead of the sealed one leads, and can be closed if nobody is left to ask.
+	if best.Unproven > 0 && !terms.Vouched {
+		best.MissingOwners, best.Budget, best.NeedsFreshDraw = max(best.MissingOwners, best.Unproven), 0, false
+		best.Missing = max(best.Missing, best.MissingOwners)
+	}
 	return best
+}
+
+// unproven returns how many owners an answer lacks to contradict a seal. It lacks none if all have been asked, or vouched machines back it.
+func (s *support) unproven(votes []Vote, answer uint32, terms Terms) int {
+	if terms.Sealed == 0 || terms.Sealed == answer+1 || s.vouchedLead > 0 {
+		return 0
+	}
+	var heard []uint32
+	for _, v := range votes {
+		heard = append(heard, v.Owner)
+	}
+	if s.ownersAtHand <= distinct(heard) {
+		return 0
+	}
+	return max(0, DisputeLead+s.dissenters-s.backers)
+}
+
+// Contradicts reports whether an answer has the lead that a dispute of a seal needs, or need not have one.
+func Contradicts(votes []Vote, answer uint32, terms Terms) bool {
+	place := slices.IndexFunc(votes, func(v Vote) bool { return !v.Void && v.Answer == answer })
+	if place < 0 {
+		return false
+	}
+	s := weigh(votes, place)
+	return s.unproven(votes, answer, terms) == 0
 }
 
 // firstVotes appends the place of each answer's earliest standing vote.
@@ -103,8 +141,9 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 
 	t.Closable = s.backers >= Trusted && (s.backers >= Full || !terms.Strict) && owed == 0 &&
 		(s.backers > s.dissenters || t.Vouched && unmixed || s.backers > strongestRival(votes, first.Answer))
+	t.Unproven = s.unproven(votes, first.Answer, terms)
 	if t.Closable && s.lastDissent < terms.Closing.Index && terms.Closing.covers(votes, place) {
-		t.MissingOwners, t.MissingVouched, t.NeedsClass, t.NeedsFreshDraw = 0, 0, false, false
+		t.MissingOwners, t.MissingVouched, t.Unproven, t.NeedsClass, t.NeedsFreshDraw = 0, 0, 0, false, false
 	}
 	if terms.Vouched && s.vouchedLead > 0 && s.backers == 1 && s.dissenters >= Overrule {
 		t.MissingOwners, t.MissingVouched = 0, 1 // to ask the rest of the fleet would be in vain
@@ -126,6 +165,7 @@ type support struct {
 	// vouchedLead is the vouched votes for it, less those against.
 	vouchedLead   int
 	arbiterAtHand bool
+	ownersAtHand  int
 	// The log indexes of the last dissent, and of the last draw that found a backer.
 	lastDissent, lastDraw uint64
 }
@@ -139,7 +179,7 @@ func weigh(votes []Vote, place int) (s support) {
 		if v.Void {
 			continue
 		}
-		s.arbiterAtHand = v.ArbiterAtHand
+		s.arbiterAtHand, s.ownersAtHand = v.ArbiterAtHand, v.Owners
 		switch {
 		case v.Answer != first.Answer:
 			s.lastDissent, dissenters = v.Index, append(dissenters, v.Owner)

@@ -60,6 +60,8 @@ type Vote struct {
 	// ArbiterAtHand says that a vouched machine could have been drawn for the block when this
 	// vote was cast. While that holds of the latest vote, a contested block waits for one.
 	ArbiterAtHand bool
+	// Owners is how many could have been asked when it was cast, if its job was sealed by then. That of the latest vote counts.
+	Owners int
 }
 
 // confirms reports whether v backs the first vote for its answer.
@@ -71,6 +73,8 @@ type Terms struct {
 	Strict bool
 	// Vouched jobs take no answer unless most of the block's vouched votes are for it.
 	Vouched bool
+	// Sealed is one more than the block's answer in a sealed job, and otherwise zero. See [DisputeLead].
+	Sealed uint32
 	// Closing is the zero value unless the block has been closed.
 	Closing Closing
 }

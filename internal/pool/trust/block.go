@@ -36,7 +36,9 @@ type Block struct {
 	closable     int
 	closeAgainAt float64
 	waived       bool
-	witnesses    int
+	// unproven says that the leading answer contradicts a seal, and has too few owners to dispute it.
+	unproven  bool
+	witnesses int
 	// reruns counts those that this leader has seen since it took the job on. The last is at rerunAt in the log.
 	reruns  uint8
 	rerunAt uint64
@@ -73,7 +75,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
-	b.waived, b.witnesses = c.Waived, c.Witnesses
+	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
 	}

@@ -11,8 +11,8 @@ import (
 // A contested block goes to vouched machines until mostArbiters of them have voted.
 const mostArbiters = 3
 
-// A recheck that only a vouched machine could end gets leastWitnesses new votes, and up to mostWitnesses if it is contested.
-const leastWitnesses, mostWitnesses = 2, 9
+// A recheck that only a vouched machine could end gets leastWitnesses new votes, and up to mostWitnesses if any contradicts the seal.
+const leastWitnesses, mostWitnesses = 2, 2*quorum.DisputeLead + quorum.Trusted
 
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
 const fullQuorumChoice = 6
@@ -202,7 +202,7 @@ func (b *Block) lacksOnlyVouched() bool {
 // Volunteers cannot settle it then, but a few are asked, since they may show that its answer is wrong.
 func (b *Block) mayBeContradicted() bool {
 	j := b.job
-	return j.job.Sealed() && (b.Heard() < quorum.Full || b.witnesses < leastWitnesses || b.contested && b.witnesses < mostWitnesses) &&
+	return j.job.Sealed() && j.job.Dispute() == nil && (b.Heard() < quorum.Full || b.witnesses < leastWitnesses || (b.contested || b.unproven) && b.witnesses < mostWitnesses) &&
 		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) && !j.expectsArbiter(b)
 }
 

@@ -51,6 +51,3 @@ func (j *Job) StampDissent(v *schema.Vote, p Proof, c Checker) {
 	v.Awaited, p.purpose = true, draw.ToConfirm(c.drawn, math.MaxInt)
 	j.referee.Stamp(v, p, Circumstances{Job: j})
 }
-
-// Owners returns about how many have a machine that could run the job.
-func (j *Job) Owners() int { return j.odds().Owners }

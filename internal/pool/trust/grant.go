@@ -2,6 +2,7 @@ package trust
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
@@ -131,6 +132,9 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		}
 		v.Budget = new(uint32(draw.Budget(job.Unsettled(), roster.Size(), c.Slots)))
 	}
+	if job.Sealed() && r.ledger.RulesVersion() >= 5 {
+		v.Owners = uint32(min(r.ownersFor(job, c.Job), math.MaxUint8))
+	}
 	guardsSeal := job.Sealed() && job.Order().Vouched
 	if c.Job == nil {
 		v.ArbiterAtHand = len(r.arbiters) > 0 || guardsSeal && len(r.ledger.VouchedWorkers()) > 0
@@ -141,6 +145,14 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other.id) && !c.GaveUp(other))
 	})
+}
+
+// ownersFor takes each machine for an owner, if the job needs no runs and so has no survey.
+func (r *Referee) ownersFor(job *ledger.Job, surveyed *Job) int {
+	if surveyed == nil {
+		return len(r.Connected(job.Order().Group))
+	}
+	return surveyed.odds().Owners
 }
 
 // Where under leastPairShare of the blocks could have a pair, none does. That costs
