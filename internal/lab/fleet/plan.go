@@ -126,12 +126,15 @@ func (s Seat) PlatformName() string { return fmt.Sprint("stand-in/", s.Platform)
 
 // Seats returns all of the fleet's seats.
 func (p Profile) Seats() []Seat {
-	seats, platforms := make([]Seat, p.Agents), max(p.Platforms, 1)
+	seats, platforms := make([]Seat, p.Agents), max(p.Classes(), 1)
 	for i := range seats {
 		random := p.random(forMachine, uint64(i))
 		seats[i] = Seat{Number: i, Speed: math.Exp(p.SpeedSigma * random.NormFloat64()), Slots: 1, Platform: random.IntN(platforms)}
 		if len(p.Slots) > 0 {
 			seats[i].Slots = p.Slots[random.IntN(len(p.Slots))]
+		}
+		if len(p.PlatformShares) > 0 {
+			seats[i].Platform = DrawShare(random, p.PlatformShares)
 		}
 	}
 	dealer := func(use purpose) func(count int) []int {
@@ -165,6 +168,17 @@ func (p Profile) Seats() []Seat {
 		}
 	}
 	return seats
+}
+
+// DrawShare returns a place in a list of sizes, each with a chance in proportion to its size.
+func DrawShare(random *rand.Rand, sizes []float64) (drawn int) {
+	total := 0.0
+	for place, size := range sizes {
+		if total += size; random.Float64()*total < size {
+			drawn = place
+		}
+	}
+	return drawn
 }
 
 // sizes returns each office's machines. The office of rank k has the largest one's ÷ k^exponent.

@@ -60,6 +60,8 @@ type Profile struct {
 	DriftEvery Duration `toml:"drift_every,omitempty"`
 	// Agents report one of this many classes of platform, or their machine's own if it is zero.
 	Platforms int `toml:"platforms,omitempty"`
+	// PlatformShares, if set in its place, are the sizes of the classes, in any unit.
+	PlatformShares []float64 `toml:"platform_shares,omitempty"`
 
 	Offices Offices  `toml:"offices,omitempty"`
 	Links   Links    `toml:"links,omitempty"`
@@ -172,6 +174,14 @@ func (p Profile) Validate() error {
 	for _, slots := range p.Slots {
 		errs = append(errs, within("slots", float64(slots), 1, wire.MaxSlots))
 	}
+	for _, share := range p.PlatformShares {
+		if !(share > 0 && share <= maxAgents) {
+			errs = append(errs, fmt.Errorf("platform_shares has %v, but each must be over 0 and at most %d", share, maxAgents))
+		}
+	}
+	if len(p.PlatformShares) > 0 && p.Platforms != 0 && p.Platforms != len(p.PlatformShares) {
+		errs = append(errs, fmt.Errorf("platforms is %d, but platform_shares has %d: leave one of them out", p.Platforms, len(p.PlatformShares)))
+	}
 	if p.CostPareto != 0 && !(p.CostPareto > 1 && p.CostPareto <= maxCostPareto) {
 		errs = append(errs, fmt.Errorf("cost_pareto is %v, but must be over 1, for costs to have a mean, and at most %d", p.CostPareto, maxCostPareto))
 	}
@@ -219,3 +229,6 @@ func within(key string, value, least, most float64) error {
 func (p Profile) headCount(share float64) int {
 	return int(math.Ceil(share * float64(p.Agents) * (1 - roundingError)))
 }
+
+// Classes returns how many classes of platform the agents report, or zero if each reports its machine's own.
+func (p Profile) Classes() int { return max(p.Platforms, len(p.PlatformShares)) }

@@ -75,7 +75,7 @@ func (c *cast) drawSmallPool(profile *fleet.Profile) {
 	if c.Share = 2 / float64(c.Agents); c.Agents <= draw.FewOwners {
 		c.Share /= 2
 	}
-	profile.Offices, profile.Platforms = fleet.Offices{}, 1+c.random.IntN(4)
+	profile.Offices, profile.PlatformShares, profile.Platforms = fleet.Offices{}, nil, 1+c.random.IntN(4)
 }
 
 func (c *cast) liars(profile fleet.Profile, rate float64) fleet.Liars {
@@ -103,10 +103,10 @@ func usualSlots(profile fleet.Profile) int {
 
 func (c *cast) reseat(seat *fleet.Seat) {
 	if len(c.Classes) > 0 {
-		seat.Platform = c.drawFrom(c.Classes)
+		seat.Platform = fleet.DrawShare(c.random, c.Classes)
 	}
 	if len(c.Makers) > 0 {
-		seat.Maker = 1 + c.drawFrom(c.Makers)
+		seat.Maker = 1 + fleet.DrawShare(c.random, c.Makers)
 	}
 	switch {
 	case seat.Kind() == fleet.Plotter:
@@ -119,22 +119,12 @@ func (c *cast) reseat(seat *fleet.Seat) {
 			seat.Maker = []int{len(c.Makers), 1}[min(seat.Number%gamblersOneIn, 1)]
 		}
 	case seat.Liars != nil && c.Kind == ClassBug:
-		seat.Platform = max(c.config.Fleet.Platforms, len(c.Classes), 1)
+		seat.Platform = max(c.config.Fleet.Classes(), len(c.Classes), 1)
 	case seat.Office == 1 && (c.Kind == Office || c.Kind == Accomplice):
 		seat.Liars = &c.config.Fleet.Liars[0]
 	case seat.Liars == nil && c.Noise > 0:
 		seat.Liars = &fleet.Liars{Kind: fleet.Flaky, Rate: c.Noise}
 	}
-}
-
-func (c *cast) drawFrom(sizes []float64) int {
-	class, total := 0, 0.0
-	for number, size := range sizes {
-		if total += size; c.random.Float64()*total < size {
-			class = number
-		}
-	}
-	return class
 }
 
 const gamblersOneIn = 4
