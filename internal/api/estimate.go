@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -94,10 +95,13 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 }
 
 // oneClassShare returns about what share of the blocks take a third vote because their first two are of one class.
-// Only a class with most of the fleet is drawn to confirm itself.
+// Only a class with most of the fleet is drawn to confirm itself. If that leaves few pairs, the pool takes none.
 func oneClassShare(fleet dispatch.Fleet) float64 {
 	for _, agents := range fleet.Platforms {
 		if share := float64(agents) / float64(fleet.Agents); share > 0.5 {
+			if 1-share*share < trust.LeastPairShare {
+				return 1
+			}
 			return share * share
 		}
 	}

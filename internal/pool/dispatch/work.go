@@ -149,7 +149,7 @@ func (d *Dispatcher) runsPerShard(w *work) int64 {
 		return quorum.Full
 	case w.job.Screening():
 		return 1
-	case w.trust.PairShare() < 0.5:
+	case w.trust.PairShare() < trust.LeastPairShare:
 		return quorum.Full
 	}
 	return quorum.Trusted

@@ -155,9 +155,9 @@ func (r *Referee) ownersFor(job *ledger.Job, surveyed *Job) int {
 	return surveyed.odds().Owners
 }
 
-// Where under leastPairShare of the blocks could have a pair, none does. That costs
-// under 1% in runs, and colluders who claim another class then have no pair to gamble on.
-const leastPairShare = 0.03
+// LeastPairShare of the blocks must be able to have a pair, or none does. Fewer would save under a sixth
+// of the runs, and would still multiply the wins of colluders, who can claim a rare class. See journal/pairs-only-where-they-pay.md.
+const LeastPairShare = 0.5
 
 // stake returns how much of the job's risk budget may be spent to confirm a vote at a quorum of two. See [draw.Faults].
 func (j *Job) stake(v *schema.Vote, m *Machine) int {
@@ -170,7 +170,7 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	if !priced {
 		budget, left = int(v.GetBudget()), int(v.GetBudget())
 	}
-	if left == 0 || j.PairShare() < leastPairShare {
+	if left == 0 || j.PairShare() < LeastPairShare {
 		return 0
 	}
 	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), j.roster.Size())
