@@ -52,21 +52,10 @@ func (book *jobBook) TwoVoteShards(j *Job) (shards uint64, known bool) {
 	return shards, known
 }
 
-// pairs returns the job's count of the shards that rest on two votes, which it starts if need be.
-func (j *Job) pairs() *schema.Checks {
-	const kind = schema.CheckKind_CHECK_KIND_THIRD_VOTE
-	if j.checksOf(kind) == nil {
-		j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: kind})
-	}
-	return j.checksOf(kind)
-}
-
 // notePair follows each count of a block up to the seal. Any recheck after that includes a vote that was drawn later, as a check is.
 func (c *clerk) notePair(j *Job, b *block, t tally) {
-	if c.RulesVersion() < 5 {
-		return
-	}
-	if checks, onTwo := j.pairs(), t.Reached() && t.Backers < quorum.Full && hasValue(b); onTwo != b.OnTwo {
+	checks, onTwo := j.checksOf(schema.CheckKind_CHECK_KIND_THIRD_VOTE), t.Reached() && t.Backers < quorum.Full && hasValue(b)
+	if checks != nil && onTwo != b.OnTwo {
 		b.OnTwo = onTwo
 		checks.Shards += (2*bit(onTwo) - 1) * spanOf(b).Size()
 		c.saveJob(j)

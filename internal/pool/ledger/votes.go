@@ -205,6 +205,9 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 	j.noteFailure(b)
 	book.disputeIfContradicted(j, b)
 	book.hashCount(b, t)
+	if !j.Sealed() {
+		book.notePair(j, b, t)
+	}
 	if t.settled && hasValue(b) {
 		book.reportProgress(j, b, t)
 	}
