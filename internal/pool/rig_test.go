@@ -161,7 +161,9 @@ func (r *rig) submit(shards uint64, options ...string) error {
 }
 
 // finish folds what it can of the job, and asks for it to end.
-func (r *rig) finish() error {
+func (r *rig) finish() error { return r.finishWith(nil) }
+
+func (r *rig) finishWith(root []byte) error {
 	j, folds := r.ledger.Job(r.job), &schema.Folds{Job: r.job}
 	for _, plan := range r.ledger.FoldPlans(j, math.MaxInt, math.MaxInt) {
 		for _, piece := range plan.Pieces {
@@ -173,12 +175,12 @@ func (r *rig) finish() error {
 	}
 	r.apply(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
 	version, _ := j.Complete()
-	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{}, Witness: witnessOf(j, j.KeptPieces())}
+	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{Root: root}, Witness: witnessOf(j, j.KeptPieces(), root)}
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
 		finish.Result.Seal, finish.PoolKey = slices.Concat(text, ed25519.Sign(key, text)), key.Public().(ed25519.PublicKey)
 		finish.Result.Hash = fmt.Append([]byte("hash"), j.Order().RestsOn, j.Order().Extends) // other inputs make another result
-		finish.Witness = witnessOf(j, j.KeptPieces(), finish.Result.Hash, j.Order().SubmittedKernel, text)
+		finish.Witness = witnessOf(j, j.KeptPieces(), root, finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
 }

@@ -37,15 +37,19 @@ func (l *Ledger) describe(command *schema.Command) string {
 		if op.Configure.TimeoutMs != 0 {
 			fields = append(slices.Clip(fields), "timeout")
 		}
-		return fmt.Sprintf("changed %s of job %s", strings.Join(fields, ", "), JobName(op.Configure.Job))
+		return fmt.Sprintf("changed %s of %s", strings.Join(fields, ", "), l.nameOf(op.Configure.Job))
 	case *schema.Command_Cancel:
-		return "cancelled job " + JobName(op.Cancel)
+		return "cancelled " + l.nameOf(op.Cancel)
 	case *schema.Command_Stop:
 		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(l.outcome.Job))
 	case *schema.Command_Delete:
-		return "deleted job " + JobName(op.Delete)
+		return "deleted " + l.nameOf(op.Delete)
 	case *schema.Command_Seal:
-		return "asked to seal job " + JobName(op.Seal)
+		return "asked to seal " + l.nameOf(op.Seal)
+	case *schema.Command_OpenSet:
+		return "began " + l.nameOf(l.outcome.Job)
+	case *schema.Command_StopSet:
+		return fmt.Sprintf("stopped %s early", l.nameOf(op.StopSet.Set))
 	case *schema.Command_PutAccount:
 		if l.outcome.newToken && l.RulesVersion() >= 4 {
 			return fmt.Sprintf("gave account %q a new token", op.PutAccount.Name)
@@ -97,6 +101,14 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return op.Note
 	}
 	return ""
+}
+
+// nameOf is for the id in a command that was carried out. A job's record outlives its deletion, and a set's does not.
+func (book *jobBook) nameOf(id uint64) string {
+	if book.Job(id) != nil {
+		return "job " + JobName(id)
+	}
+	return "set " + JobName(id)
 }
 
 func (book *workerBook) describeWorker(id uint32) string {

@@ -138,12 +138,22 @@ func (book *fileBook) dropBlob(blob *schema.Blob) {
 
 func (book *fileBook) blobsInUse() map[contract.Hash]bool {
 	used := map[contract.Hash]bool{}
+	book.eachBlobInUse(func(hash contract.Hash, _ string) { used[hash] = true })
+	return used
+}
+
+// eachBlobInUse visits the blobs of every job and set, in no order.
+func (book *jobBook) eachBlobInUse(visit func(hash contract.Hash, analyst string)) {
 	for _, j := range book.jobs {
 		for _, hash := range j.blobsInUse() {
-			used[hash] = true
+			visit(hash, j.record.Order.Analyst)
 		}
 	}
-	return used
+	for _, s := range book.setsByID {
+		for _, hash := range reportsIn(s.record.Settings) {
+			visit(hash, s.record.Analyst)
+		}
+	}
 }
 
 // blobsInUse returns the blobs that the job needs to run, or to be exported.

@@ -126,6 +126,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(blobKind, infallible(l.indexBlob)),
 		loader(packKind, infallible(l.indexPack)),
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
+		loader(setKind, infallible(l.indexSet)),
 		loader(jobKind, l.loadJob),
 		loader(subtreeKind, l.loadSubtree),
 		loader(batchKind, l.loadBatch),

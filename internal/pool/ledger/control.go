@@ -8,9 +8,37 @@ import (
 )
 
 func (l *Ledger) configure(j *Job, change *schema.Configure) error {
-	settings, wanted := j.record.Settings.CloneVT(), change.Settings
-	resumes := false
-	for _, field := range change.Fields {
+	pauses := slices.Contains(change.Fields, "paused")
+	resumes := pauses && j.WorkKept() && !change.Settings.GetPaused()
+	if pauses && !j.Running() && !resumes {
+		return refuse("job %s has ended", JobName(j.ID()))
+	}
+	settings, err := l.changedSettings(j.record.Settings, change.Fields, change.Settings)
+	if err != nil {
+		return err
+	}
+	if limit := change.TimeoutMs; limit != 0 && limit != j.record.Order.TimeoutMs {
+		// Agents are told a job's limit once, and the dispatcher remembers who ran out of it.
+		if !j.record.Settings.Paused && !j.WorkKept() {
+			return refuse("job %s must be paused, or have run out of time, for its timeout to change", JobName(j.ID()))
+		}
+		j.record.Order.TimeoutMs = limit
+	}
+	l.replaceReports(j.record.Order.Analyst, j.record.Settings, settings, change.Fields)
+	j.record.Settings = settings
+	l.announce(j)
+	if resumes {
+		j.record.State, j.record.Ended, j.record.Failure, j.record.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
+		l.awaitSources(j)
+		l.failIfDecided(j)
+	}
+	return nil
+}
+
+// changedSettings returns a copy of some settings, in which the fields that are named are as wanted.
+func (book *fileBook) changedSettings(before *schema.Settings, fields []string, wanted *schema.Settings) (*schema.Settings, error) {
+	settings := before.CloneVT()
+	for _, field := range fields {
 		switch field {
 		case "name":
 			settings.Name = wanted.GetName()
@@ -21,47 +49,33 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		case "priority":
 			settings.Priority = wanted.GetPriority()
 		case "paused":
-			resumes = j.WorkKept() && !wanted.GetPaused()
-			if !j.Running() && !resumes {
-				return refuse("job %s has ended", JobName(j.ID()))
-			}
 			settings.Paused = wanted.GetPaused()
 		case "report":
 			settings.Report, settings.PrivateReport = wanted.GetReport(), nil
-			if !l.hasReport(settings.Report) {
-				return refuse("the report has not been uploaded")
+			if !book.hasReport(settings.Report) {
+				return nil, refuse("the report has not been uploaded")
 			}
 		case "private_report":
 			settings.PrivateReport = wanted.GetPrivateReport()
-			if !l.hasReport(settings.Report) || !l.hasReport(settings.PrivateReport) {
-				return refuse("a private report must be uploaded, and follow one that others may see")
+			if !book.hasReport(settings.Report) || !book.hasReport(settings.PrivateReport) {
+				return nil, refuse("a private report must be uploaded, and follow one that others may see")
 			}
 		default:
-			return refuse("a job has no setting %q", field)
+			return nil, refuse("a job has no setting %q", field)
 		}
 	}
-	if limit := change.TimeoutMs; limit != 0 && limit != j.record.Order.TimeoutMs {
-		// Agents are told a job's limit once, and the dispatcher remembers who ran out of it.
-		if !j.record.Settings.Paused && !j.WorkKept() {
-			return refuse("job %s must be paused, or have run out of time, for its timeout to change", JobName(j.ID()))
-		}
-		j.record.Order.TimeoutMs = limit
+	return settings, nil
+}
+
+// replaceReports lets go of the reports that a change of settings has replaced.
+func (book *fileBook) replaceReports(analyst string, before, after *schema.Settings, fields []string) {
+	if book.RulesVersion() < 4 || !slices.ContainsFunc(fields, isReport) {
+		return
 	}
-	former := j.reports()
-	j.record.Settings = settings
-	if l.RulesVersion() >= 4 && !slices.Equal(former, j.reports()) {
-		l.unused.blobs = append(l.unused.blobs, former...)
+	if !slices.Equal(reportsIn(before), reportsIn(after)) {
+		book.unused.blobs = append(book.unused.blobs, reportsIn(before)...)
 	}
-	if l.RulesVersion() >= 4 && slices.ContainsFunc(change.Fields, isReport) {
-		l.noteArrived(j, j.reports())
-	}
-	l.announce(j)
-	if resumes {
-		j.record.State, j.record.Ended, j.record.Failure, j.record.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
-		l.awaitSources(j)
-		l.failIfDecided(j)
-	}
-	return nil
+	book.noteArrived(analyst, reportsIn(after))
 }
 
 func isReport(field string) bool { return field == "report" || field == "private_report" }
@@ -72,7 +86,7 @@ func (book *fileBook) hasReport(hash []byte) bool {
 
 func (l *Ledger) cancel(j *Job) error {
 	switch {
-	case j.Running() || j.WorkKept():
+	case j.Unfinished():
 		l.end(j, schema.State_STATE_CANCELLED)
 	case j.record.State == schema.State_STATE_CANCELLED:
 	default:
@@ -83,6 +97,14 @@ func (l *Ledger) cancel(j *Job) error {
 
 // raiseAssurance reopens the blocks of a screening job that have no quorum.
 func (l *Ledger) raiseAssurance(j *Job) error {
+	err := l.checkRaise(j)
+	if err == nil && j.Screening() {
+		l.raise(j)
+	}
+	return err
+}
+
+func (l *Ledger) checkRaise(j *Job) error {
 	if !j.mayHaveResult() || j.WorkKept() {
 		return refuse("job %s ended without a result", JobName(j.ID()))
 	}
@@ -95,10 +117,27 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 	if j.record.VotesDropped {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
+	if s := l.SetOf(j); s != nil && !s.allows(j.record.Order.Group) {
+		return refuse("job %s would run outside the group %q, to which %s has been kept since", JobName(j.ID()), s.record.Group, s.name())
+	}
+	if j.isScreened() {
+		return l.checkSealable(j.record.Order)
+	}
+	return nil
+}
+
+func (l *Ledger) raise(j *Job) {
+	if !j.mayHaveResult() { // the recount of another member of its set has ended it
+		return
+	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
 	l.recount(j, &schema.Recount{Raised: true})
 	l.awaitSources(j)
 	l.announce(j)
-	return nil
+	for _, source := range j.restsOn {
+		if source.neverSeals() {
+			l.noteEnded(source)
+		}
+	}
 }

@@ -18,10 +18,8 @@ func (l *Ledger) delete(j *Job) error {
 	if j.Running() {
 		return refuse("job %s is running: cancel it first", JobName(j.ID()))
 	}
-	for _, other := range l.open {
-		if other.record.Order.Extends == j.ID() {
-			return refuse("job %s extends job %s, and is not sealed yet", JobName(other.ID()), JobName(j.ID()))
-		}
+	if err := l.checkDeletion(j, nil); err != nil {
+		return err
 	}
 	if l.RulesVersion() < 2 {
 		l.disputed = unlist(l.disputed, j)
@@ -30,19 +28,40 @@ func (l *Ledger) delete(j *Job) error {
 		l.bury(j)
 		return nil
 	}
+	l.deleteAll([]*Job{j})
+	return nil
+}
 
-	freed := filesOf(j)
-	if l.RulesVersion() >= 4 {
-		freed.blobs = append(freed.blobs, j.reports()...)
+// checkDeletion refuses to take a job from one that still needs it, unless that goes too as a member of a set.
+func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
+	for _, reader := range book.readers[j.ID()] {
+		switch {
+		case !reader.Open() || deleted != nil && book.SetOf(reader) == deleted:
+		case reader.record.Order.Extends == j.ID():
+			return refuse("job %s extends job %s, and is not sealed yet", JobName(reader.ID()), JobName(j.ID()))
+		case j.isScreened() && reader.Unfinished() && !reader.Screening() && reader.record.Order.Analyst == j.record.Order.Analyst:
+			return refuse("job %s waits for job %s to be sealed: cancel it first", JobName(reader.ID()), JobName(j.ID()))
+		}
 	}
-	j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
-	l.dropResult(j)
-	l.announce(j)
-	l.buryNeedless(append([]*Job{j}, l.sourcesOf(j)...))
+	return nil
+}
+
+func (l *Ledger) deleteAll(jobs []*Job) {
+	var freed files
+	for _, j := range jobs {
+		freed.add(filesOf(j))
+		if l.RulesVersion() >= 4 {
+			freed.blobs = append(freed.blobs, j.reports()...)
+		}
+		l.removeMember(j)
+		j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
+		l.dropResult(j)
+		l.announce(j)
+	}
+	l.buryNeedless(slices.Concat(jobs, l.sourcesOf(jobs...)))
 	if l.RulesVersion() >= 3 {
 		l.unused.add(freed)
 	}
-	return nil
 }
 
 // buryNeedless buries those of the jobs that are deleted, and that no other needs.
@@ -50,29 +69,30 @@ func (l *Ledger) buryNeedless(jobs []*Job) {
 	deleted := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.record.Deleted })
 	needed := l.upholders(deleted)
 	for _, j := range deleted {
-		if !needed[j.ID()] || !j.hasVotes() {
+		if j.record.Deleted && (!needed[j.ID()] || !j.hasVotes()) { // it may be listed twice
 			l.end(j, schema.State_STATE_DELETED)
 			l.bury(j)
 		}
 	}
 }
 
-// tidy ends a command. It lets go of the deleted jobs and the files whose last user the command has taken away.
+// tidy ends a command. It fails the jobs whose sources have let them down, and lets go of the deleted jobs and the files whose last user the command has taken away.
 func (l *Ledger) tidy() {
+	l.failMisled()
 	for i := 0; i < len(l.fruitless); i++ {
 		l.buryNeedless(l.sourcesOf(l.fruitless[i]))
 	}
 	if len(l.unused.blobs) > 0 {
 		l.free(l.unused)
 	}
-	l.fruitless, l.unused = nil, files{}
+	l.fruitless, l.endedSources, l.unused = nil, nil, files{}
 }
 
 // migrateDeletions lets go of the deleted sources that version 3 kept for jobs which had ended, and of the
 // deleted files in packs that others need. It lets reports go with their jobs.
 func (l *Ledger) migrateDeletions() {
 	for _, j := range l.jobs {
-		l.noteArrived(j, j.reports())
+		l.noteArrived(j.record.Order.Analyst, j.reports())
 	}
 	l.buryNeedless(l.jobs)
 	l.loosenListed()
@@ -121,5 +141,8 @@ func (book *jobBook) bury(j *Job) {
 	}
 	if hash := was.Result.GetHash(); len(hash) > 0 {
 		j.record.Result = &schema.Result{Hash: hash}
+		if book.RulesVersion() >= 5 {
+			j.record.LogIndex, j.record.Result.Root = was.LogIndex, was.Result.Root
+		}
 	}
 }

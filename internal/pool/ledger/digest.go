@@ -54,6 +54,11 @@ func (l *Ledger) Digest(round uint64) uint64 {
 	for _, j := range sample(l.jobs, digestRecords, round) {
 		d.add(0, j.record)
 	}
+	for _, s := range l.setsByID {
+		if step := stride(len(l.setsByID), digestRecords); s.ID()%step == round%step {
+			d.add(0, s.record)
+		}
+	}
 	d.addJobs(l.open, digestOpenJobs, digestOpenPages)
 	d.addJobs(l.remembered, digestSealedPages, digestSealedPages)
 	return d.sum

@@ -43,7 +43,7 @@ func (l *Ledger) Rechecking(j *Job, s *DoubtSearch) (shards uint64, done bool) {
 // hasVoidsToRecount reports whether the job has yet to reopen the blocks of a voter who was caught or banned.
 func (book *workerBook) hasVoidsToRecount(j *Job) bool {
 	for _, r := range j.record.Recounts {
-		if w := book.Worker(WorkerID(r.Worker)); w != nil && w.voidThrough() > j.Serial() {
+		if w := book.Worker(WorkerID(r.Worker)); w != nil && w.voidThrough() > j.LogIndex() {
 			return true
 		}
 	}

@@ -55,7 +55,8 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 
 // complete reports whether every block has its votes, its sources' too, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages) && j.SourceInDoubt() == nil
+	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
+		j.SourceInDoubt() == nil && j.UnsealedSource() == nil
 }
 
 // version changes whenever any of the job's answers does.
@@ -76,6 +77,7 @@ func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 	}
 	book.keepTail(j, j.RootKey(), finish.Root)
 	j.record.Result = finish.Result.CloneVT()
+	book.indexTwin(j)
 	if j.Screening() {
 		book.end(j, schema.State_STATE_SCREENED)
 	} else {
@@ -101,6 +103,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	j.record.State, j.record.Ended, j.record.Settings.Paused = state, book.time, false
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
 	book.announce(j)
+	book.noteEnded(j)
 	if !j.Open() {
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
 		book.dropValues(j)
@@ -138,6 +141,7 @@ func (book *valueBook) forgetOldestIdle(newest *Job) {
 			book.open = unlist(book.open, j)
 			book.dropValues(j)
 			book.dropVotes(j)
+			book.noteEnded(j)
 		default:
 			ended := j.record.Ended
 			j.record.WorkKept = false

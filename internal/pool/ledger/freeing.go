@@ -29,10 +29,10 @@ func (f *files) add(more files) {
 func filesOf(j *Job) files { return files{j.sources(), slices.Clone(j.record.Order.Packs)} }
 
 // noteArrived is for a job that some of its analyst's uploads were waiting for.
-func (book *fileBook) noteArrived(j *Job, uploads []contract.Hash) {
+func (book *fileBook) noteArrived(analyst string, uploads []contract.Hash) {
 	for _, hash := range uploads {
 		blob := book.blobs[hash]
-		if at := slices.Index(blob.GetAwaitedBy(), j.record.Order.Analyst); at >= 0 {
+		if at := slices.Index(blob.GetAwaitedBy(), analyst); at >= 0 {
 			blob.AwaitedBy = slices.Delete(blob.AwaitedBy, at, at+1)
 			book.save(nameKey(blobKind, blob.Hash), blob)
 		}
@@ -94,13 +94,11 @@ func (book *fileBook) usersOf(hashes []contract.Hash) map[contract.Hash]map[stri
 	for _, hash := range hashes {
 		users[hash] = map[string]bool{}
 	}
-	for _, j := range book.jobs {
-		for _, hash := range j.blobsInUse() {
-			if analysts := users[hash]; analysts != nil {
-				analysts[j.record.Order.Analyst] = true
-			}
+	book.eachBlobInUse(func(hash contract.Hash, analyst string) {
+		if analysts := users[hash]; analysts != nil {
+			analysts[analyst] = true
 		}
-	}
+	})
 	return users
 }
 
@@ -132,7 +130,7 @@ func (book *fileBook) takeFilesOf(submit *schema.Submit) {
 	if err != nil || !isHash(submit.Order.SubmittedKernel) || book.checkPacks(submit.Order) != nil {
 		return
 	}
-	book.noteArrived(again, again.sources())
+	book.noteArrived(submit.Order.Analyst, again.sources())
 	if len(submit.LostPacks) > 0 {
 		book.replaceLostPacks(again, submit.LostPacks)
 	}

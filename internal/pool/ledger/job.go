@@ -119,7 +119,7 @@ func (j *Job) Order() *schema.Order { return j.record.Order }
 // Settings returns what the analyst can still change.
 func (j *Job) Settings() *schema.Settings { return j.record.Settings }
 
-// Serial returns the log index of the job's submission.
+// Serial orders jobs by their submission, and keys what is stored of them.
 func (j *Job) Serial() uint64 { return j.record.Serial }
 
 // State returns whether the job is running, or how it ended.

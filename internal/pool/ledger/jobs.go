@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -11,9 +12,15 @@ import (
 // A jobBook has the jobs. Its lists are in order of submission.
 type jobBook struct {
 	*clerk
-	jobs       []*Job
-	jobsByID   map[uint64]*Job
-	jobsByKey  map[submissionKey]*Job
+	jobs      []*Job
+	jobsByID  map[uint64]*Job
+	jobsByKey map[submissionKey]*Job
+	setsByID  map[uint64]*Set
+	setsByKey map[setKey][]*Set
+	// readers has the jobs that name each job as a source, and twins those that were sealed with each result hash.
+	readers map[uint64][]*Job
+	twins   map[contract.Hash][]*Job
+
 	remembered []*Job // those that still have their votes
 	open       []*Job // those that are running or screened
 	disputed   []*Job
@@ -27,10 +34,15 @@ type jobBook struct {
 	// fruitless has the jobs that it has ended without a result, and unused the files that it may have left without a user.
 	fruitless []*Job
 	unused    files
+	// endedSources has the jobs that it has ended, and that others rest on.
+	endedSources []*Job
 }
 
 func newJobBook(c *clerk) jobBook {
-	return jobBook{clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{}}
+	return jobBook{
+		clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
+		setsByID: map[uint64]*Set{}, setsByKey: map[setKey][]*Set{}, readers: map[uint64][]*Job{}, twins: map[contract.Hash][]*Job{},
+	}
 }
 
 type submissionKey struct{ analyst, key string }
@@ -60,12 +72,26 @@ func (book *jobBook) rememberedJob(serial uint64) *Job {
 	return nil
 }
 
+// stamp gives the record of a new job its serial and time. A command that makes many jobs takes serials from the next entries.
+func (book *jobBook) stamp(r *schema.Job) {
+	r.Serial, r.LogIndex, r.Submitted = book.index, 0, book.time
+	if last := len(book.jobs) - 1; last >= 0 && book.jobs[last].Serial() >= book.index {
+		r.Serial, r.LogIndex = book.jobs[last].Serial()+1, book.index
+	}
+}
+
+// LogIndex returns that of the command which made the job. Unlike its serial, it may be compared with others of the log.
+func (j *Job) LogIndex() uint64 { return cmp.Or(j.record.LogIndex, j.record.Serial) }
+
 func (book *jobBook) indexJob(j *Job) {
 	book.jobs = append(book.jobs, j)
 	book.jobsByID[j.ID()] = j
 	if j.record.Order.Key != "" {
 		book.jobsByKey[submissionKey{j.record.Order.Analyst, j.record.Order.Key}] = j
 	}
+	book.indexMember(j)
+	book.indexReader(j)
+	book.indexTwin(j)
 	if !j.record.VotesDropped {
 		book.remembered = append(book.remembered, j)
 	}

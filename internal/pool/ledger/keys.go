@@ -18,6 +18,7 @@ const (
 	blobKind       = 'b' // hash
 	uploadKind     = 'u' // id
 	packKind       = 'g' // id
+	setKind        = 't' // id
 	jobKind        = 'j' // serial
 	pageKind       = 'p' // job's serial, page, patch
 	subtreeKind    = 's' // job's serial, start

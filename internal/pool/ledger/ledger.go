@@ -42,7 +42,7 @@ var (
 // An Outcome is what came of one command.
 type Outcome struct {
 	Err error
-	// Job is the job that a submission made, or had made before.
+	// Job is the job or set that a command made, or had made before.
 	Job uint64
 	// Repeated says that another copy of the command's request had taken effect, so this one changed nothing.
 	Repeated bool
@@ -92,7 +92,7 @@ type Catch struct {
 //	voteCounter  says what a block's votes come to, and changes nothing
 //	valueBook    where a job's values are, from its first vote until it ends
 //	fileBook     what analysts have uploaded, and which objects must be kept
-//	jobBook      which jobs there are, and which rest on which
+//	jobBook      which jobs and sets there are, and which rest on which
 //	workerBook   the workers, their owners and their track records
 //	accountBook  analysts, operators and invitations
 //	requestBook  the requests that have had their answer
@@ -263,15 +263,19 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Submit:
 		return l.submit(op.Submit)
 	case *schema.Command_Configure:
-		return l.withJob(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) })
+		return l.withJobOrSet(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) }, func(s *Set) error { return l.configureSet(s, op.Configure) })
 	case *schema.Command_Cancel:
-		return l.withJob(op.Cancel, l.cancel)
+		return l.withJobOrSet(op.Cancel, l.cancel, l.cancelSet)
 	case *schema.Command_Stop:
 		return l.withJob(op.Stop.Job, func(j *Job) error { return l.stop(j, op.Stop) })
 	case *schema.Command_Delete:
-		return l.withJob(op.Delete, l.delete)
+		return l.withJobOrSet(op.Delete, l.delete, l.deleteSet)
 	case *schema.Command_Seal:
-		return l.withJob(op.Seal, l.raiseAssurance)
+		return l.withJobOrSet(op.Seal, l.raiseAssurance, l.sealSet)
+	case *schema.Command_OpenSet:
+		return l.openSet(op.OpenSet)
+	case *schema.Command_StopSet:
+		return l.stopSet(op.StopSet)
 	case *schema.Command_Enrol:
 		return l.enrol(op.Enrol)
 	case *schema.Command_Ban:

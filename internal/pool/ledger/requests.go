@@ -61,16 +61,14 @@ func (l *Ledger) carryOutOnce(command *schema.Command) error {
 
 // forgetUploadsOfRepeat keeps the files that were sent once more with a repeated request from waiting for their job, and so outliving it.
 func (l *Ledger) forgetUploadsOfRepeat(command *schema.Command, made *Job) {
-	j, uploads := made, []contract.Hash(nil)
-	if change := command.GetConfigure(); change != nil {
-		j, uploads = l.Job(change.Job), reportsIn(change.Settings)
-	} else if command.GetSubmit() != nil && j != nil && j.contract != nil {
-		uploads = j.sources()
+	var uploads []contract.Hash
+	if change := command.GetConfigure(); change != nil && (l.Job(change.Job) != nil || l.RulesVersion() >= 5) {
+		uploads = reportsIn(change.Settings)
+	} else if command.GetSubmit() != nil && made != nil && made.contract != nil {
+		uploads = made.sources()
 	}
-	if j != nil {
-		l.noteArrived(j, uploads)
-		l.unused.blobs = append(l.unused.blobs, uploads...)
-	}
+	l.noteArrived(command.Actor, uploads)
+	l.unused.blobs = append(l.unused.blobs, uploads...)
 }
 
 func (book *requestBook) rememberRequest(request *schema.Request) {

@@ -7,9 +7,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A job's sources are the sealed jobs that its result rests on: the one that it extends, those whose
+// A job's sources are the jobs that its result rests on: the one that it extends, those whose
 // results went into its inputs, and their sources in turn. It is only as right as they are. So it
-// is not sealed while a source has blocks to recheck, and it fails if a source is disputed.
+// is not sealed while a source is unsealed or has blocks to recheck, and it fails if a source is disputed.
 
 // directSources returns the ids that the job's own order names.
 func (j *Job) directSources() []uint64 {
@@ -20,17 +20,33 @@ func (j *Job) directSources() []uint64 {
 	return append(slices.Clip(order.RestsOn), order.Extends)
 }
 
-// sourcesOf returns all of a job's sources, each once.
-func (book *jobBook) sourcesOf(j *Job) []*Job {
-	found, seen := []*Job{j}, map[uint64]bool{}
-	for i := 0; i < len(found); i++ {
-		for _, id := range found[i].directSources() {
-			if !seen[id] {
-				seen[id], found = true, append(found, book.Job(id))
-			}
+// sourcesOf returns all the sources of some jobs, each once.
+func (book *jobBook) sourcesOf(jobs ...*Job) []*Job {
+	return reach(jobs, func(j *Job, visit func(*Job)) {
+		for _, id := range j.directSources() {
+			visit(book.Job(id))
+		}
+	})
+}
+
+// reach returns the jobs that one or more steps lead to from some others, nearest first.
+func reach(from []*Job, step func(j *Job, visit func(*Job))) []*Job {
+	found, seen := slices.Clone(from), map[*Job]bool{}
+	visit := func(j *Job) {
+		if !seen[j] {
+			seen[j], found = true, append(found, j)
 		}
 	}
-	return found[1:]
+	for i := 0; i < len(found); i++ {
+		step(found[i], visit)
+	}
+	return found[len(from):]
+}
+
+func (book *jobBook) indexReader(j *Job) {
+	for _, id := range j.directSources() {
+		book.readers[id] = enlist(book.readers[id], j)
+	}
 }
 
 // linkSources is for a job that may yet be sealed.
@@ -40,28 +56,32 @@ func (book *jobBook) linkSources(j *Job) {
 	}
 }
 
-// dependantsOf returns the jobs that have a job among their sources.
-func (book *jobBook) dependantsOf(j *Job) (dependants []*Job) {
-	family := map[uint64]bool{j.ID(): true}
-	at, _ := slices.BinarySearchFunc(book.jobs, j.Serial(), compareSerial)
-	for _, later := range book.jobs[at+1:] {
-		if slices.ContainsFunc(later.directSources(), func(id uint64) bool { return family[id] }) {
-			family[later.ID()], dependants = true, append(dependants, later)
+// dependantsOf returns the jobs that have a job among their sources, in order of submission.
+func (book *jobBook) dependantsOf(j *Job) []*Job {
+	dependants := reach([]*Job{j}, func(j *Job, visit func(*Job)) {
+		for _, reader := range book.readers[j.ID()] {
+			visit(reader)
 		}
-	}
+	})
+	slices.SortFunc(dependants, func(a, b *Job) int { return compareSerial(a, b.Serial()) })
 	return dependants
 }
 
 func (book *jobBook) checkSources(order *schema.Order) error {
 	for _, id := range order.RestsOn {
 		switch source := book.Job(id); {
-		case source == nil || len(source.Result().GetHash()) == 0:
-			return refuse("job %s has no sealed result to rest on", JobName(id))
+		case source == nil || !source.hasBeenSealed() && (len(readingOf(order, id)) == 0 || !source.mayHaveResult()):
+			return refuse("job %s has no result to rest on", JobName(id))
 		case source.Dispute() != nil:
 			return refuse("it rests on the result of job %s, which is disputed: submit that job again, and use its new result", book.SourceName(order.Analyst, id))
+		case misreads(order, source):
+			return refuse("it has read other outputs than job %s has, as after sealing has changed them: read them again", book.SourceName(order.Analyst, id))
 		}
 	}
-	return nil
+	if order.Assurance == schema.Assurance_ASSURANCE_SCREENING || len(order.Readings) == 0 {
+		return nil
+	}
+	return book.checkSealable(order)
 }
 
 // inDoubt reports whether a sealed job has blocks to recheck, or may have once its recounts are done.
@@ -100,14 +120,12 @@ func (book *valueBook) failDisputed() {
 		return
 	}
 	for _, j := range slices.Clone(book.open) {
-		if verdict := j.record.Dispute; verdict != nil && (j.Running() || j.WorkKept()) {
+		if verdict := j.record.Dispute; verdict != nil && j.Unfinished() {
 			source := JobName(verdict.Job)
 			if book.RulesVersion() >= 4 {
 				source = book.SourceName(j.record.Order.Analyst, verdict.Job)
 			}
-			text := fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result\n", source)
-			j.record.Failure, j.record.WorkKept = &schema.Failure{Text: []byte(text)}, false
-			book.end(j, schema.State_STATE_FAILED)
+			book.failFor(j, fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result", source))
 		}
 	}
 }

@@ -37,23 +37,17 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		l.outcome.Job = shorter.ID()
 		return nil
 	}
-	if !j.Running() && !j.WorkKept() {
-		return refuse("job %s has already ended", name)
+	shards, base := request.Shards, l.Job(j.record.Order.Extends)
+	if j.Unfinished() {
+		shards = cmp.Or(shards, j.SettledPrefix())
 	}
-	shards, base := cmp.Or(request.Shards, j.SettledPrefix()), l.Job(j.record.Order.Extends)
-	switch {
-	case j.record.Dispute != nil:
-		return refuse("job %s is disputed", name)
-	case shards == 0:
-		return refuse("job %s has not finished its first shard: wait, name a number of shards, or cancel it", name)
-	case shards > j.contract.Shards:
-		return refuse("job %s has only %d shards", name, j.contract.Shards)
-	case base != nil && shards <= base.contract.Shards:
-		return refuse("job %s must keep more than the %d shards of job %s, which it extends", name, base.contract.Shards, JobName(base.ID()))
+	switch err := l.checkStop(j, shards); {
+	case err != nil:
+		return err
 	case shards == j.contract.Shards:
 		l.outcome.Job = j.ID()
 		return l.configure(j, &schema.Configure{Fields: []string{"paused"}}) // there is nothing to cut, so it only has to end
-	case request.NewId == 0 || l.Job(request.NewId) != nil:
+	case !l.isFreeID(request.NewId):
 		return refuse("a job needs a new id")
 	}
 
@@ -66,6 +60,7 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	shorter.page(shorter.Pages() - 1)
 	l.aside(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
+	l.takePlace(shorter)
 	for _, b := range entangled {
 		l.carryOver(j, shorter, b)
 	}
@@ -88,6 +83,22 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	return nil
 }
 
+func (book *jobBook) checkStop(j *Job, shards uint64) error {
+	switch name, base := JobName(j.ID()), book.Job(j.record.Order.Extends); {
+	case !j.Unfinished():
+		return refuse("job %s has already ended", name)
+	case j.record.Dispute != nil:
+		return refuse("job %s is disputed", name)
+	case shards == 0:
+		return refuse("job %s has not finished its first shard: wait, name a number of shards, or cancel it", name)
+	case shards > j.contract.Shards:
+		return refuse("job %s has only %d shards", name, j.contract.Shards)
+	case base != nil && shards <= base.contract.Shards:
+		return refuse("job %s must keep more than the %d shards of job %s, which it extends", name, base.contract.Shards, JobName(base.ID()))
+	}
+	return nil
+}
+
 // losesSearch reports whether a catch on the blocks that a stopped job gives up has not been followed by a whole fault search.
 // The shorter job cannot run those shards, so it cannot find other machines with that bug. Two of those
 // may have agreed on one of its blocks, and so it gives up its risk budget: every block then needs three votes.
@@ -102,7 +113,8 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	terms, r := *j.contract, j.record.CloneVT()
 	terms.Shards = shards
 	r.Order.Id, r.Order.Key, r.Order.Contract = id, "", terms.Encode()
-	r.Serial, r.Submitted, r.FirstId, r.ValueSerial = l.index, l.time, j.firstID(), j.ValueSerial()
+	r.FirstId, r.ValueSerial = j.firstID(), j.ValueSerial()
+	l.stamp(r)
 	r.State, r.Ended, r.Failure, r.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0

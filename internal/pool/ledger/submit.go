@@ -9,7 +9,7 @@ import (
 )
 
 func (l *Ledger) submit(submit *schema.Submit) error {
-	order := submit.Order
+	order, member, misplaced := l.Placed(submit)
 	if earlier := l.JobByKey(order.GetAnalyst(), order.GetKey()); earlier != nil {
 		if earlier.contract != nil && !fulfils(earlier.record.Order, order) {
 			return refuse("the key %q was used for job %s, which has another contract, group or assurance", order.Key, JobName(earlier.ID()))
@@ -20,14 +20,22 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 		l.outcome.Job = earlier.ID()
 		return nil
 	}
-	if order.GetId() == 0 || l.Job(order.Id) != nil || !isHash(order.SubmittedKernel) {
+	switch {
+	case misplaced != nil:
+		return misplaced
+	case member != nil:
+		if !l.SetOf(member).inLatestRun(member) {
+			l.takePlace(member)
+		}
+		l.takeFilesOf(submit)
+		l.outcome.Job = member.ID()
+		return nil
+	case !l.isFreeID(order.GetId()) || !isHash(order.SubmittedKernel):
 		return refuse("a job needs a new id, and the hash of its kernel as submitted")
-	}
-	if order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING {
+	case order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING:
 		return refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
 	}
-	settings := cmp.Or(submit.Settings, &schema.Settings{})
-	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time, MixedPairs: l.RulesVersion() >= 4 && !l.rules.AnyPairs})
+	j, err := l.newJobFor(order, l.settingsIn(order, submit.Settings))
 	if err != nil {
 		return Refusal(err.Error())
 	}
@@ -44,15 +52,30 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 			return err
 		}
 	}
-	l.indexJob(j)
-	l.announce(j)
-	l.noteArrived(j, j.sources())
+	l.start(j)
+	l.noteArrived(order.Analyst, j.sources())
 	if len(submit.LostPacks) > 0 {
 		l.replaceLostPacks(j, submit.LostPacks)
 	}
-	l.awaitSources(j)
+	if l.RulesVersion() >= 5 {
+		l.gatherByLabels(j)
+	}
 	l.outcome.Job = j.ID()
 	return nil
+}
+
+func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job, error) {
+	r := &schema.Job{Order: order, Settings: settings, MixedPairs: l.RulesVersion() >= 4 && !l.rules.AnyPairs}
+	l.stamp(r)
+	return newJob(r)
+}
+
+// start adds a new job that has been checked.
+func (l *Ledger) start(j *Job) {
+	l.indexJob(j)
+	l.takePlace(j)
+	l.announce(j)
+	l.awaitSources(j)
 }
 
 // fulfils reports whether an earlier order gives all that a later one asks. A screening job may have been raised since.
@@ -61,16 +84,20 @@ func fulfils(earlier, later *schema.Order) bool {
 		(earlier.Assurance == later.Assurance || later.Assurance == schema.Assurance_ASSURANCE_SCREENING)
 }
 
+func differOnlyInShards(a, b *Job) bool {
+	terms := *a.contract
+	terms.Shards = b.contract.Shards
+	return terms.Hash() == b.contractHash
+}
+
 // inherit settles the first shards of j with the kept subtrees of a sealed job.
 func (l *Ledger) inherit(j, parent *Job) error {
-	longer := *parent.contract
-	longer.Shards = j.contract.Shards
 	switch name := JobName(parent.ID()); {
 	case !parent.Sealed() || parent.record.Dispute != nil:
 		return refuse("job %s must be sealed, and not disputed, to be extended", name)
 	case j.contract.Shards <= parent.contract.Shards:
 		return refuse("job %s already has %d shards", name, parent.contract.Shards)
-	case longer.Hash() != j.contract.Hash():
+	case !differOnlyInShards(parent, j):
 		return refuse("an extension may differ from job %s only in its shards", name)
 	case j.Strict() && !parent.Strict():
 		return refuse("job %s was not run at strict assurance, so its extension cannot be", name)

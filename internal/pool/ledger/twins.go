@@ -11,6 +11,13 @@ import (
 // maxTwins bounds the jobs that one result is tied to.
 const maxTwins = 8
 
+func (book *jobBook) indexTwin(j *Job) {
+	if isHash(j.Result().GetHash()) {
+		hash := contract.Hash(j.Result().Hash)
+		book.twins[hash] = enlist(book.twins[hash], j)
+	}
+}
+
 // SourcesFor returns the jobs that an analyst's new job rests on, if it reads the result with a hash.
 //
 // Twins are jobs with one result, so a dispute of any is a doubt about all. Those count that the analyst can
@@ -18,9 +25,8 @@ const maxTwins = 8
 // then, and if they can see none, must it have been a stranger's. A result that was sealed elsewhere has no source.
 func (book *jobBook) SourcesFor(analyst string, hash contract.Hash, sealedAs string) []uint64 {
 	var twins, strangers []*Job
-	for _, j := range slices.Backward(book.jobs) {
+	for _, j := range slices.Backward(book.twins[hash]) {
 		switch {
-		case !bytes.Equal(j.Result().GetHash(), hash[:]):
 		case JobName(j.ID()) == sealedAs:
 			twins = slices.Insert(twins, 0, j)
 		case j.knownTo(analyst):
@@ -45,7 +51,7 @@ func standing(twins []*Job) (ids []uint64) {
 		}
 	}
 	if disputed != nil {
-		twins = slices.DeleteFunc(twins, func(j *Job) bool { return j.Dispute() != nil || j.Serial() < disputed.Dispute().Index })
+		twins = slices.DeleteFunc(twins, func(j *Job) bool { return j.Dispute() != nil || j.LogIndex() < disputed.Dispute().Index })
 		if len(twins) == 0 {
 			return []uint64{disputed.ID()}
 		}
@@ -106,7 +112,11 @@ func (l *Ledger) migrateTwins() {
 }
 
 func (l *Ledger) relink(j *Job, sources []uint64) {
+	for _, id := range j.directSources() {
+		l.readers[id] = unlist(l.readers[id], j)
+	}
 	j.record.Order.RestsOn = sources
+	l.indexReader(j)
 	l.saveJob(j)
 	for _, id := range sources {
 		if verdict := l.Job(id).Dispute(); verdict != nil && j.Dispute() == nil {

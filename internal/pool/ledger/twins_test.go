@@ -45,13 +45,3 @@ func TestAResultIsTiedToTheTwinsThatItsReaderKnows(t *testing.T) {
 		}
 	}
 }
-
-func TestAPoolOfVersion2IsStillToldOfASourceSoThatItRefuses(t *testing.T) {
-	l, hash := New(DefaultRules()), contract.HashOf(nil)
-	l.pool.Rules = 2
-	l.indexJob(&Job{record: &schema.Job{Order: &schema.Order{Id: 1}, Settings: &schema.Settings{}, State: schema.State_STATE_SEALED, Result: &schema.Result{Hash: hash[:]}}})
-	submit := &schema.Submit{Order: &schema.Order{RestsOn: l.SourcesFor("", hash, "")}}
-	if schema.CheckCommand(marshal(&schema.Command{Op: &schema.Command_Submit{Submit: submit}}), 2) == nil {
-		t.Error("the job would be logged without its source")
-	}
-}

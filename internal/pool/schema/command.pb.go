@@ -2228,7 +2228,10 @@ type Configure struct {
 	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Fields   []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
 	// The new limit on a shard's running time, or zero to leave it.
-	TimeoutMs     uint64 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint64 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// For a set, who is added to the readers of each of its jobs, and who is taken from them.
+	Share         []string `protobuf:"bytes,240,rep,name=share,proto3" json:"share,omitempty"`
+	Unshare       []string `protobuf:"bytes,241,rep,name=unshare,proto3" json:"unshare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2292,20 @@ func (x *Configure) GetTimeoutMs() uint64 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Configure) GetShare() []string {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *Configure) GetUnshare() []string {
+	if x != nil {
+		return x.Unshare
+	}
+	return nil
 }
 
 // Cancels a job, and makes a shorter one that takes over its first blocks.
@@ -3327,13 +3344,15 @@ const file_command_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\x06R\x03set\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\x04R\x06shards\x12)\n" +
-	"\x04jobs\x18\x04 \x03(\v2\x15.tidepool.schema.StopR\x04jobs\"\x8b\x01\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x15.tidepool.schema.StopR\x04jobs\"\xbd\x01\n" +
 	"\tConfigure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"y\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\x12\x15\n" +
+	"\x05share\x18\xf0\x01 \x03(\tR\x05share\x12\x19\n" +
+	"\aunshare\x18\xf1\x01 \x03(\tR\aunshare\"y\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x16\n" +

@@ -50,7 +50,7 @@ type Job struct {
 func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 	j := &Job{
 		referee: r, job: job, group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job),
-		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised == job.ID(),
+		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised != 0 && (r.raised == job.ID() || r.raised == job.Order().Set),
 	}
 	j.fleet = r.Roster(j.group)
 	j.roster = j.fleet

@@ -29,7 +29,7 @@ type Referee struct {
 	tickets *draw.Tickets
 	epoch   uint64
 	faults  draw.Faults
-	// raised is the screening job whose assurance the last command raised, if any.
+	// raised is the screening job or the set whose assurance the last command raised, if any.
 	raised  uint64
 	watcher Watcher // nil, but in trials
 	samples uint64

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A command for a set is one log entry. It checks all that could refuse it before it changes any member, so
+// no crash and no lost answer can leave half of a study cancelled or half of a sweep cut.
+
+// withJobOrSet carries out a command that may name either.
+func (book *jobBook) withJobOrSet(id uint64, forJob func(*Job) error, forSet func(*Set) error) error {
+	if s := book.Set(id); s != nil {
+		return forSet(s)
+	}
+	return book.withJob(id, forJob)
+}
+
+func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
+	r, wanted := s.record, change.Settings
+	names := func(field string) bool { return slices.Contains(change.Fields, field) }
+	settings, err := l.changedSettings(r.Settings, slices.DeleteFunc(slices.Clone(change.Fields), func(field string) bool { return field == "complete" }), wanted)
+	resumes := names("paused") && !wanted.GetPaused()
+	var unfinished []*Job
+	for _, j := range s.jobs {
+		// One that ran out of time and has been replaced stays as it is.
+		if j.Running() || j.WorkKept() && resumes && s.holderOf(j.record.Order.Place) == j {
+			unfinished = append(unfinished, j)
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case names("paused") && len(unfinished) == 0 && !r.MoreToCome:
+		return refuse("%s has ended", s.name())
+	case change.TimeoutMs != 0 && !resumes:
+		return refuse("the timeout of a %s changes only as it is resumed", SetKindName(r.Kind))
+	case slices.ContainsFunc(change.Fields, isReport) && len(s.jobs) == 0:
+		return refuse("%s has no jobs to report on", s.name())
+	}
+
+	former := r.Settings
+	r.Settings, r.MoreToCome = settings, r.MoreToCome && !names("complete")
+	l.replaceReports(r.Analyst, former, settings, change.Fields)
+	l.saveSet(s)
+	for _, j := range s.jobs {
+		own := j.record.Settings
+		if names("shared_with") { // a job may have readers of its own
+			own.SharedWith = edited(own.SharedWith, change.Share, change.Unshare)
+			l.saveJob(j)
+		}
+		if names("priority") && own.Priority != settings.Priority {
+			own.Priority = settings.Priority
+			l.announce(j)
+		}
+	}
+	for _, j := range unfinished {
+		if names("paused") && (j.WorkKept() || j.record.Settings.Paused != settings.Paused) {
+			// It is refused only if the resumption of another has just ended this one.
+			_ = l.configure(j, &schema.Configure{Fields: []string{"paused"}, Settings: wanted, TimeoutMs: change.TimeoutMs})
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) cancelSet(s *Set) error {
+	for _, j := range s.jobs {
+		if j.Unfinished() {
+			l.end(j, schema.State_STATE_CANCELLED)
+		}
+	}
+	l.closeSet(s)
+	return nil
+}
+
+// closeSet keeps the client that is running a set from going on with it.
+func (book *jobBook) closeSet(s *Set) {
+	r := s.record
+	r.CutShort, r.MoreToCome, r.Settings.Paused = r.CutShort || r.MoreToCome, false, false
+	book.saveSet(s)
+}
+
+// sealSet raises the assurance of the current jobs, of the members that they rest on, and of those that are yet to come.
+func (l *Ledger) sealSet(s *Set) error {
+	var raised []*Job
+	for _, j := range s.Current() {
+		if j.mayHaveResult() && j.Screening() {
+			raised = append(raised, j)
+		}
+	}
+	for _, source := range l.sourcesOf(raised...) {
+		if l.SetOf(source) == s && source.Screening() {
+			raised = enlist(raised, source)
+		}
+	}
+	for _, j := range raised {
+		if err := l.checkRaise(j); err != nil {
+			return err
+		}
+	}
+	s.record.Assurance = higherAssurance(s.record.Assurance, schema.Assurance_ASSURANCE_STANDARD)
+	l.saveSet(s)
+	for _, j := range raised {
+		l.raise(j)
+	}
+	return nil
+}
+
+func (l *Ledger) deleteSet(s *Set) error {
+	jobs := slices.Clone(s.jobs)
+	for _, j := range jobs {
+		if j.Running() {
+			return refuse("%s is running: cancel it first", s.name())
+		}
+		if err := l.checkDeletion(j, s); err != nil {
+			return err
+		}
+	}
+	if len(jobs) == 0 {
+		l.dropSet(s)
+	}
+	l.deleteAll(jobs)
+	return nil
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A Cut is how one place of a set comes to a length. At most one of its first three is set.
+type Cut struct {
+	// Kept has that length already.
+	Kept *Job
+	// Stopped is unfinished and longer, and hands its first blocks to a shorter job.
+	Stopped *Job
+	// Rerun has ended, and so has dropped the values that a shorter job needs. Or all that it could hand on is its base's.
+	Rerun *Job
+	// Cancelled is the other unfinished jobs that are longer.
+	Cancelled []*Job
+}
+
+// PlanStop returns the length to which a set is cut, and how. If shards is zero, that is what its slowest place has done.
+// A sweep's variants all come to it. A study's jobs differ in their work, so only those that are unfinished and longer do.
+func (book *jobBook) PlanStop(s *Set, shards uint64) (length uint64, cuts []Cut, err error) {
+	isSweep := s.record.Kind == schema.SetKind_SET_KIND_SWEEP
+	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.mayHaveResult() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
+	switch {
+	case len(live) == 0 && isSweep:
+		return 0, nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
+	case len(live) == 0:
+		return 0, nil, refuse("%s has no unfinished job", s.name())
+	}
+	if length = cmp.Or(shards, s.commonLength(live)); length == 0 {
+		return 0, nil, refuse("a job of %s has not finished any shard: wait, or name a number of shards", s.name())
+	}
+	for _, j := range live {
+		if isSweep && j.contract.Shards < length {
+			return 0, nil, refuse("variant %s: job %s has only %d shards", j.record.Order.Place, JobName(j.ID()), j.contract.Shards)
+		}
+		if isSweep || j.Unfinished() && j.contract.Shards >= length {
+			cuts = append(cuts, book.planCut(s, j, length))
+		}
+	}
+	for _, cut := range cuts {
+		if cut.Rerun != nil {
+			if err := book.checkSources(cut.Rerun.record.Order); err != nil {
+				return 0, nil, err
+			}
+		}
+	}
+	if len(s.jobs)+len(cuts) > MaxSetJobs {
+		return 0, nil, refuse("%s would have over %d jobs: delete some of its earlier ones", s.name(), MaxSetJobs)
+	}
+	return length, cuts, nil
+}
+
+// commonLength keeps to the choice of an earlier stop, if some of the jobs have had one.
+func (s *Set) commonLength(jobs []*Job) uint64 {
+	shortest, slowest := jobs[0].contract.Shards, jobs[0].contract.Shards
+	for _, j := range jobs {
+		done := uint64(0)
+		for _, same := range s.lengthsOf(j) {
+			if same == j || same.record.Order.Extends != 0 {
+				done = max(done, same.Done())
+			}
+		}
+		shortest, slowest = min(shortest, j.contract.Shards), min(slowest, j.contract.Shards, done)
+	}
+	if slices.ContainsFunc(jobs, s.wasCut) {
+		return shortest
+	}
+	return slowest
+}
+
+// Done returns the shards that have met the job's assurance as it is now.
+func (j *Job) Done() uint64 {
+	if j.Screening() {
+		return j.Screened()
+	}
+	return j.Accepted()
+}
+
+// wasCut reports whether a job has taken the place of a longer one in this run.
+func (s *Set) wasCut(j *Job) bool {
+	return j.StoppedFrom() != 0 || j.record.Order.Extends == 0 && slices.ContainsFunc(s.places[j.record.Order.Place], func(other *Job) bool {
+		return s.inLatestRun(other) && other.Serial() < j.Serial() && other.contract.Shards > j.contract.Shards
+	})
+}
+
+// lengthsOf returns a job, and the sound ones of its place that differ from it only in their shards.
+func (s *Set) lengthsOf(j *Job) (jobs []*Job) {
+	for _, other := range s.places[j.record.Order.Place] {
+		if other == j || !other.Spoilt() && other.Strict() == j.Strict() && differOnlyInShards(other, j) {
+			jobs = append(jobs, other)
+		}
+	}
+	return jobs
+}
+
+func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
+	lengths := s.lengthsOf(current)
+	for _, j := range lengths {
+		if j.contract.Shards == length && cut.Kept != current && (j == current || current.Screening() || !j.Screening()) {
+			cut.Kept = j
+		}
+	}
+	for _, j := range lengths {
+		// A screened job that was run again shorter may be being sealed since, and is left to that.
+		if j.Unfinished() && j.contract.Shards > length && (j == current || j.record.Order.Extends != 0) {
+			cut.Cancelled = append(cut.Cancelled, j)
+			if cut.Kept == nil && book.checkStop(j, length) == nil && (cut.Stopped == nil || j.Done() >= cut.Stopped.Done()) {
+				cut.Stopped = j
+			}
+		}
+	}
+	if cut.Kept == nil && cut.Stopped == nil {
+		cut.Rerun = current
+	}
+	cut.Cancelled = slices.DeleteFunc(cut.Cancelled, func(j *Job) bool { return j == cut.Stopped })
+	return cut
+}
+
+func (l *Ledger) stopSet(request *schema.StopSet) error {
+	s := l.Set(request.Set)
+	if s == nil {
+		return ErrNoSuchSet
+	}
+	length, cuts, err := l.PlanStop(s, request.Shards)
+	if err != nil {
+		return err
+	}
+	known := map[uint64]*schema.Stop{}
+	for _, stop := range request.Jobs {
+		known[stop.Job] = stop
+	}
+	// Nobody may read the ledger between two members.
+	defer l.SetAside(l.aside)
+	l.SetAside(func(work func()) { work() })
+
+	l.closeSet(s)
+	seed := request.Seed
+	for _, cut := range cuts {
+		seed = l.freeIDAfter(seed)
+		// The reviews of one member can catch a voter, and so end another. Its step is then refused, and it is left as it is.
+		switch {
+		case cut.Kept != nil:
+			l.takePlace(cut.Kept)
+			if cut.Kept.record.Settings.Paused || cut.Kept.WorkKept() {
+				_ = l.configure(cut.Kept, &schema.Configure{Fields: []string{"paused"}})
+			}
+		case cut.Stopped != nil:
+			stop := known[cut.Stopped.ID()]
+			_ = l.stop(cut.Stopped, &schema.Stop{NewId: seed, Shards: length, Searched: stop.GetSearched(), Slots: stop.GetSlots()})
+		case cut.Rerun != nil && cut.Rerun.mayHaveResult() && l.checkSources(cut.Rerun.record.Order) == nil:
+			l.runAgainShorter(cut.Rerun, seed, length)
+		}
+		for _, j := range cut.Cancelled {
+			if j.Unfinished() {
+				l.end(j, schema.State_STATE_CANCELLED)
+			}
+		}
+	}
+	l.outcome.Job = s.ID()
+	return nil
+}
+
+// freeIDAfter returns an id that follows from a number, and that no job or set has.
+func (book *jobBook) freeIDAfter(seed uint64) uint64 {
+	id := mix(seed, 1)
+	for !book.isFreeID(id) {
+		id++
+	}
+	return id
+}
+
+func (l *Ledger) runAgainShorter(j *Job, id, shards uint64) {
+	terms, order, settings := *j.contract, j.record.Order.CloneVT(), j.record.Settings.CloneVT()
+	terms.Shards = shards
+	order.Id, order.Key, order.Extends, order.Contract = id, "", 0, terms.Encode()
+	order.Group = cmp.Or(l.SetOf(j).record.Group, order.Group)
+	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
+	shorter, _ := l.newJobFor(order, settings) // fewer shards leave a contract valid
+	l.start(shorter)
+}
