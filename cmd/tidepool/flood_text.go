@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // writeLosses writes a study's losses, with a column for each scenario.
@@ -20,18 +21,24 @@ func writeLosses(w io.Writer, results *flood.Results) {
 	for scenarios := range slices.Chunk(results.Scenarios, scenariosInATable) {
 		writeLossTable(w, results, scenarios)
 	}
-	for _, fact := range report.DescribeCells(results) {
-		fmt.Fprintf(w, "%s\n\n", fact.Text)
+	for _, fact := range report.Headline(results) {
+		fmt.Fprintf(w, "%s\n\n", cli.Line(fact.Text))
 	}
 	for _, m := range results.Scenarios[0].Maps {
 		fmt.Fprintln(w, cli.Line(fmt.Sprintf("the %v-year map costs %s", m.ReturnPeriod, money.Exact(m.Loss))))
 	}
 	for _, s := range results.Scenarios[1:] {
 		d := s.Difference
+		if d.Against != "" && d.Against != study.Baseline { // earlier methods name none
+			s.Name += ", against " + d.Against + ","
+		}
 		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
 			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
 		if d.Range != nil {
 			fmt.Fprint(w, cli.Line("; the record's length leaves "+money.Span(d.Range)))
+		}
+		if mixed := report.Mixed(d); mixed != "" {
+			fmt.Fprint(w, "\n  ", cli.Line(mixed))
 		}
 		fmt.Fprintln(w)
 	}

@@ -32,9 +32,11 @@ type Plan struct {
 	Records []*Job
 	// Pilots is the baseline's years jobs that fell short of the study's precision.
 	Pilots []*Job
-	// Cells is nil in a study of maps. Trials is the jobs that it was found from.
+	// Cells is nil in a study of maps. Trials is the jobs that it and LeftOut were found from.
 	Cells  *Cells
 	Trials []*Job
+	// LeftOut is nil if every building is priced.
+	LeftOut *LeftOut
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
@@ -67,7 +69,9 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	if err != nil {
 		return nil, err
 	}
-	return summarise(plan.Study, plan), nil
+	results := summarise(plan.Study, plan)
+	results.addWhatIsNotPriced(plan)
+	return results, nil
 }
 
 // Prepare writes the study's job folders under dir. It must run the flows jobs for
@@ -135,6 +139,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			return needed.Wait()
 		})
 	}
+	p.leavingOut(ctx, plan, prepare)
 	if plan.Cells != nil && runYears {
 		group.Go(func() error {
 			if err := prepare[0](); err != nil {

@@ -12,19 +12,19 @@ type runnerFunc func(context.Context, *Job) error
 
 func (f runnerFunc) Run(ctx context.Context, job *Job) error { return f(ctx, job) }
 
-func TestAScenarioDoesNotWaitForAnother(t *testing.T) {
+func TestAScenarioWaitsForNoOtherButTheBaseline(t *testing.T) {
 	t.Parallel()
 	s := load(t, brook.New().Append("study.toml", scenarios), func(f *study.File) { f.Flows.Sizes = 4 })
-	leveeDone := make(chan struct{})
+	wetterDone := make(chan struct{})
 	_, err := Run(t.Context(), s, t.TempDir(), runnerFunc(func(ctx context.Context, job *Job) error {
 		switch job.Label {
-		case "baseline-flows":
+		case "levee-flows":
 			select {
-			case <-leveeDone:
+			case <-wetterDone:
 			case <-ctx.Done():
 			}
-		case "levee-years":
-			defer close(leveeDone)
+		case "wetter-years":
+			defer close(wetterDone)
 		}
 		return Local{}.Run(ctx, job)
 	}))

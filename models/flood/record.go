@@ -154,16 +154,15 @@ func (r *Results) addRanges(records []*Job) {
 	if draws := &r.Study.Scenarios[0].Site.Draws; draws.Any() {
 		reweigh = newJointRefits(gauges, draws.Companions, r.Scenarios[0].yearBands).reweigh
 	}
-	var baseline []float64
+	refitted := make([][]float64, len(r.Scenarios))
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
 		averages, periodLosses := reweigh(s)
-		if s.Difference == nil {
-			baseline = slices.Clone(averages)
-		} else if s.AverageAnnualLoss > 0 || r.Scenarios[0].AverageAnnualLoss > 0 || s.Difference.StandardError == 0 {
+		refitted[i] = slices.Clone(averages)
+		if against := r.Study.Scenarios[i].Against; s.Difference != nil && (s.AverageAnnualLoss > 0 || r.Scenarios[against].AverageAnnualLoss > 0 || s.Difference.StandardError == 0) {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
-				changes[refit] = averages[refit] - baseline[refit]
+				changes[refit] = averages[refit] - refitted[against][refit]
 			}
 			s.Difference.Range = rangeOf(changes)
 		}

@@ -39,6 +39,9 @@ type Results struct {
 	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
+
+	LeftOut *LeftOut       `json:"left_out,omitempty"`
+	Unread  []study.Unread `json:"unread_columns,omitempty"`
 }
 
 // Scenario is the results of the baseline, or of one scenario.
@@ -56,6 +59,8 @@ type Scenario struct {
 	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
+	// NewlyInTheSea counts the buildings that only a higher sea's ordinary tide reaches. They are priced.
+	NewlyInTheSea int `json:"newly_in_the_sea,omitempty"`
 	// FloodsSolved counts those of full mode's years. A year has one more for each reach that could fail in it.
 	FloodsSolved uint64     `json:"floods_solved,omitempty"`
 	Simulated    *Simulated `json:"simulated,omitempty"`
@@ -100,9 +105,13 @@ type PeriodLoss struct {
 	StandardError float64 `json:"standard_error"`
 }
 
-// Difference is a scenario's average annual loss minus the baseline's, with its
+// Difference is a scenario's average annual loss minus that of the one which it is against, with its
 // 95% confidence interval. A saving is negative.
 type Difference struct {
+	Against string `json:"against"`
+	// DiffersIn names the kinds of change between the two, such as [study.SeaChange].
+	DiffersIn []string `json:"differs_in"`
+
 	Mean          float64 `json:"mean"`
 	StandardError float64 `json:"standard_error"`
 	Low           float64 `json:"low"`
@@ -171,7 +180,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		}
 		scenario.Jobs = append(scenario.Jobs, record)
 		if i > 0 {
-			scenario.Difference = difference(&r.Scenarios[0], &scenario, strata, years)
+			against := &r.Scenarios[s.Scenarios[i].Against]
+			scenario.Difference = difference(against, &scenario, strata, years)
+			scenario.Difference.Against, scenario.Difference.DiffersIn = against.Name, s.Scenarios[i].Differences
 		}
 		r.Scenarios = append(r.Scenarios, scenario)
 	}

@@ -53,17 +53,20 @@ func addKey(header map[string]float64, key, text string) (err error) {
 	if _, repeated := header[key]; repeated {
 		return fmt.Errorf("the header gives %s twice", key)
 	}
-	header[key], err = parseValue(text)
+	parse := parseValue
+	if key == "nodata_value" {
+		parse = parseMarker
+	}
+	header[key], err = parse(text)
 	return err
 }
 
 // parseValue also takes the decimal comma that GIS programs write in many locales.
 func parseValue(text string) (float64, error) {
-	if text == "-nan" { // as C prints it
-		return math.NaN(), nil
-	}
 	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	if err != nil || math.IsInf(value, 0) {
+	if err != nil && spelledNaN.MatchString(text) {
+		return math.NaN(), nil
+	} else if err != nil || math.IsInf(value, 0) {
 		return 0, fmt.Errorf("%.40q is not a number", text)
 	}
 	return value, nil
@@ -103,8 +106,12 @@ func (g *Grid) add(fields []string, header map[string]float64) error {
 	if !declared {
 		missing = -9999 // the format's default
 	}
+	parse := parseValue
+	if math.IsInf(missing, 0) {
+		parse = parseMarker
+	}
 	for _, field := range fields {
-		value, err := parseValue(field)
+		value, err := parse(field)
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,8 @@ type Raster struct {
 	Holds   string // such as Depths; empty if the file does not say
 
 	place placing
+	// inDegrees makes Sample take a longitude and those whole turns from it for one.
+	inDegrees bool
 	// Cells are stored in blocks, which are numbered row by row.
 	blockColumns, blockRows int
 	readBlock               func(block int, visit rowVisitor) error
@@ -127,8 +129,12 @@ func (r *Raster) Sample(xs, ys []float64) ([]float64, error) {
 	values, byBlock := slices.Repeat([]float64{math.NaN()}, len(xs)), map[int][]probe{}
 	var blocks []int
 	for i := range xs {
-		if r.covers(xs[i], ys[i]) {
-			across, down := r.place.locate(xs[i], ys[i])
+		x := xs[i]
+		if r.inDegrees {
+			x += r.TurnsToward(x)
+		}
+		if r.covers(x, ys[i]) {
+			across, down := r.place.locate(x, ys[i])
 			column, row := int(across), int(down)
 			block := row/r.blockRows*r.blocksAcross() + column/r.blockColumns
 			if byBlock[block] == nil {

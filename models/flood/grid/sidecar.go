@@ -74,7 +74,7 @@ func (r *Raster) CheckSidecars(path string) error {
 func (r *Raster) differenceFrom(s sidecar) string {
 	own := cmp.Or(r.tiff, &tiffCells{scale: 1})
 	differs := func(text string, ours float64) bool {
-		theirs, err := parseValue(strings.TrimSpace(text))
+		theirs, err := parseMarker(strings.TrimSpace(text))
 		return err == nil && !math.IsNaN(theirs) && !isMissing(theirs, ours)
 	}
 	switch {

@@ -88,11 +88,9 @@ func (c *tiffCells) describe(d directory) (err error) {
 	}
 
 	c.missing, c.scale = math.NaN(), 1
-	if text := strings.TrimSpace(d.text(tagGDALMissingData)); strings.HasSuffix(text, "inf") {
-		c.missing, c.absent = math.Inf(-1), math.NaN()
-	} else if text != "" {
+	if text := strings.TrimSpace(d.text(tagGDALMissingData)); text != "" {
 		c.absent = math.NaN()
-		if c.missing, err = parseValue(text); err != nil {
+		if c.missing, err = parseMarker(text); err != nil {
 			return fmt.Errorf("its marker for missing data: %w", err)
 		}
 	}
@@ -182,12 +180,6 @@ func (c *tiffCells) value(row []byte, column int) float64 {
 		return math.NaN()
 	}
 	return float64(value*c.scale) + c.offset
-}
-
-// isMissing allows for the marker's rounding: it is written in decimals, and the cells may have 32 bits.
-func isMissing(value, marker float64) bool {
-	const huge = 1e38
-	return float32(value) == float32(marker) || math.Abs(value) > huge && math.Abs(marker) > huge
 }
 
 // packBits expands TIFF's run-length code: a count n, then n+1 bytes, or one byte that stands for 1−n.

@@ -22,24 +22,29 @@ type buildingLoss struct {
 	Loss      float64 `json:"average_annual_loss"`
 	Chance    float64 `json:"annual_chance_of_loss"`
 	Change    float64 `json:"change_from_baseline"`
+	LeftOut   bool    `json:"left_out"`
 }
 
 func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
 	toCents := func(amount float64) float64 { return math.Round(100*amount)/100 + 0 } // never -0
 	b, loss := results.Study.Buildings[i], scenario.BuildingLoss[i]
-	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i])}
+	leftOut := false
+	if results.LeftOut != nil {
+		_, leftOut = slices.BinarySearch(results.LeftOut.Rows, i)
+	}
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i]), leftOut}
 }
 
 func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
 	unit := results.Study.Length.Name
-	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline"}}
+	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline", "left_out"}}
 	for i, b := range results.Study.Buildings {
 		loss := lossOf(results, scenario, i)
 		row := []string{client.TextCell(loss.ID), client.TextCell(loss.Occupancy)}
 		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance, loss.Change} {
 			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
 		}
-		rows = append(rows, row)
+		rows = append(rows, append(row, strconv.FormatBool(loss.LeftOut)))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -42,6 +42,3 @@ func describeError(choice subgrid.Choice) string {
 	return fmt.Sprintf("moves the pilot floods' depths by %.1f cm and their chances by %.1f%%, or by %.0f%% on the worst patch of land.",
 		100*choice.LevelError, 100*choice.Error, 100*choice.WorstError)
 }
-
-// CellFacts stand beside the range.
-func (p page) CellFacts() []Fact { return DescribeCells(p.Results) }

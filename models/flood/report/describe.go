@@ -42,35 +42,20 @@ func Describe(s *study.Study) []Fact {
 	} else {
 		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
 		facts = append(facts, describeDraws(s)...)
-		if drowned := inTheSea(s); drowned > 0 {
-			facts = append(facts, Fact{"In the sea", count(drowned) + " buildings are under water before a storm begins. If only their cells are low, give them a ground height."})
+		if drowned := s.Scenarios[0].InTheSea(); drowned > 0 {
+			facts = append(facts, Fact{"In the sea", "An ordinary tide reaches the ground of " + count(drowned) + " buildings. Any that would be damaged every year are left out of the losses. If only their cells are low, give them a ground height."})
 		}
 	}
 	facts = append(facts,
 		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
 		Fact{"Uncertainty", uncertainty})
+	facts = append(facts, describeUnread(s.Unread)...)
 	for _, scenario := range s.Scenarios {
 		if len(scenario.Changes) > 0 {
 			facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
 		}
 	}
 	return facts
-}
-
-// inTheSea counts the buildings that are wet before a storm begins.
-func inTheSea(s *study.Study) (buildings int) {
-	site := &s.Scenarios[0].Site
-	if len(site.River.Sea.Cells) == 0 {
-		return 0
-	}
-	level := s.FirstSeaLevel(&site.River.Sea)
-	wet := site.River.Terrain.Below(level, site.River.Sea.Cells)
-	for _, plot := range site.Plots {
-		if wet[plot.Cell] && plot.Ground < level {
-			buildings++
-		}
-	}
-	return buildings
 }
 
 func describeMaps(s *study.Study) (facts []Fact) {

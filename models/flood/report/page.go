@@ -62,7 +62,7 @@ func writePage(w io.Writer, results *flood.Results, before []float64) error {
 		}
 	}
 	parsed, err := template.New("page").Funcs(template.FuncMap{
-		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict,
+		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict, "mixed": Mixed,
 		"series": func(scenario int) int { return scenario % drawnScenarios }, "ordinal": func(index int) int { return index + 1 }, "peak": peak,
 	}).Parse(pageSource)
 	if err != nil {
@@ -91,15 +91,4 @@ func Caveat(results *flood.Results) string {
 		}
 	}
 	return caveat
-}
-
-// verdict puts a scenario's difference into words.
-func (p page) verdict(d *flood.Difference) string {
-	switch {
-	case d.High < 0:
-		return "Saves " + p.Money.Short(-d.Mean) + " a year"
-	case d.Low > 0:
-		return "Adds " + p.Money.Short(d.Mean) + " a year"
-	}
-	return "No clear difference"
 }

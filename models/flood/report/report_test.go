@@ -21,7 +21,13 @@ import (
 
 func run(t *testing.T, site brook.Site) *flood.Results {
 	t.Helper()
-	s, err := study.Load(site.Write(t), func(f *study.File) { f.Flows.Sizes = 6 })
+	s, err := study.Load(site.Write(t), func(f *study.File) {
+		if f.Sea != nil {
+			f.Sea.Sizes = 6
+		} else {
+			f.Flows.Sizes = 6
+		}
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,6 +47,7 @@ func (l *loader) buildings() error {
 		return fmt.Errorf("%s: no buildings", t.Name())
 	}
 	l.inventory = &columns{Table: t.Table}
+	l.noteUnread(t.Table)
 	l.Buildings = make([]Building, t.Len())
 	l.baseline.Portfolio.Buildings = make([]damage.Building, t.Len())
 	locate := func(c *columns) error { return l.locate(c, t, l.Frame.Bounds()) }

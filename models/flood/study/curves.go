@@ -133,6 +133,7 @@ func (l *loader) readErrors(kinds occupancies) (occupancies, error) {
 		return nil, err
 	}
 	c := &columns{Table: t}
+	l.noteUnread(t)
 	names, floors := c.texts("occtype"), c.metres("first_floor_sd", 0, maxFloorError)
 	below, above := c.numbers("value_minus_pct", 0, 100), c.numbers("value_plus_pct", 0, widestSpread)
 	if c.err != nil {

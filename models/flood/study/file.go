@@ -144,6 +144,7 @@ type outflow struct {
 
 type scenarioFile struct {
 	Name        string            `toml:"name"`
+	Against     string            `toml:"against"`
 	Terrain     string            `toml:"terrain"`
 	Maps        map[string]string `toml:"maps"`
 	Levees      []levee           `toml:"levee"`

@@ -24,8 +24,7 @@ type points struct {
 }
 
 func (p points) couldBeDegrees() bool {
-	beyond := func(limit float64) func(float64) bool { return func(v float64) bool { return math.Abs(v) > limit } }
-	return !slices.ContainsFunc(p.xs, beyond(180)) && !slices.ContainsFunc(p.ys, beyond(90))
+	return !slices.ContainsFunc(p.xs, func(x float64) bool { return x < -180 || x > 360 }) && !slices.ContainsFunc(p.ys, func(y float64) bool { return math.Abs(y) > 90 })
 }
 
 func (p points) in(system *crs.System) (points, error) {
@@ -48,7 +47,7 @@ func (p points) inWGS84() points {
 		return points{none, none, crs.WGS84}
 	}
 	for i := range degrees.xs {
-		degrees.xs[i], degrees.ys[i] = math.Round(1e8*degrees.xs[i])/1e8, math.Round(1e8*degrees.ys[i])/1e8
+		degrees.xs[i], degrees.ys[i] = math.Round(1e8*math.Remainder(degrees.xs[i], 360))/1e8, math.Round(1e8*degrees.ys[i])/1e8
 	}
 	return degrees
 }
@@ -112,7 +111,7 @@ func readDegrees(c *columns) points {
 	} else if !c.Has(x) && mapped {
 		x, y = "x", "y"
 	}
-	return points{c.optional(x, -180, 180), c.optional(y, -90, 90), crs.WGS84}
+	return points{c.optional(x, -180, 360), c.optional(y, -90, 90), crs.WGS84}
 }
 
 // givenPlaces returns the geometry, or else map coordinates, or else degrees, to which it gives any system that a key names for them.

@@ -21,9 +21,13 @@ const (
 
 // onMaps reads what the baseline's maps say of each building.
 func (l *loader) onMaps(c *columns) (err error) {
-	for row, b := range l.Buildings {
+	for row := range l.Buildings {
+		b := &l.Buildings[row]
+		if l.inDegrees() {
+			b.X += l.Frame.Bounds().TurnsToward(b.X)
+		}
 		if !(l.Length.toSI(l.Frame.Bounds().Distance(b.X, b.Y)) <= maxMapDistance) {
-			return c.Errorf(row, "building %q at (%.10g, %.10g) is far from the maps, which cover %s%s", b.ID, b.X, b.Y, l.Frame.Extent(), degreesHint(b))
+			return c.Errorf(row, "building %q at (%.10g, %.10g) is far from the maps, which cover %s%s", b.ID, b.X, b.Y, l.Frame.Extent(), degreesHint(*b))
 		}
 		if l.Frame.Bounds().Distance(b.X, b.Y) > 0 {
 			l.OffMaps++
@@ -48,6 +52,13 @@ func (l *loader) onMaps(c *columns) (err error) {
 	}
 	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
 	return err
+}
+
+// alignLongitudes makes a grid in degrees count them as the study's frame does.
+func (l *loader) alignLongitudes(r *grid.Raster) {
+	if l.inDegrees() {
+		r.CountLongitudesAs(l.Frame.Bounds())
+	}
 }
 
 // sample returns a raster's values in metres, at the buildings and at the cells of the study's frame.
@@ -86,6 +97,7 @@ func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
 		if r.System, err = systemOf("terrain.crs", f.CRS, r); err != nil {
 			return err
 		}
+		l.alignLongitudes(r)
 		return cmp.Or(l.checkHeights(r, f.File, grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
 	})
 }
@@ -157,6 +169,7 @@ func nearestYears(floods []MappedFlood, i int) float64 {
 }
 
 func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetChance []float64) error {
+	l.alignLongitudes(r)
 	depths, cells, err := l.sample(r, l.elevation)
 	holds := grid.Depths
 	if l.holdsLevels() {
@@ -179,6 +192,9 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 	}
 	slack := r.CellSize() + l.Frame.CellSize // since maps with other cells end in other places
 	flood.reach = grid.Bounds{West: r.West - slack, South: r.South - slack, East: r.East + slack, North: r.North + slack}
+	if l.inDegrees() && flood.reach.East-flood.reach.West >= 360 { // it goes all the way round
+		flood.reach.West, flood.reach.East = math.Inf(-1), math.Inf(1)
+	}
 	flood.Depths, l.Height = depths, l.elevation
 	bed := l.baseline.Site.River.Terrain.Bed
 	for cell, value := range cells {

@@ -74,6 +74,8 @@ func checkKeysOfMaps(text []byte) error {
 	return nil
 }
 
+func (l *loader) inDegrees() bool { return l.System != nil && l.System.Geographic }
+
 func (l *loader) holdsLevels() bool { return strings.EqualFold(l.file.Maps.Holds, "level") }
 
 // floodsNamed returns the maps of a table of files, without their depths.
@@ -108,6 +110,9 @@ func (l *loader) mapFrame() (err error) {
 	all, cell := grid.Bounds{West: math.Inf(1), South: math.Inf(1), East: math.Inf(-1), North: math.Inf(-1)}, math.Inf(1)
 	for _, flood := range floods {
 		if err := l.folder.raster("maps.files", flood.File, func(r *grid.Raster) error {
+			if l.inDegrees() {
+				r.CountLongitudesAs(all)
+			}
 			all = grid.Bounds{West: min(all.West, r.West), South: min(all.South, r.South), East: max(all.East, r.East), North: max(all.North, r.North)}
 			if cell = min(cell, r.CellSize()); l.System == nil {
 				return l.adoptSystem("maps.crs", f.CRS, r)

@@ -68,6 +68,7 @@ type Study struct {
 	PeakUnit            Unit     // of the gauge's record, if there is one
 	PeakNotes           []string // what became of the peaks that the USGS flagged
 	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
+	Unread              []Unread
 	Sources             []Source // the study file first
 }
 
@@ -79,6 +80,9 @@ type Scenario struct {
 	Peaks     sim.Peaks
 	Portfolio damage.Portfolio
 	Maps      *Maps // nil if the solver makes the floods
+
+	Against     int      // the index of the scenario that it is compared with, which comes before it
+	Differences []string // from that one, such as SeaChange
 }
 
 // loader holds what the steps of loading share.
@@ -119,9 +123,9 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
+			return []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.dams, l.buildings, l.fitsLimits, l.scenarios}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.dams, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 	})
 }
 

@@ -1,0 +1,52 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// namedBuildings is how many a sentence lists.
+const namedBuildings = 5
+
+// Headline is what a reader must know beside the average annual loss. It needs only what results.json holds.
+func Headline(results *flood.Results) []Fact {
+	return slices.Concat(describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
+}
+
+// HeadlineFacts stand beside the range.
+func (p page) HeadlineFacts() []Fact { return Headline(p.Results) }
+
+func describeInTheWater(results *flood.Results) (facts []Fact) {
+	if out := results.LeftOut; out != nil {
+		names := strings.Join(out.IDs[:min(len(out.IDs), namedBuildings)], ", ")
+		if len(out.IDs) > namedBuildings {
+			names += " and others"
+		}
+		facts = append(facts, Fact{"Left out", fmt.Sprintf("Every loss leaves out %s %s (%s), worth %s, that would stand in the sea or the river on a calm day and be damaged every year. "+
+			"To price such a building, correct its place, ground or floor.", count(len(out.IDs)), english.PluralWord(len(out.IDs), "building", ""), names, Money(results.Currency).Exact(out.Value))})
+	}
+	for _, s := range results.Scenarios {
+		if s.NewlyInTheSea > 0 {
+			facts = append(facts, Fact{"In the sea", fmt.Sprintf("In %s, an ordinary tide also reaches %s %s that it does not reach today. They are priced as if they were repaired after each year's flood, and never given up.",
+				s.Name, count(s.NewlyInTheSea), english.PluralWord(s.NewlyInTheSea, "building", ""))})
+		}
+	}
+	return facts
+}
+
+func describeUnread(columns []study.Unread) []Fact {
+	if len(columns) == 0 {
+		return nil
+	}
+	var names []string
+	for _, column := range columns {
+		names = append(names, column.String())
+	}
+	return []Fact{{"Not read", "These columns are not read, and change no loss: " + strings.Join(names, "; ") + "."}}
+}
