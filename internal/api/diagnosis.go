@@ -27,6 +27,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	inspecting.Go(func() { stores.reports, stores.silent = s.node.Objects().Inspect(c.Context()) })
 	status := s.node.Replica().RollCall(c.Context())
 	inspecting.Wait()
+	stores.members = status.Members
 	coordinators, health := viewCoordinators(status), s.node.Health()
 	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
 	gateways := s.heardGateways()

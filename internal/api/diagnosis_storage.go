@@ -10,12 +10,15 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // storeReports are what [objects.Store.Inspect] found.
 type storeReports struct {
 	reports []objects.Report
 	silent  []string
+	// members say which ledgers are damaged.
+	members []replica.Member
 }
 
 // checkStores always gives the bucket's state beside that of the disks, since full disks are a reason to move to one.
@@ -26,6 +29,13 @@ func checkStores(health *coordinator.Health, stores storeReports) client.Finding
 		found.Message = bucket.Message + "; " + found.Message
 		if bucket.Severity == client.Problem || found.Severity == client.Fine {
 			found.Severity = bucket.Severity
+		}
+	}
+	for _, m := range stores.members {
+		if m.Damage != "" {
+			found.Severity = client.Problem
+			found.Message = fmt.Sprintf("%s's copy of the ledger is lost (%s): it is mended once a coordinator with a sound one leads, "+
+				"so start every coordinator and stop none. If none is sound, back up the pool now; %s", m.Name, m.Damage, found.Message)
 		}
 	}
 	return found

@@ -32,7 +32,7 @@ func TestDoctorSaysThatAllIsInTheBucketOnlyIfItKnows(t *testing.T) {
 	} {
 		reports := []objects.Report{follower, leader}
 		c.change(&reports[0], &reports[1])
-		got := checkStores(&coordinator.Health{}, storeReports{reports, c.silent})
+		got := checkStores(&coordinator.Health{}, storeReports{reports: reports, silent: c.silent})
 		if got.Severity != c.severity || !strings.Contains(got.Message, c.says) || strings.Contains(got.Message, all) != (c.says == all) {
 			t.Errorf("want %v and %q, got %+v", c.severity, c.says, got)
 		}

@@ -86,6 +86,7 @@ func Open(config Config) (*Coordinator, error) {
 	})
 	config.Replica.Version, config.Replica.Halted = schema.Version, c.core.halted.Load
 	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
+	config.Replica.Failing = func() error { return c.objects.Failing() }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }
 	if config.Bucket != nil {
 		config.Replica.Incomplete = func() bool { return !inventory.BucketFilled() }

@@ -15,6 +15,7 @@ import (
 
 // ServeLink serves a gateway's link. The caller lets nobody else in.
 func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(wire.PaddingHeader, r.Header.Get(wire.PaddingHeader))
 	conn, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		return // Accept has answered

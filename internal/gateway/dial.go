@@ -115,7 +115,7 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
 	//nolint:bodyclose // Dial owns the body
-	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: padding()})
 	if err != nil {
 		return err
 	}

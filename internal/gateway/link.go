@@ -35,6 +35,7 @@ type link struct {
 	ctx     context.Context
 	close   context.CancelCauseFunc
 	heard   atomic.Int64 // uptime
+	onTrial atomic.Bool
 	writing sync.Mutex
 
 	// What the coordinator last said of itself. Guarded by Gateway.mu.

@@ -95,6 +95,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 				writeRefusal(w, http.StatusHTTPVersionNotSupported, err.Error())
 				return
 			}
+			g.doubt(ld.link)
 			reason := "the pool lost its leader"
 			if e.stalled.Load() {
 				reason = "the request's body stopped coming"
@@ -105,6 +106,9 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		},
 	}
 	proxy.ServeHTTP(e, r.WithContext(ctx))
+	if r.URL.Path == pki.TunnelPath { // nothing shows whether the requests in it were answered
+		g.doubt(ld.link)
+	}
 }
 
 // abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.

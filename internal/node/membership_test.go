@@ -58,22 +58,21 @@ func TestARepeatedRemovalIsAnsweredWithThePool(t *testing.T) {
 	}
 }
 
-func TestACoordinatorWithADamagedLogIsNotLeftAlone(t *testing.T) {
+func TestACoordinatorIsLeftAloneOnlyOnceItsDamagedLogIsMended(t *testing.T) {
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
 	p.remove("c3")
-	segment := must(os.OpenFile(must(filepath.Glob(filepath.Join(p.config("c1").Data, "log", "*.log")))[0], os.O_WRONLY, 0))
+	segment := must(os.OpenFile(slices.Max(must(filepath.Glob(filepath.Join(p.config("c1").Data, "log", "*.log")))), os.O_WRONLY, 0))
 	defer segment.Close()
 	must(segment.WriteAt([]byte("rot"), 20))
-	p.eventually("the damage is named", func() bool {
-		status, body := p.ask(http.MethodDelete, "/coordinators/c2", "")
-		if status == http.StatusOK {
-			t.Fatal("the last sound log has left")
-		}
-		return strings.Contains(body, ".log is damaged")
-	})
-	p.remove("c1")
+	p.remove("c2")
+	p.stop("c1", "c2", "c3")
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	if p.coordinator("c1").Role != "leader" {
+		t.Error("the last sound log has left")
+	}
 }
 
 func TestARemovalWhoseCallerHangsUpIsNotTakenForRefused(t *testing.T) {

@@ -183,29 +183,23 @@ func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
 	eventually(t, "it is back", func() bool { return !holders[2].CutOff() && holders[2].Report().Trouble == "" })
 }
 
-func TestALeaderThatMayNotWriteIsCutOffUntilItMay(t *testing.T) {
-	t.Parallel()
+func TestALeaderThatMayNotWriteFailsUntilItMay(t *testing.T) {
 	bucket := startMockBucket(t)
 	leader := startHoldersOf(t, bucket.config("pool"))[0]
-	failPuts := func(status int) {
-		bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodPut {
+	longAgo := time.Now().Add(-failingAfter)
+	leader.streak.notePut(longAgo, longAgo, errors.New("an earlier failure"))
+	for _, status := range []int{http.StatusInsufficientStorage, http.StatusForbidden, http.StatusOK} {
+		bucket.SetFault(func(w http.ResponseWriter, r *http.Request) (refused bool) {
+			if refused = r.Method == http.MethodPut && status != http.StatusOK; refused {
 				w.WriteHeader(status)
 			}
-			return r.Method == http.MethodPut
+			return refused
 		})
-		if leader.Put(t.Context(), NameOf(1, nil), nil) == nil {
-			t.Fatalf("a put has passed in spite of status %d", status)
+		err := leader.Put(t.Context(), NameOf(1, nil), nil)
+		if failing := leader.Failing(); (err == nil) != (status == http.StatusOK) || (failing != nil) != (status == http.StatusForbidden) {
+			t.Errorf("with status %d a put gave %v, and what counts against the leader is %v", status, err, failing)
 		}
 	}
-	failPuts(http.StatusInsufficientStorage)
-	if err := leader.retryDeniedWrite(t.Context()); err != nil {
-		t.Errorf("a full bucket counts against its leader: %v", err)
-	}
-	failPuts(http.StatusForbidden)
-	eventually(t, "the leader is cut off", leader.CutOff)
-	bucket.SetFault(nil)
-	eventually(t, "it is back, with no put to show that", func() bool { return !leader.CutOff() })
 }
 
 func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {

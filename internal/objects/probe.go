@@ -19,21 +19,18 @@ const (
 	leadersGrace = probeInterval + 2*probePatience
 )
 
-// CutOff reports that this coordinator cannot reach its bucket, or may not write to it, so that one which can should lead. It does not block.
+// CutOff reports that this coordinator cannot reach its bucket, so that one which can should lead. It does not block.
 func (s *Store) CutOff() bool { return s.cutOff.Load() }
 
 func (s *Store) keepProbing(ctx context.Context) {
 	reached := time.Now()
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		err := s.reach(ctx)
-		if pause = probeRetry; err == nil {
-			err, pause = s.retryDeniedWrite(ctx), probeInterval
-		}
 		if ctx.Err() != nil {
 			return
 		}
-		if err == nil {
-			reached = time.Now()
+		if pause = probeRetry; err == nil {
+			reached, pause = time.Now(), probeInterval
 		}
 		s.cutOff.Store(err != nil && (!s.Group().Leading || time.Since(reached) > probeInterval+leadersGrace))
 	}
@@ -56,28 +53,7 @@ func (b *Bucket) probe(ctx context.Context) error {
 	return nil
 }
 
-// probeMark is the name of an empty file that nothing reads.
-const probeMark = "may-write"
-
-// retryDeniedWrite returns nil unless the bucket has denied a write, and takes none since. It goes on after
-// this coordinator has given way, so a bucket that denies everybody passes the lead round only once.
-func (s *Store) retryDeniedWrite(ctx context.Context) error {
-	if !s.writeDenied.Load() {
-		return nil
-	}
-	ctx, stop := context.WithTimeout(ctx, probePatience)
-	defer stop()
-	key := s.Bucket.folder() + probeMark
-	if err := s.Bucket.put(ctx, key, nil); err != nil {
-		s.noteTrouble(writing, err)
-		return err
-	}
-	s.writeDenied.Store(false)
-	_ = s.Bucket.remove(ctx, key) // it does no harm if it stays
-	return nil
-}
-
-// denied tells a want of rights from a bucket that is slow or failing, which another leader would find the same.
+// denied tells a want of rights from a bucket that is slow or failing.
 func denied(err error) bool {
 	refusal, ok := errors.AsType[minio.ErrorResponse](err)
 	return ok && (refusal.StatusCode == http.StatusForbidden || refusal.StatusCode == http.StatusUnauthorized)

@@ -87,7 +87,8 @@ func (s *Store) askAll(ctx context.Context) []answer {
 	asking, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	var askers sync.WaitGroup
-	members := s.Group().Members
+	group := s.Group()
+	members := group.Members
 	answers := make([]answer, len(members))
 	for i, member := range members {
 		askers.Go(func() {
@@ -103,7 +104,9 @@ func (s *Store) askAll(ctx context.Context) []answer {
 			}
 		})
 	}
-	askers.Wait()
+	if askers.Wait(); ctx.Err() == nil {
+		s.countStorers(group, answers)
+	}
 	return answers
 }
 

@@ -61,8 +61,7 @@ type Store struct {
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
 	pace      Pace
-	// writeDenied is set from a write that the bucket denies, until a probe may write.
-	writeDenied atomic.Bool
+	streak    streak
 
 	claim         claim
 	proof         proof
@@ -156,10 +155,12 @@ func (s *Store) PutSparing(ctx context.Context, name Name, data []byte, spare st
 	if name.Size > MaxBytes {
 		return false, ErrTooLarge
 	}
+	began := time.Now()
 	err = s.paced(ctx, name.Size, func(ctx context.Context) (err error) {
 		spared, err = s.tryPut(ctx, name, data, spare)
 		return err
 	})
+	s.streak.notePut(began, time.Now(), err)
 	return spared, err
 }
 
@@ -284,8 +285,6 @@ func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	err := s.writes.unlessHung(patienceIn(ctx, name.Size), func() error { return s.home.Write(ctx, name, data) })
 	if err == nil {
 		s.Inventory.setHeldIn(epoch, name)
-	} else if denied(err) {
-		s.writeDenied.Store(true)
 	}
 	s.noteTrouble(writing, err)
 	return err

@@ -22,12 +22,12 @@ func (n *Node) boot() error {
 	}
 	// Until it is known to be sound, no file may be taken for unused.
 	n.condemned = errors.New("starting")
-	damage, err := n.bootLog()
+	found, damage, err := n.bootLog()
 	if err != nil {
 		return err
 	}
 	if damage == nil && n.state.Store != 0 {
-		if damage = n.bootStore(); damage != nil && !errors.Is(damage, ErrDamaged) {
+		if damage = n.bootStore(found); damage != nil && !errors.Is(damage, ErrDamaged) {
 			return damage
 		}
 	}
@@ -55,19 +55,18 @@ func (n *Node) boot() error {
 }
 
 // bootLog reads the log, and records this boot in it before any peer hears of it.
-func (n *Node) bootLog() (damage, err error) {
-	var found wal.Found
+func (n *Node) bootLog() (found wal.Found, damage, err error) {
 	if n.log, found, err = n.cfg.openLog(); err != nil || found.Damage != nil {
-		return found.Damage, err
+		return found, found.Damage, err
 	}
 	if found.State != nil {
 		if n.state, n.marks, damage = decodeState(found.State); damage != nil {
-			return damage, nil
+			return found, damage, nil
 		}
 	} else if stores, err := n.cfg.storeNumbers(); err != nil {
-		return nil, err
+		return found, nil, err
 	} else if len(stores) > 0 {
-		return fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
+		return found, fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
 	}
 
 	behind := n.checkTally()
@@ -80,32 +79,53 @@ func (n *Node) bootLog() (damage, err error) {
 	n.writesAtBoot = n.state.Writes
 	n.durable = n.state
 	if err := n.log.Rotate(encodeState(n.state, n.marks)); err != nil {
-		return nil, err
+		return found, nil, err
 	}
 	n.keepTally(n.state)
 	if n.returned { // so that the next boot knows it too
 		n.writeTally(leftAt, tallyOf(n.state))
 	}
-	return nil, nil
+	return found, nil, nil
 }
 
-func (n *Node) bootStore() error {
+func (n *Node) bootStore(found wal.Found) error {
+	store, at, err := n.openOwnStore()
+	if errors.Is(err, ErrDamaged) {
+		return n.bootWithoutStore(cmp.Or(found.Shortened, err), found.Note, at)
+	} else if err != nil {
+		return err
+	}
+	if found.Shortened != nil {
+		n.cfg.Logger.Warn("the log has lost entries that the store has no more need of", "because", found.Shortened)
+	}
+	n.adopt(store, at)
+	if noted, err := decodeCheckpoint(found.Note); err != nil || !n.log.Holds(noted.Applied) { // 0.5.0 kept none
+		n.log.SetNote(at.encode())
+		if err := n.log.Rotate(encodeState(n.state, n.marks)); err != nil {
+			return err
+		}
+	}
+	return n.readHistory()
+}
+
+// openOwnStore also returns a checkpoint that does not fit the log.
+func (n *Node) openOwnStore() (*sharedStore, checkpoint, error) {
 	store, err := n.openShared(n.state.Store, false)
 	if err != nil {
-		return err
+		return nil, checkpoint{}, err
 	}
 	at, err := readCheckpoint(store, n.log)
 	if err != nil {
 		store.release()
-		return fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
+		return nil, at, fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
 	}
-	n.adopt(store, at)
-	return n.readHistory()
+	return store, at, nil
 }
 
 // adopt hands a store, or none, to the machine.
 func (n *Node) adopt(store *sharedStore, at checkpoint) {
 	n.applied, n.dispatched, n.bootHistory = at, at.Applied.Index, History{}
+	n.compactedTo = 0
 	n.learnRoster(at.Roster)
 	n.addTask(func() { n.runner.load(store, at) })
 }

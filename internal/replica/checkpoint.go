@@ -34,10 +34,12 @@ func decodeCheckpoint(data []byte) (c checkpoint, err error) {
 	return c, nil
 }
 
-func (c checkpoint) writeTo(batch Writer) {
+func (c checkpoint) encode() []byte {
 	c.Version = checkpointVersion
-	batch.Set(checkpointKey, mustJSON(c))
+	return mustJSON(c)
 }
+
+func (c checkpoint) writeTo(batch Writer) { batch.Set(checkpointKey, c.encode()) }
 
 func readCheckpoint(store Reader, log *wal.Log) (checkpoint, error) {
 	data, err := store.Get(checkpointKey)

@@ -44,6 +44,8 @@ type Config struct {
 	Incomplete func() bool
 	// Reached, if set, reports whether this member, leading or not, is linked to a client and to all else that it needs to serve one. It must not block.
 	Reached func() bool
+	// Failing, if set, says why the machine's work outside the log keeps failing, if it does. It must not block.
+	Failing func() error
 	// Halted, if set, reports whether the machine has stopped confirming work, since it has lost writes. It must not block.
 	Halted func() bool
 	// Replaces is an operator's word that a restore may leave out coordinators of the group.

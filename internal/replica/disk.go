@@ -12,15 +12,21 @@ type write struct {
 	sync    bool
 	// reset empties the log, to go on from store, which is at that checkpoint.
 	reset *checkpoint
+	// Without a reset, a store takes the place of a damaged one.
 	store *sharedStore
-	// compact is an index that the flushed store has made needless.
+	// compact is an index that the flushed store has made needless. With trim, the log drops it however little that frees.
 	compact uint64
+	trim    bool
+	// at is the checkpoint of the store that is flushed, or that takes a damaged one's place.
+	at checkpoint
 
 	// These follow once the write is durable. The responses are void if raft has been replaced.
 	raft      *raft.RawNode
 	responses []*pb.Message
 	then      func()
 }
+
+func (w write) startsSegment() bool { return w.reset != nil || w.compact != 0 || w.trim }
 
 func (w write) bytes() (total int) {
 	for _, e := range w.entries {
@@ -127,7 +133,7 @@ func (n *Node) takeBatch() []write {
 	}
 	count, bytes := 0, 0
 	for _, w := range n.writes {
-		alone := w.reset != nil || w.compact != 0
+		alone := w.startsSegment() || w.store != nil
 		if count > 0 && (alone || bytes >= n.cfg.Sizes.Segment) {
 			break
 		}
@@ -148,8 +154,13 @@ func (n *Node) persist(w write, state []byte) error {
 	switch {
 	case w.reset != nil:
 		// Raft is given a snapshot by itself, so no entries come with it.
+		n.log.SetNote(w.reset.encode())
 		return n.log.Reset(w.reset.Applied, state)
+	case w.trim:
+		n.log.SetNote(w.at.encode())
+		return n.log.Trim(w.compact, state)
 	case w.compact != 0:
+		n.log.SetNote(w.at.encode())
 		return n.log.Compact(w.compact, state)
 	case w.sync:
 		return n.log.Append(w.entries, state)
@@ -160,8 +171,10 @@ func (n *Node) persist(w write, state []byte) error {
 func (n *Node) finishWrite(w write) {
 	if w.reset != nil {
 		n.adopt(w.store, *w.reset)
+	} else if w.store != nil {
+		n.adopt(w.store, w.at)
 	}
-	if w.reset != nil || w.compact != 0 {
+	if w.startsSegment() {
 		n.addChore(n.removeUnused)
 	}
 	if w.raft == n.raft && n.raft != nil {

@@ -24,7 +24,7 @@ func (n *Node) tickElection() {
 		if n.now-e.heardAt >= silenceTicks {
 			n.forgetLeader("it is silent")
 		}
-	case n.now >= max(e.standAt, n.placement.abstainsUntil):
+	case n.now >= max(e.standAt, n.record.abstainsUntil):
 		n.standLater()
 		n.learnCommit()
 		_ = n.raft.Campaign() // a learner, for one, does not stand
@@ -77,7 +77,7 @@ func (n *Node) standInTurn(lost uint64) {
 	const noticeTicks = 2 // for the others to notice the loss too
 	n.election.standAt = n.now + noticeTicks
 	for _, s := range n.newest.Seats {
-		if (s.Name < n.cfg.Name || n.differences > 0) && s.Voter != lost && n.fellow(n.peerNamed(s.Name), Fit) {
+		if (s.Name < n.cfg.Name || n.differences > 0 || n.harm() != Unharmed) && s.Voter != lost && n.fellow(n.peerNamed(s.Name), Fit) {
 			n.election.standAt += turnTicks
 		}
 	}

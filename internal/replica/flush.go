@@ -46,13 +46,14 @@ func (r *runner) flush() {
 	if !r.sound {
 		return
 	}
-	n, store, index, needed := r.n, r.store, r.checkpointed, r.flushed != r.checkpointed
+	n, store, at, needed := r.n, r.store, r.at, r.flushed != r.checkpointed
 	n.do(func() {
 		if n.flushing {
 			return
 		}
-		n.flushing, r.flushed = true, index
-		n.addChore(func() (err error) {
+		n.flushing, r.flushed = true, at.Applied.Index
+		n.addChore(func() error {
+			var err error
 			held := store.acquire()
 			if held {
 				defer store.release()
@@ -63,11 +64,14 @@ func (r *runner) flush() {
 			usage, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
 			n.do(func() {
 				n.flushing = false
-				if held && err == nil && n.raft != nil && store.number == n.state.Store {
-					n.compact(index, n.cfg.Sizes.keepOn(usage, unknown), unknown != nil || usage.AvailBytes > spareBytes)
+				if held && err == nil && n.raft != nil && store.number == n.state.Store && !n.trimLog(at) {
+					n.compact(at, n.cfg.Sizes.keepOn(usage, unknown), unknown != nil || usage.AvailBytes > spareBytes)
 				}
 			})
-			return err
+			if err != nil {
+				n.StoreFailed(n.cfg.storeDir(store.number), err)
+			}
+			return nil
 		})
 	})
 }
@@ -82,8 +86,11 @@ func (s Sizes) keepOn(usage vfs.DiskUsage, unknown error) int {
 }
 
 // compact drops flushed entries, but for those that a member may soon need.
-func (n *Node) compact(flushed uint64, keep int, roomy bool) {
-	index := min(flushed, n.log.IndexKeeping(keep))
+func (n *Node) compact(flushed checkpoint, keep int, roomy bool) {
+	if n.harm() != Unharmed && roomy && !n.alone() {
+		keep = n.cfg.Sizes.Hold // it can give a sound member that lags nothing but entries, and its new store will need them too
+	}
+	index := min(flushed.Applied.Index, n.log.IndexKeeping(keep))
 	if n.leads() && roomy {
 		oldest := n.log.IndexKeeping(n.cfg.Sizes.Hold)
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -97,6 +104,11 @@ func (n *Node) compact(flushed uint64, keep int, roomy bool) {
 		})
 	}
 	if first, _ := n.log.FirstIndex(); index >= first {
-		n.addWrite(write{compact: index})
+		n.addCompaction(write{compact: index}, flushed)
 	}
+}
+
+func (n *Node) addCompaction(w write, flushed checkpoint) {
+	w.at, n.compactedTo = flushed, max(n.compactedTo, w.compact)
+	n.addWrite(w)
 }

@@ -54,12 +54,17 @@ func (n *Node) handOverTo(suits func(*peer) bool) bool {
 	var furthest uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		seat := n.applied.Roster.seatOf(id)
-		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) && n.peerWithID(id).hello.Differences == 0 && suits(n.peerWithID(id)) {
+		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) && n.maySucceed(n.peerWithID(id)) && suits(n.peerWithID(id)) {
 			o.successor, furthest = id, progress.Match
 		}
 	})
 	o.drainUntil = n.now + drainTicks
 	return o.successor != raft.None
+}
+
+// maySucceed reports that a peer votes, and would not hand the lead straight back.
+func (n *Node) maySucceed(p *peer) bool {
+	return p.hello.Differences == 0 && p.hello.Damage.Harm <= n.harm() && n.applied.Roster.seatOf(p.stamp.ID).Voter == p.stamp.ID
 }
 
 // keepsUp reports that another member is present, and has nearly the whole log.

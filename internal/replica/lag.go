@@ -26,4 +26,6 @@ func (n *Node) tickLag() {
 	}
 }
 
-func (n *Node) behind() bool { return !n.leads() && (!n.lag.met || n.snapshot.receiving) }
+func (n *Node) behind() bool {
+	return n.harm() == Broken || !n.leads() && (!n.lag.met || n.snapshot.receiving)
+}

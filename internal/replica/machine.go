@@ -45,7 +45,7 @@ func (r *runner) load(store *sharedStore, at checkpoint) {
 func (r *runner) check(err error) {
 	if err != nil {
 		r.sound = false
-		r.n.check(err)
+		r.n.StoreFailed(r.n.cfg.storeDir(r.store.number), err)
 	}
 }
 
@@ -65,11 +65,11 @@ func (n *Node) queueApply(m *pb.Message) {
 		changes := n.runner.applyAll(entries, proposals)
 		if n.runner.sound {
 			n.machineAt.Store(n.runner.at.Applied.Index)
-			n.do(func() {
-				n.finishApply(owner, n.runner.at, changes, m.GetResponses())
-				n.noteFingerprints(owner, n.runner.fingerprints)
-			})
 		}
+		n.do(func() {
+			n.finishApply(owner, n.runner.at, changes, m.GetResponses())
+			n.noteFingerprints(owner, n.runner.fingerprints)
+		})
 		n.runner.fingerprints = nil
 		if len(changes) > 0 || n.runner.flushRound() != flushRound {
 			n.runner.flush()
@@ -82,10 +82,9 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		var result any
 		at := wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 		switch {
-		case !r.sound:
 		case e.GetType() == pb.EntryConfChangeV2:
 			changes = append(changes, r.applyChange(at, e.GetData()))
-		case len(e.GetData()) > 0:
+		case len(e.GetData()) > 0 && r.sound:
 			result = r.apply(at.Index, e.GetData())
 		}
 		r.at.noteReign(e)
@@ -133,7 +132,8 @@ func (r *runner) applyChange(at wal.Position, data []byte) *pb.ConfChangeV2 {
 		err = json.Unmarshal(change.GetContext(), &roster)
 	}
 	if err != nil {
-		r.check(fmt.Errorf("log entry %d is no change of roster that this program reads: %w", at.Index, err))
+		r.sound = false
+		r.n.check(fmt.Errorf("log entry %d is no change of roster that this program reads: %w", at.Index, err))
 	}
 	roster.At, roster.KnownIn = at, r.at.KnownIn
 	r.at.Roster = roster

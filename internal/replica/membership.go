@@ -79,6 +79,8 @@ func (n *Node) RemoveMember(name string, done func(error)) {
 		next := r.enteringJoint().edited(i, func(s *Seat) { s.Voter, s.Learner, s.Leaving = 0, 0, true })
 		if !next.majority(n.votesNow) {
 			return nil, fmt.Errorf("without %s, no majority of the coordinators would be up", name)
+		} else if !next.majority(func(s Seat) bool { return n.votesNow(s) && n.damageOf(s.Name).Harm == Unharmed }) {
+			return nil, fmt.Errorf("without %s, no majority of the coordinators would have sound stores: see `tidepool doctor`", name)
 		}
 		return &next, nil
 	})
@@ -173,6 +175,8 @@ func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 		return new(r.edited(i, func(s *Seat) { s.Address = address }))
 	case seat.Learner != 0 && seat.Learner != has:
 		return new(r.edited(i, func(s *Seat) { s.Learner = 0 }))
+	case !seat.holds(has) && n.harm() != Unharmed && p.hello.Standing != Blank:
+		// It would delete its old files, which may be the last to have what this store lacks.
 	case !seat.holds(has) && has == p.hello.Joining:
 		n.cfg.Logger.Info("admitting a learner", "coordinator", seat.Name, "disk", p.hello.Standing)
 		return new(r.edited(i, func(s *Seat) { s.Learner = has }))

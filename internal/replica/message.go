@@ -63,10 +63,14 @@ type Hello struct {
 	Fingerprints []Fingerprint `json:"fingerprints,omitempty"`
 	// Differences is as in [Member].
 	Differences int `json:"differences,omitempty"`
+	// Damage is what the sender knows against its store.
+	Damage Damage `json:"damage,omitzero"`
 	// Reached is as in [Config].
 	Reached bool `json:"reached,omitempty"`
-	// Unburdened says that the sender has nothing left to write, and so has acknowledged all that it was sent.
-	Unburdened bool `json:"unburdened,omitempty"`
+	// Hindered says that the sender knows of something else that would make its work fail if it led.
+	Hindered bool `json:"hindered,omitempty"`
+	// TakesEntries says that the sender's disk keeps up with what it is sent.
+	TakesEntries bool `json:"unburdened,omitempty"`
 	// Tick is the sender's time. EchoTick is the receiver's, from its last hello, plus the ticks since that came.
 	Tick     int64 `json:"tick,omitempty"`
 	EchoTick int64 `json:"echo_tick,omitempty"`

@@ -70,6 +70,7 @@ type Node struct {
 	fromCopies     bool   // as in [Status]
 	returned       bool   // as in checkTally
 	talliedHalt    bool
+	damaged        damageFound
 	openStores     map[uint64]bool
 	fingerprints   []Fingerprint // the machine's latest, oldest first
 	differences    int           // times since boot that its state was not the majority's
@@ -92,7 +93,10 @@ type Node struct {
 	lag          lag
 	election     election
 	office       office
-	placement    placement
+	record       record
+	farUntil     int64 // it does not ask to lead until then, having given way for its distance
+	mending      mending
+	compactedTo  uint64 // the last entry that the log has been asked to drop
 	transfers    atomic.Int64
 	resignations int
 
@@ -168,6 +172,7 @@ func (n *Node) Tick() {
 		} else if n.vetted {
 			n.tickElection()
 		}
+		n.tickMending()
 	})
 }
 
@@ -233,7 +238,7 @@ func (n *Node) check(err error) {
 	}
 }
 
-// fail mends damage from peers if there are any, and otherwise stops the node.
+// fail gives up a disk with a damaged log if there are peers to rejoin, and otherwise stops the node.
 func (n *Node) fail(err error) {
 	if errors.Is(err, ErrDamaged) && !n.alone() {
 		n.condemn(err)

@@ -26,6 +26,7 @@ type office struct {
 	requests     []rosterRequest
 	recentCommit uint64
 
+	duty         duty
 	misplacement misplacement
 	slowDisk     int64
 	// Ticks since entries were last applied, while some waited; and those of them spent in the store.
@@ -81,7 +82,7 @@ func (n *Node) settled() bool {
 }
 
 func (n *Node) mayServe() bool {
-	return !n.office.serving && !n.applied.Roster.Restored && n.differences == 0 && n.settled()
+	return !n.office.serving && !n.applied.Roster.Restored && n.differences == 0 && n.harm() != Broken && n.settled()
 }
 
 // startServing goes through the machine lane, so that Lead comes after the last Follow.
@@ -151,6 +152,10 @@ func (n *Node) tickOffice() {
 	if why := n.holdsGroupBack(); why != "" && n.handOver() {
 		n.cfg.Logger.Warn("handing over the leadership", "because", why)
 	}
+	if n.harm() != Unharmed && n.handOverTo(n.isSounder) {
+		n.cfg.Logger.Warn("handing over the leadership", "because", "this coordinator's store is damaged")
+	}
 	n.govern()
+	n.tickDuty()
 	n.tickPlacement()
 }

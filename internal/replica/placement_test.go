@@ -125,6 +125,6 @@ func (g *group) slowLinksOf(chosen func() *member) {
 
 func (m *member) gaveWayForItsDistance() (gave bool) {
 	n := m.host().node
-	n.locked(func() { gave = n.placement.farUntil != 0 })
+	n.locked(func() { gave = n.farUntil != 0 })
 	return gave
 }

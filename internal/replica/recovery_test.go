@@ -160,18 +160,18 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 			g := startGroup(t, 3)
 			g.fillStores()
 			m := g.members[0]
-			id := m.id()
+			store := m.storeNumber()
 			g.stop(m)
 			damage(t, m, pattern)
 			g.start(m)
-			g.eventually("a new id", func() bool {
+			g.eventually("a new store", func() bool {
 				err := m.host().Store().Scan(entryKey(nil), func(key, value []byte) error {
 					if want := numbered(numberOf(key[1:]), len(value)); string(want) != string(value) {
 						t.Fatal("damaged data was served")
 					}
 					return nil
 				})
-				return m.id() != id && m.id() != 0 && err == nil
+				return m.storeNumber() != store && m.storeNumber() != 0 && err == nil
 			})
 			g.converge()
 		})

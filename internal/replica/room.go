@@ -46,7 +46,7 @@ func (g *roomGuard) fits() bool {
 
 func (n *Node) makeRoom() {
 	n.snapshot.refusesUntil = n.now + noRoomTicks
-	if n.state.Store != 0 {
+	if n.state.Store != 0 && (n.harm() == Unharmed || n.canBeSpared()) {
 		n.condemn(errNoRoom)
 	}
 }
@@ -60,7 +60,7 @@ func (n *Node) retakeVote() {
 	n.moving = true
 	n.addTask(func() { // behind the entries that the machine was still applying
 		n.do(func() {
-			if n.moving = false; n.stopped == nil && n.runner.sound {
+			if n.moving = false; n.stopped == nil {
 				n.applied, n.dispatched = n.runner.at, n.runner.at.Applied.Index
 				n.resume()
 			}

@@ -102,22 +102,10 @@ func (r liveReader) with(read func(Reader) error) error {
 	}
 	defer store.release()
 	err := read(machineReader{store})
-	r.n.noteDamage(store, err)
+	r.n.noteFlaw(store, err)
 	return err
 }
 
-// StoreFailed takes a failure of the background work of the store in dir.
-func (n *Node) StoreFailed(dir string, err error) {
-	n.do(func() {
-		if dir == n.cfg.storeDir(n.state.Store) || !errors.Is(err, ErrDamaged) {
-			n.fail(err)
-		}
-	})
-}
-
-// noteDamage gives up a store that a reader has found damaged.
-func (n *Node) noteDamage(store *sharedStore, err error) {
-	if errors.Is(err, ErrDamaged) {
-		n.StoreFailed(n.cfg.storeDir(store.number), err)
-	}
+func (n *Node) noteFlaw(store *sharedStore, err error) {
+	n.StoreFlawed(n.cfg.storeDir(store.number), err)
 }

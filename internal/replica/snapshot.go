@@ -38,7 +38,10 @@ func (r *runner) takeSnapshot(finished func(error)) *Snapshot {
 	}
 	n, store, view := r.n, r.store, r.store.View()
 	return &Snapshot{at: r.at, view: view, finish: func(err error) {
-		n.noteDamage(store, errors.Join(err, view.Close()))
+		if err := errors.Join(err, view.Close()); errors.Is(err, ErrDamaged) {
+			n.noteFlaw(store, err)
+			n.do(func() { n.damaged.spoilsSnapshots = n.damaged.spoilsSnapshots || n.damaged.store == store.number })
+		}
 		store.release()
 		finished(err)
 	}}
@@ -65,23 +68,32 @@ func (n *Node) Backup(done func(*Snapshot, error)) {
 }
 
 func (n *Node) queueSnapshot(m *pb.Message) {
-	owner, term := n.raft, m.GetTerm()
-	current := func() bool { return n.raft == owner && n.state.Term == term }
-	finished := func(err error) {
+	owner := n.raft
+	n.sendSnapshot(m, func(err error) {
 		status := raft.SnapshotFinish
 		if err != nil {
-			n.cfg.Logger.Warn("sending a snapshot failed", "error", err)
 			status = raft.SnapshotFailure
 		}
-		n.do(func() {
-			if current() {
-				n.raft.ReportSnapshot(m.GetTo(), status)
-			}
-		})
+		if n.raft == owner && n.state.Term == m.GetTerm() {
+			n.raft.ReportSnapshot(m.GetTo(), status)
+		}
+	})
+}
+
+// sendSnapshot calls done under the node's lock.
+func (n *Node) sendSnapshot(m *pb.Message, done func(error)) {
+	owner := n.raft
+	current := func() bool { return n.raft == owner && n.state.Term == m.GetTerm() }
+	finished := func(err error) {
+		if err != nil {
+			n.cfg.Logger.Warn("sending a snapshot failed", "error", err)
+		}
+		n.do(func() { done(err) })
 	}
 	n.addTask(func() {
 		s := n.runner.takeSnapshot(finished)
 		if s == nil {
+			finished(ErrNoStore)
 			return
 		}
 		err := ErrNotLeader
@@ -156,7 +168,7 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 		n.advance()
 		taken := n.snapshot.store == nil
 		n.snapshot.store = nil
-		return taken
+		return taken || n.takeInPlaceOfDamaged(store, at)
 	})
 	return nil
 }

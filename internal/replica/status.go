@@ -33,6 +33,8 @@ type Member struct {
 	Version uint32 `json:"version,omitempty"`
 	// Differences counts the times since its start that its state was not the majority's.
 	Differences int `json:"differences,omitempty"`
+	// Damage names what is damaged in its store, if anything.
+	Damage string `json:"damage,omitempty"`
 	// Disagrees says that its state is not the reporting member's, and no majority has settled which is right.
 	Disagrees bool `json:"disagrees,omitempty"`
 }
@@ -80,6 +82,7 @@ func (n *Node) Status() Status {
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
 		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
+		s.Members[i].Damage = n.damageOf(m.Name).Why
 		n.describe(&s.Members[i])
 	}
 	leader := n.leaderPeer()
@@ -102,6 +105,9 @@ func (n *Node) Status() Status {
 		s.Role, s.Why = Follower, "it is catching up with "+leader.name
 	default:
 		s.Role = Follower
+	}
+	if n.raft != nil && n.harm() != Unharmed {
+		s.Why = n.damage().Why + "; it votes, and waits for a copy of a sound coordinator's store" + n.aboutPeers()
 	}
 	if (s.Role == Leader || s.Role == Follower) && n.applied.Roster.Restored {
 		s.Idle, s.Why = true, n.whyHeldBack()
@@ -188,6 +194,8 @@ func (n *Node) aboutPeers() string {
 			notes = append(notes, p.name+" keeps its disk, and does not vote")
 		case p.hello.Standing == Fit && n.forkWith(p) != 0:
 			notes = append(notes, p.name+" has confirmed other writes than it has")
+		case p.hello.Standing == Fit && p.hello.Damage.Harm != Unharmed:
+			notes = append(notes, p.name+" has a damaged store")
 		case p.hello.Standing != Fit:
 			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
 		case p.group != n.state.Group && n.state.Group != 0:

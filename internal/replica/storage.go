@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
@@ -34,10 +35,15 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 		}
 	}
 	entries, err := s.Log.Entries(lo, hi, maxBytes)
-	if errors.Is(err, ErrDamaged) {
+	switch {
+	case !errors.Is(err, ErrDamaged):
+		return entries, err
+	case lo > s.n.applied.Applied.Index:
 		panic(readFailure{err})
 	}
-	return entries, err
+	// They are for a follower, who gets a snapshot instead.
+	s.n.checkLogSoon()
+	return nil, raft.ErrCompacted
 }
 
 func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
@@ -45,4 +51,9 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 // Snapshot only promises one. The machine lane makes it, perhaps at a later index.
-func (s *storage) Snapshot() (*pb.Snapshot, error) { return s.n.applied.snapshot(), nil }
+func (s *storage) Snapshot() (*pb.Snapshot, error) {
+	if !s.n.maySendSnapshot() {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return s.n.applied.snapshot(), nil
+}

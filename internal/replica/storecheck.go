@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -74,7 +75,28 @@ func (s *pebbleStore) checkTable(fs vfs.FS, path string) error {
 		return errors.Join(err, readable.Close())
 	}
 	defer reader.Close()
-	return reader.ValidateBlockChecksums()
+	if err := reader.ValidateBlockChecksums(); err != nil {
+		return err
+	}
+	return checkValueBlocks(reader, file)
+}
+
+// checkValueBlocks reads the blocks that Pebble's own check leaves out. They hold the
+// older values of keys that were written again while a snapshot was being sent.
+func checkValueBlocks(table *sstable.Reader, file io.ReaderAt) error {
+	layout, err := table.Layout()
+	if err != nil {
+		return err
+	}
+	for _, handle := range layout.ValueBlock {
+		data := make([]byte, handle.Length+block.TrailerLen)
+		if _, err := file.ReadAt(data, int64(handle.Offset)); err != nil {
+			return err
+		} else if err := block.ValidateChecksum(table.BlockReader().ChecksumType(), data, handle); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type pacedFS struct {

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -62,12 +64,24 @@ func TestASoundStorePassesItsCheckBesideTheWriter(t *testing.T) {
 	}
 }
 
-func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
-	g := startGroup(t, 3)
-	node := g.members[0].host().node
-	g.eventually("it can be spared", node.canBeSpared)
-	g.stop(g.members[2])
-	g.eventually("it is needed", func() bool { return !node.canBeSpared() })
-	g.start(g.members[2])
-	g.eventually("it can be spared again", node.canBeSpared)
+func TestACheckReadsEveryBlockOfATableWithOlderValues(t *testing.T) {
+	dir := t.TempDir()
+	store, err := openTestStore(dir, smallSizes, true)
+	must(t, err)
+	defer store.Close()
+	older := numbered(1, 500)
+	for _, value := range [][]byte{older, numbered(2, 500)} {
+		batch := store.NewBatch()
+		batch.Set([]byte("key"), value)
+		must(t, batch.Commit())
+		defer store.View().Close()
+	}
+	must(t, store.Flush())
+	harmFile(t, dir, "*.sst", func(path string, data []byte) error {
+		data[bytes.Index(data, older[100:120])] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	})
+	if err := store.(*pebbleStore).checkFiles(unpaced); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -42,8 +42,7 @@ func writeStream(w io.Writer, at checkpoint, records Reader) error {
 		return err
 	}
 	chunks := chunkWriter{w: w}
-	at.Version = checkpointVersion
-	if err := chunks.write(mustJSON(at)); err != nil {
+	if err := chunks.write(at.encode()); err != nil {
 		return err
 	}
 	var chunk []byte

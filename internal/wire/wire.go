@@ -30,6 +30,9 @@ const (
 	LinkBlobPath = "/link/blobs/" // and the hash; takes Range
 )
 
+// PaddingHeader is sent back as it came by whoever serves [LinkPath], so that a link needs large packets both ways.
+const PaddingHeader = "Tidepool-Padding"
+
 const (
 	// InlineValueBytes is the largest value that travels with its answer. Below it, sending a value twice
 	// costs less than asking for it and giving it a file.

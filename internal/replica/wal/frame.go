@@ -24,6 +24,7 @@ const (
 	kindState                // the caller's state; ends a batch, which counts only if whole
 	kindSynced               // empty; proves that the batch before it reached the disk
 	kindContinued            // empty; proves that a later segment was made
+	kindNote                 // the caller's note, after the header
 )
 
 const entryHead = 1 + 8 + 8 + 1
@@ -123,4 +124,14 @@ func readHeader(data []byte) (header, bool) {
 	var h header
 	_, err := binary.Decode(body[1:], le, &h)
 	return h, err == nil
+}
+
+// nextFrame returns the offset of the first sound frame after a bad one, or else the end of the data.
+func nextFrame(data []byte, bad int, salt uint32) int {
+	for offset := bad + 1; offset < len(data); offset++ {
+		if _, _, ok := readFrame(data[offset:], offset, salt); ok {
+			return offset
+		}
+	}
+	return len(data)
 }

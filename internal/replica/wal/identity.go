@@ -21,7 +21,7 @@ const (
 func (l *Log) checkFormat() error {
 	const maxFormatBytes = 256
 	path := l.fs.PathJoin(l.dir, formatName)
-	text, err := l.readFile(path, maxFormatBytes)
+	text, _, err := l.readFile(path, maxFormatBytes)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

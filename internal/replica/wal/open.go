@@ -24,6 +24,10 @@ type Found struct {
 	// Copied says that the files are not the ones that were written, so they
 	// may be from an earlier time.
 	Copied bool
+	// Note is the last that was stored, if any.
+	Note []byte
+	// Shortened names damage that has cost the log its first entries. Its last entry and its state are sound.
+	Shortened error
 	// Damage names the file that cannot be trusted. The log then reads as
 	// empty, and its files stay as they are until Reset.
 	Damage error
@@ -68,30 +72,23 @@ func (l *Log) replay(numbers []uint64) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	l.base = newest.Base
-	var headers []header
-	for number := newest.FirstSegment; number <= newest.Number; number++ {
-		if !slices.Contains(numbers, number) {
-			return Found{}, damaged(l.path(number), "it is missing")
-		}
-		h, err := l.headerOf(number)
-		if err != nil {
-			return Found{}, err
-		}
-		headers = append(headers, h)
+	l.header, l.base = newest, newest.Base
+	r := &replay{Log: l}
+	headers, err := r.readHeaders(numbers)
+	if err != nil {
+		return Found{}, err
 	}
 	// What lies past the length that the next segment gives is a torn write, even if it reads well.
 	for i, next := range headers[1:] {
-		if _, err := l.replaySegment(headers[i], next.PreviousBytes); err != nil {
+		if _, err := r.readSegment(headers[i], next.PreviousBytes, true); err != nil {
 			return Found{}, err
 		}
-		if bytes := l.segments[i].bytes; uint64(bytes) != next.PreviousBytes {
-			return Found{}, damaged(l.path(headers[i].Number), "only %d of its %d bytes can be read", bytes, next.PreviousBytes)
-		}
 	}
-	end, err := l.replaySegment(newest, maxSegmentBytes)
+	end, err := r.readSegment(newest, maxSegmentBytes, false)
 	if err != nil {
 		return Found{}, err
+	} else if r.inHole {
+		return Found{}, r.damage
 	}
 	identity, err := l.identity(path)
 	if err != nil {
@@ -104,7 +101,11 @@ func (l *Log) replay(numbers []uint64) (Found, error) {
 	if putBack {
 		end.unproven = nil // writing it again would wipe out the sign, before the doubt is stored
 	}
-	return Found{State: end.state, Copied: putBack || identity != newest.Identity}, l.makeDurable(path, end)
+	found := Found{State: end.state, Note: l.note, Copied: putBack || identity != newest.Identity}
+	if l.base != newest.Base {
+		found.Shortened = r.damage
+	}
+	return found, l.makeDurable(path, end)
 }
 
 // A tail is how a segment ends.
@@ -129,7 +130,7 @@ func (l *Log) makeDurable(path string, end tail) error {
 }
 
 func (l *Log) headerOf(number uint64) (header, error) {
-	data, err := l.readFile(l.path(number), headerBytes)
+	data, _, err := l.readFile(l.path(number), headerBytes)
 	if err != nil {
 		return header{}, err
 	}
@@ -140,88 +141,36 @@ func (l *Log) headerOf(number uint64) (header, error) {
 	return h, nil
 }
 
-func (l *Log) readFile(path string, limit uint64) ([]byte, error) {
+// readFile leaves zeros for the sectors that the disk cannot read, and says where the last of those ends.
+func (l *Log) readFile(path string, limit uint64) (data []byte, unreadableTo int, err error) {
+	const sectorBytes = 4 << 10
 	file, err := l.fs.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	data := make([]byte, min(uint64(info.Size()), limit))
-	if _, err = io.ReadFull(file, data); Unreadable(err) {
-		return nil, damaged(path, "%v", syscall.EIO)
+	data = make([]byte, min(uint64(info.Size()), limit))
+	if _, err = io.ReadFull(file, data); !Unreadable(err) {
+		return data, 0, err
 	}
-	return data, err
+	for offset := 0; offset < len(data); offset += sectorBytes {
+		sector := data[offset:min(offset+sectorBytes, len(data))]
+		if n, err := file.ReadAt(sector, int64(offset)); n < len(sector) && !Unreadable(err) {
+			return nil, 0, err
+		} else if n < len(sector) {
+			clear(sector)
+			unreadableTo = offset + len(sector)
+		}
+	}
+	return data, unreadableTo, nil
 }
 
 // Unreadable reports that the disk could not read what it stores. That is damage, and a failed write is not.
 func Unreadable(err error) bool {
 	failed, ok := errors.AsType[*fs.PathError](err)
 	return ok && failed.Op == "read" && errors.Is(err, syscall.EIO)
-}
-
-// replaySegment indexes a segment's whole batches.
-func (l *Log) replaySegment(h header, limit uint64) (tail, error) {
-	path := l.path(h.Number)
-	data, err := l.readFile(path, max(limit, headerBytes))
-	if err != nil {
-		return tail{}, err
-	}
-	s := &segment{number: h.Number, salt: h.salt()}
-	l.segments = append(l.segments, s)
-
-	var state []byte
-	var batch []placed
-	offset, proven := headerBytes, 0
-	for {
-		body, synced, ok := readFrame(data[offset:], offset, s.salt)
-		if !ok {
-			break
-		}
-		proven = synced
-		size := frameHead + len(body)
-		if entry, ok := readEntry(body); ok {
-			batch = append(batch, placed{entry.GetIndex(), slot{entry.GetTerm(), s, uint32(offset), uint32(size), nil}})
-		} else if body[0] == kindState {
-			l.replayBatch(batch)
-			state, batch, s.bytes = body[1:], batch[:0], offset+size
-		} else if body[0] == kindContinued {
-			return tail{}, damaged(l.path(h.Number+1), "it is missing")
-		}
-		offset += size
-	}
-	if state == nil || wasSynced(data, offset, s.salt) {
-		return tail{}, damaged(path, "wrong checksum at byte %d", offset)
-	}
-	return tail{slices.Clone(state), data[min(proven, s.bytes):s.bytes], proven}, nil
-}
-
-type placed struct {
-	index uint64
-	slot  slot
-}
-
-// replayBatch skips entries after a gap. They followed compacted entries, and a
-// later batch replaces them.
-func (l *Log) replayBatch(batch []placed) {
-	for _, e := range batch {
-		if e.index <= l.base.Index {
-			l.slots = l.slots[:0] // it replaced whatever came after it
-		} else if e.index <= l.last()+1 {
-			l.put(e.index, e.slot)
-		}
-	}
-}
-
-// wasSynced looks past a bad frame for one that was written after it was synced.
-func wasSynced(data []byte, bad int, salt uint32) bool {
-	for offset := bad + 1; offset < len(data); offset++ {
-		if _, synced, ok := readFrame(data[offset:], offset, salt); ok && synced > bad {
-			return true
-		}
-	}
-	return false
 }

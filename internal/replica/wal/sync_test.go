@@ -2,13 +2,11 @@ package wal
 
 import (
 	"errors"
-	"io/fs"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -83,20 +81,5 @@ func TestBatchThatOutlivesAFailedSyncIsMadeDurable(t *testing.T) {
 	}
 	if l, found, err = Open(disk.FS, "/log", small); err != nil || !m.matches(l, found.State) {
 		t.Errorf("after a power cut: %v, %v", found.Damage, err)
-	}
-}
-
-func TestUnreadableSectorIsDamage(t *testing.T) {
-	const path = "/log/000000000002.log"
-	disk := vfs.NewMem()
-	written(t, disk, "/log")
-	_, found, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileRead && op.Path == path {
-			return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
-		}
-		return nil
-	})), "/log", small)
-	if err != nil || !errors.Is(found.Damage, ErrDamaged) || !strings.Contains(found.Damage.Error(), path) {
-		t.Errorf("got %v, %v", found.Damage, err)
 	}
 }

@@ -1,6 +1,7 @@
 // Package wal stores a Raft log, and a small state beside it, in checksummed
 // segment files. It tells a write torn by a power cut, which it drops, from
-// damage to what was synced, which it reports. It also notices when its files
+// damage to what was synced. Damage costs the entries up to it, and is fatal only
+// if no entry follows it, since the last entry or state may then be gone. It also notices when its files
 // are copies. It starts no goroutines, so a simulator can run it.
 //
 // One goroutine may write while others read. After [Open], the first write must
@@ -44,6 +45,7 @@ type Log struct {
 	header header
 	file   vfs.File
 	out    framer
+	note   []byte
 
 	mu          sync.Mutex
 	base        Position // the entry before slots[0]

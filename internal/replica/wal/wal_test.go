@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,16 @@ func (m model) matches(l *Log, state []byte) bool {
 	return err == nil && slices.EqualFunc(entries, m.entries, func(a, b *pb.Entry) bool {
 		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && bytes.Equal(a.Data, b.Data)
 	})
+}
+
+// after drops the entries that a log says it has lost to damage.
+func (m model) after(l *Log, found Found) model {
+	if first, _ := l.FirstIndex(); found.Shortened != nil && first > m.base+1 && first <= m.last()+1 {
+		if dropped := m.entries[first-m.base-2]; l.Holds(Position{dropped.GetIndex(), dropped.GetTerm()}) {
+			m.base, m.entries = first-1, m.entries[first-m.base-1:]
+		}
+	}
+	return m
 }
 
 // step makes one random change to the log, and returns the model after it.
@@ -124,7 +135,7 @@ func written(t testing.TB, fs vfs.FS, dir string) model {
 }
 
 func rewrite(t testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
-	data, err := (&Log{fs: fs}).readFile(path, 1<<30)
+	data, _, err := (&Log{fs: fs}).readFile(path, 1<<30)
 	must(t, err)
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
@@ -141,8 +152,12 @@ func TestEveryFlippedByteIsFoundOrHarmless(t *testing.T) {
 			rewrite(t, fs, path, func(data []byte) []byte { size = len(data); data[at] ^= 0x10; return data })
 			l, found, err := Open(fs, "/log", small)
 			must(t, err)
-			if found.Damage == nil && !m.matches(l, found.State) || found.Damage != nil && !strings.Contains(found.Damage.Error(), path) {
-				t.Fatalf("byte %d of %s: %v", at, path, found.Damage)
+			damage := cmp.Or(found.Damage, found.Shortened)
+			if found.Damage == nil && !m.after(l, found).matches(l, found.State) || damage != nil && !strings.Contains(damage.Error(), path) {
+				t.Fatalf("byte %d of %s: %v", at, path, damage)
+			}
+			if number < 2 && found.Damage != nil {
+				t.Fatalf("byte %d of %s has cost the sound entries after it: %v", at, path, found.Damage)
 			}
 		}
 	}
@@ -155,10 +170,10 @@ func TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart(t *testing.T) {
 			fs := vfs.NewMem()
 			written(t, fs, "/log")
 			l, _, err := Open(fs, "/log", small)
-			must(t, errors.Join(err, l.Check()))
+			must(t, errors.Join(err, check(l)))
 			rewrite(t, fs, path, func(data []byte) []byte { size = len(data); data[at] ^= 0x10; return data })
-			checked := l.Check()
-			if _, found, _ := Open(fs, "/log", small); (found.Damage == nil) != (checked == nil) {
+			checked := check(l)
+			if _, found, _ := Open(fs, "/log", small); (cmp.Or(found.Damage, found.Shortened) == nil) != (checked == nil) {
 				t.Fatalf("byte %d of %s: the check says %v, and a start %v", at, path, checked, found.Damage)
 			}
 		}
@@ -174,7 +189,7 @@ func TestASoundLogPassesItsCheckBesideTheWriter(t *testing.T) {
 	go func() {
 		var err error
 		for err == nil && ctx.Err() == nil {
-			err = l.Check()
+			err = check(l)
 		}
 		checked <- err
 	}()
@@ -192,7 +207,7 @@ func TestMissingSegmentIsNamed(t *testing.T) {
 		fs, path := vfs.NewMem(), fmt.Sprintf("/log/%012d.log", number+1)
 		written(t, fs, "/log")
 		must(t, fs.Remove(path))
-		if _, found, err := Open(fs, "/log", small); err != nil || !strings.Contains(fmt.Sprint(found.Damage), path) {
+		if _, found, err := Open(fs, "/log", small); err != nil || !strings.Contains(fmt.Sprint(found.Damage, found.Shortened), path) {
 			t.Errorf("without %s: %v, %v", path, found.Damage, err)
 		}
 	}
@@ -287,7 +302,7 @@ func FuzzOpen(f *testing.F) {
 		m := written(t, fs, "/log")
 		rewrite(t, fs, "/log/000000000002.log", func(data []byte) []byte { return slices.Insert(data, min(int(at), len(data)), junk...) })
 		l, found, err := Open(fs, "/log", small)
-		if must(t, err); found.Damage == nil && !m.matches(l, found.State) {
+		if must(t, err); found.Damage == nil && !m.after(l, found).matches(l, found.State) {
 			t.Fatal("wrong data was served")
 		}
 	})

@@ -61,8 +61,11 @@ func (l *Log) write() error {
 
 // Rotate stores state in a new segment.
 func (l *Log) Rotate(state []byte) error {
-	return l.startSegment(l.base, l.segments, state)
+	return l.startSegment(l.header.Base, l.segments, state) // which is before l.base if Open met damage, in case it reads well next time
 }
+
+// SetNote keeps a few bytes with the log, from its next new segment on. It is for the writer.
+func (l *Log) SetNote(note []byte) { l.note = note }
 
 // Reset empties the log, so that it goes on after base.
 func (l *Log) Reset(base Position, state []byte) error {
@@ -88,6 +91,18 @@ func (l *Log) Compact(index uint64, state []byte) error {
 	return l.startSegment(Position{index, l.slot(index).term}, l.segments[kept:], state)
 }
 
+// Trim forgets the entries up to index however little that frees, as [Log.Check] asks. It always starts a segment.
+func (l *Log) Trim(index uint64, state []byte) error {
+	base := l.base
+	if index > base.Index {
+		base = Position{index, l.slot(index).term}
+	}
+	if base.Index == l.last() {
+		return l.Reset(base, state)
+	}
+	return l.startSegment(base, l.segments[slices.Index(l.segments, l.slot(base.Index+1).segment):], state)
+}
+
 func (l *Log) startSegment(base Position, kept []*segment, state []byte) error {
 	h := header{Number: l.header.Number + 1, FirstSegment: l.header.Number + 1, Base: base}
 	var previous *segment
@@ -101,6 +116,9 @@ func (l *Log) startSegment(base Position, kept []*segment, state []byte) error {
 	l.mu.Lock()
 	dropped := len(l.slots)
 	if previous != nil {
+		if base.Index < l.base.Index {
+			base = l.base
+		}
 		dropped = int(base.Index - l.base.Index)
 	}
 	for i := range dropped {
@@ -130,6 +148,9 @@ func (l *Log) create(h header, state []byte) (err error) {
 	l.header, l.out = h, framer{buf: l.out.buf[:0]}
 	l.out.add(kindHeader, h.encode())
 	l.out.salt = h.salt()
+	if l.note != nil {
+		l.out.add(kindNote, l.note)
+	}
 	l.out.add(kindState, state)
 	if err := errors.Join(l.write(), l.file.SyncData(), l.Close()); err != nil {
 		return err
@@ -149,7 +170,7 @@ func (l *Log) create(h header, state []byte) (err error) {
 
 // markContinued lets Open notice that the newest segment has been deleted.
 func (l *Log) markContinued(s *segment) error {
-	file, err := l.fs.OpenReadWrite(l.path(s.number), vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.path(s.number), vfs.WriteCategoryUnspecified) // which makes one that was deleted
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,85 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// Puts count as failing once they have failed for failingAfter, with none that succeeded, and one that began after the
+// first had ended. A slow link passes that one, since it gets more time. The followers meet an outage of the bucket sooner.
+const (
+	failingAfter = 12 * time.Second
+	// failureMemory is how long the last failure counts, and streakGap how long it may be until the next.
+	failureMemory, streakGap = 15 * time.Second, 2 * time.Minute
+)
+
+// A streak is the puts that have failed since one succeeded.
+type streak struct {
+	mu                           sync.Mutex
+	began, firstEnded, lastEnded time.Time
+	// failing is set once the streak is long enough.
+	failing error
+	// outnumbered says that too few of the coordinators that answer could store anything.
+	outnumbered bool
+}
+
+func (f *streak) notePut(began, ended time.Time, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case err == nil:
+		f.lastEnded, f.failing = time.Time{}, nil
+	case wantsOnlyRoom(err), errors.Is(err, context.Canceled) && ended.Sub(began) < transferPatience:
+	case ended.Sub(f.lastEnded) > streakGap:
+		f.began, f.firstEnded, f.lastEnded, f.failing = began, ended, ended, nil
+	default:
+		if f.lastEnded = ended; began.After(f.firstEnded) && ended.Sub(f.began) >= failingAfter {
+			f.failing = fmt.Errorf("this coordinator cannot store objects: %w", err)
+		}
+	}
+}
+
+// wantsOnlyRoom reports a failure that any leader would meet.
+func wantsOnlyRoom(err error) bool {
+	if all, joined := err.(interface{ Unwrap() []error }); joined && !slices.Contains(all.Unwrap(), ErrFull) {
+		return !slices.ContainsFunc(all.Unwrap(), func(err error) bool { return !wantsOnlyRoom(err) })
+	}
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return errors.Is(err, ErrFull) || refusal.StatusCode == http.StatusInsufficientStorage
+}
+
+var errOutnumbered = errors.New("this coordinator reaches no majority that can store objects")
+
+// Failing says why this coordinator's puts keep failing, or for a follower why they would. It does not block.
+func (s *Store) Failing() error {
+	f := &s.streak
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.outnumbered {
+		return errOutnumbered
+	} else if time.Since(f.lastEnded) < failureMemory {
+		return f.failing
+	}
+	return nil
+}
+
+// countStorers is for a follower, which may have no puts to go by. A leader has, and its reports may only be late.
+func (s *Store) countStorers(group Group, answers []answer) {
+	const usualBytes = 8 << 20
+	storers := 0
+	for i, a := range answers {
+		if group.Members[i].Voter && a.err == nil && (a.TotalBytes == 0 || a.Room() >= usualBytes) {
+			storers++
+		}
+	}
+	s.streak.mu.Lock()
+	defer s.streak.mu.Unlock()
+	s.streak.outnumbered = s.Bucket == nil && !group.Leading && 2*storers <= countVoters(group.Members)
+}

@@ -1,0 +1,52 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+func TestOnlyPutsThatKeepFailingCountAgainstALeader(t *testing.T) {
+	type put struct {
+		from, to time.Duration // in seconds
+		err      error
+	}
+	cut, full := errors.New("c2 is cut off"), fmt.Errorf("c3: %w", ErrFull)
+	twice := func(err error) []put { return []put{{0, 1, err}, {12, 13, err}} }
+	for name, test := range map[string]struct {
+		puts    []put
+		failing bool
+	}{
+		"refused again and again":       {twice(minio.ErrorResponse{StatusCode: 404}), true},
+		"cut off beside a full disk":    {twice(errors.Join(errors.Join(cut), full)), true},
+		"given up by those who wait":    {[]put{{0, 30, context.Canceled}, {31, 61, context.Canceled}}, true},
+		"most disks are full":           {twice(errors.Join(errors.Join(full), full)), false},
+		"the bucket is full":            {twice(minio.ErrorResponse{StatusCode: 507}), false},
+		"callers hang up":               {twice(context.Canceled), false},
+		"a blip":                        {[]put{{0, 1, cut}, {2, 3, cut}}, false},
+		"two blips":                     {[]put{{0, 1, cut}, {500, 501, cut}}, false},
+		"some succeed":                  {[]put{{0, 1, cut}, {5, 6, nil}, {12, 13, cut}}, false},
+		"all share a link that is slow": {[]put{{0, 10, context.DeadlineExceeded}, {5, 15, context.DeadlineExceeded}}, false},
+	} {
+		s, start := new(Store), time.Now().Add(-test.puts[len(test.puts)-1].to*time.Second)
+		for _, p := range test.puts {
+			s.streak.notePut(start.Add(p.from*time.Second), start.Add(p.to*time.Second), p.err)
+		}
+		if err := s.Failing(); (err != nil) != test.failing {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAFollowerKnowsWhetherItReachesAMajorityWithRoom(t *testing.T) {
+	holders := startHolders(t, 3, nil)
+	holders[0].disk.full.Store(true)
+	holders[2].down.Store(true)
+	eventually(t, "it would fail too", func() bool { return holders[1].Failing() != nil })
+	holders[2].down.Store(false)
+	eventually(t, "it could store", func() bool { return holders[1].Failing() == nil })
+}

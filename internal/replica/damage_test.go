@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func (m *member) storeNumber() (number uint64) {
+	n := m.host().node
+	n.locked(func() { number = n.state.Store })
+	return number
+}
+
+func (m *member) isSound(t *testing.T) bool {
+	return m.host().CheckDisk(t.Context()) == nil && m.host().Status().Why == ""
+}
+
+// damageOldEntries flips a byte in the middle of the oldest segment that the running member's log uses.
+func (g *group) damageOldEntries(t *testing.T, m *member) {
+	var paths []string
+	g.eventually("old segments are deleted", func() bool {
+		must(t, m.host().node.log.RemoveUnused())
+		paths, _ = filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
+		return len(paths) > 1
+	})
+	file, err := os.OpenFile(paths[0], os.O_RDWR, 0)
+	must(t, err)
+	info, _ := file.Stat()
+	_, err = file.WriteAt([]byte("a bad sector"), info.Size()-200)
+	must(t, errors.Join(err, file.Close()))
+}
+
+// settleStores has every member flush all that it has applied.
+func (g *group) settleStores() {
+	g.converge()
+	for _, m := range g.members {
+		n, flushed := m.host().node, make(chan struct{})
+		g.eventually("no flush is under way", func() (idle bool) { n.locked(func() { idle = !n.flushing }); return idle })
+		n.do(func() {
+			n.addTask(func() {
+				n.runner.flush()
+				n.do(func() { n.addChore(func() error { close(flushed); return nil }) })
+			})
+		})
+		<-flushed
+		g.eventually("the log is compacted", func() (idle bool) { n.locked(func() { idle = !n.diskBusy() }); return idle })
+	}
+}
+
+// The one sound copy lacks the last writes, so one of the damaged has to lead first.
+func TestTwoDamagedStoresAreMendedFromASoundOneThatLags(t *testing.T) {
+	t.Parallel()
+	for _, patterns := range [][]string{{"MANIFEST-*", "*.sst"}, {"*.blob", "*.blob"}} {
+		t.Run(strings.Join(patterns, " "), func(t *testing.T) {
+			g := startGroup(t, 3)
+			g.fillStores()
+			g.converge()
+			damaged, sound := g.members[:2], g.members[2]
+			g.stop(sound)
+			g.write(3, 100)
+			ids := []uint64{damaged[0].id(), damaged[1].id()}
+			g.stop(damaged...)
+			for i, m := range damaged {
+				damage(t, m, "store-*/"+patterns[i])
+			}
+			g.start(g.members...)
+			for _, m := range damaged {
+				g.eventually(m.cfg.Name+" is mended", func() bool { return m.isSound(t) })
+			}
+			if g.converge(); !slices.Equal(ids, []uint64{damaged[0].id(), damaged[1].id()}) {
+				t.Error("one has given up its vote")
+			}
+		})
+	}
+}
+
+func TestAMemberWithABrokenStoreVotesButServesNobody(t *testing.T) {
+	g := startGroup(t, 3)
+	g.fillStores()
+	broken, other := g.members[0], g.members[1]
+	g.converge()
+	g.stop(g.members[1:]...)
+	g.stop(broken)
+	damage(t, broken, "store-*/MANIFEST-*")
+	g.start(broken)
+	g.says(broken, "is damaged")
+	if _, err := broken.host().Store().Get(countKey); !errors.Is(err, ErrNoStore) || !broken.host().Status().Behind {
+		t.Errorf("a read gave %v, and its status is %+v", err, broken.host().Status())
+	}
+	g.start(other)
+	g.write(1, 100)
+	g.eventually("it is mended", func() bool { return broken.isSound(t) })
+	g.converge()
+}
+
+func TestFlawsInEveryStoreStopNobodyAndRefuseARemoval(t *testing.T) {
+	g := startGroup(t, 3)
+	g.fillStores()
+	g.settleStores()
+	for _, m := range g.members {
+		damage(t, m, "store-*/*.blob")
+	}
+	for _, m := range g.members {
+		if err := m.host().CheckDisk(t.Context()); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("the check gave %v", err)
+		}
+	}
+	g.write(3, 100)
+	g.eventually("the leader knows of each", func() bool {
+		return !slices.ContainsFunc(g.leader().host().Status().Members, func(m Member) bool { return !strings.Contains(m.Damage, ".blob") })
+	})
+	err := g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), "c3") })
+	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "sound stores") {
+		t.Errorf("a removal gave %v", err)
+	}
+}
+
+func TestDamagedEntriesThatWereAppliedStopNoRestart(t *testing.T) {
+	t.Parallel()
+	for _, checked := range []bool{false, true} {
+		g := newGroup(t, 3, nil)
+		g.start(g.members...)
+		g.fillStores()
+		g.write(3, 100)
+		g.settleStores()
+		for _, m := range g.members {
+			if g.damageOldEntries(t, m); checked {
+				if err := m.host().CheckDisk(t.Context()); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("the check gave %v", err)
+				}
+				g.eventually("the log is sound again", func() bool { return m.isSound(t) })
+			}
+		}
+		g.stop(g.members...)
+		g.start(g.members...)
+		g.converge()
+	}
+}
