@@ -26,6 +26,7 @@ const (
 type band struct {
 	from, to     int     // places
 	blocks, open []int32 // those that are reached, and those with a wet face
+	rippling     []int32 // those of the open ones whose friction is too weak to calm ripples
 	edges        edgeCells
 	checked      bool // whether its last step ended with a look for changes
 }
@@ -49,7 +50,7 @@ func (f *Flood) cutBands() {
 		inside, _ := slices.BinarySearch(blocks, int32(to))
 		f.bands = slices.Grow(f.bands, 1)[:len(f.bands)+1] // with the room of the last cut
 		b := &f.bands[len(f.bands)-1]
-		*b = band{from, to, append(b.blocks[:0], blocks[:inside]...), b.open[:0], near.between(from, to), false}
+		*b = band{from, to, append(b.blocks[:0], blocks[:inside]...), b.open[:0], b.rippling[:0], near.between(from, to), false}
 		from, blocks = to, blocks[inside:]
 	}
 }
@@ -64,13 +65,13 @@ func (f *Flood) pass(first, steps int) {
 			b := &f.bands[turn-step]
 			if first+step == 0 {
 				f.surveyBand(b, b.blocks)
+				b.rippling = s.findRippling(b.open, b.rippling)
 			} else if b.checked {
 				f.surveyBand(b, s.takeMarked(b))
 			}
-			if f.river.Steady {
-				f.step(b, first, step)
-			} else {
-				f.stepWatching(b, first, step, step == steps-1)
+			f.step(b, first, step)
+			if step == steps-1 && !f.river.Steady && !f.bores.seen {
+				f.bores.seen = s.hasBore(b.blocks)
 			}
 			if since := step%stepsPerLook + 1; since == stepsPerLook || step == steps-1 {
 				f.look(b, f.Seconds+float64(first+step+1-since)*s.dt, float64(since)*s.dt)
@@ -101,6 +102,11 @@ func (f *Flood) surveyBand(b *band, blocks []int32) {
 // step advances a band by one.
 func (f *Flood) step(b *band, first, step int) {
 	s := f.solver
+	if f.bores.running {
+		s.dampBores(b.open)
+	} else {
+		s.dampRipples(b.rippling)
+	}
 	s.moveFaces(b.open)
 	b.edges.beforeStep(s)
 	s.moveWater(b.blocks, dither(f.Steps+first+step))

@@ -85,7 +85,7 @@ func (r *River) Flood(size float64) *Flood {
 	s := newSolver(r.Terrain, r.Settings)
 	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{front: 1}}
 	if !r.Steady {
-		f.highest, f.bores.before = make([]float32, len(s.depth)), make([]float32, len(s.depth))
+		f.highest = make([]float32, len(s.depth))
 	}
 	if r.Watch.Seconds > 0 {
 		f.fastest = make([]float32, len(s.depth))
@@ -185,7 +185,7 @@ func (f *Flood) advance(end float64) {
 		f.edges.follow(f.Seconds+float64(done)*s.dt, s.dt, count, f.size)
 		if f.edges.wetsDryCell(count-1) || f.edges.seaLeaps(f.Seconds+float64(done)*s.dt, count) {
 			f.pace.restart() // or a tower of water would stand there by the next survey
-			if !f.river.Steady && !f.bores.running {
+			if !f.river.Steady && (!f.bores.running || steps > 1) {
 				f.bores.seen = true // an abrupt inflow or sea would overshoot before its bore showed
 				continue
 			}

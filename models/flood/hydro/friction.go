@@ -4,8 +4,8 @@ import "github.com/tidepool-compute/tidepool/models/flood/vec"
 
 const (
 	// Waves of speed c in a current (u, v) are stable while 2c² + (|u| + |v|)·x ≤ x², where x is the cell ÷ the step.
-	// Alpha stands for the 1/√2 in that, and carried for the rest of the current's factor.
-	carried = 0.354
+	// Alpha stands for the 1/√2 in that, and 0.354 for the rest of the current's factor. [rippleDamping] needs a quarter more.
+	carried = 0.44
 	// A current breaks into roll waves unless waves outrun it by 1.054 times.
 	outruns = 1.1
 	// A step that is longer than a face's waves allow is made safe with this much to spare, as its water may rise.

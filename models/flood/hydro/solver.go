@@ -7,7 +7,7 @@
 //	∂u/∂t = −g·S − g·n²·|velocity|·u ÷ h^(4/3),  and its flow per unit width is u·h.
 //
 // The velocity includes the part along the face, so a river is as rough across the grid as
-// along it. Friction is solved implicitly, and nothing but a bore is smoothed. So the time step is absent
+// along it. Friction is solved implicitly, and only changes of depth are smoothed, in bores and ripples. So the time step is absent
 // from a steady flood's equations, and the way there converges as the step shrinks.
 // [Face] says how a step in the bed eases that friction, and how a crest acts as a weir.
 //
@@ -88,6 +88,7 @@ type solver struct {
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
 	depth       []float32
 	water       []float32    // what a cell holds, spread over all of it
+	before      []float32    // the depth before the last step
 	seen        []float32    // the depth when it was last surveyed
 	speed, flow [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
 	// A block's part of these is filled in when the water first comes near.
@@ -162,7 +163,7 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 	if size > manyPlaces {
 		runtime.GC() // or the last flood's planes would stay beside these
 	}
-	for i, plane := range []*[]float32{&s.depth, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1]} {
+	for i, plane := range []*[]float32{&s.depth, &s.before, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1]} {
 		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
 		stagger := 128 * i
 		*plane = make([]float32, stagger+size)[stagger:]
@@ -227,7 +228,7 @@ func (s *solver) place(cell int) int { return s.terrain.place(cell) }
 func (s *solver) setDepth(cell int, depth float64) {
 	at := s.place(cell)
 	s.reached.add(at)
-	s.depth[at], s.water[at] = float32(depth), s.waterAt(at, float32(depth))
+	s.depth[at], s.before[at], s.water[at] = float32(depth), float32(depth), s.waterAt(at, float32(depth))
 }
 
 // pour adds to a cell's water, or takes from it. With a Subgrid, its depth follows at the end of the step.

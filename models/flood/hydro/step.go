@@ -67,11 +67,13 @@ func dither(step int) float32 {
 // moveWater gives some blocks what their faces have brought.
 func (s *solver) moveWater(blocks []int32, dither float32) {
 	water, east, south := vec.Over(s.water), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
+	before := vec.Over(s.before)
 	perCell, shaken, stride := vec.Of(float32(s.dt/s.terrain.CellSize)), vec.Of(dither), s.stride
 	for _, block := range blocks {
 		at := int(block)
 		lost := east.Load(at).Sub(east.Load(at - 1)).Add(south.Load(at).Sub(south.Load(at - stride)))
 		held := water.Load(at)
+		before.Store(at, held) // with a Subgrid, findDepths puts that right
 		water.Store(at, held.Sub(lost.Mul(perCell).Add(held.Mul(shaken))))
 	}
 }

@@ -223,13 +223,14 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 // findDepths finds how deep some blocks' water stands, with a Subgrid.
 func (s *solver) findDepths(blocks []int32) {
 	depth, water, table := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.terrain.Subgrid.Table)
-	zero, fourThirds := vec.Of(0), vec.Of(4.0/3)
+	before, zero, fourThirds := vec.Over(s.before), vec.Of(0), vec.Of(4.0/3)
 	for _, block := range blocks {
 		at := int(block)
 		held, store := vec.Larger(water.Load(at), zero), table.From(at*(storeLength/vec.Lanes))
 		twice := held.Add(held)
 		low := vec.Smaller(twice.Add(twice), twice.Add(store.Load(halfFull)))
 		high := vec.Smaller(held.Mul(fourThirds).Add(store.Load(mostlyFull)), held.Mul(store.Load(steepness)).Add(store.Load(full)))
+		before.Store(at, depth.Load(at))
 		depth.Store(at, vec.Smaller(low, high))
 	}
 }
