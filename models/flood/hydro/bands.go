@@ -26,7 +26,7 @@ const (
 type band struct {
 	from, to     int     // places
 	blocks, open []int32 // those that are reached, and those with a wet face
-	rippling     []int32 // those of the open ones whose friction is too weak to calm ripples
+	rippling     []int32 // those of the open ones whose ripples are damped
 	edges        edgeCells
 	checked      bool // whether its last step ended with a look for changes
 }

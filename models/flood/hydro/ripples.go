@@ -8,27 +8,33 @@ import "github.com/tidepool-compute/tidepool/models/flood/vec"
 // long, deep channel they would grow to decimetres. So there a cell pushes as if a share of its last rise had come
 // again. No steady flow feels that, and it fades with the square of the step. See journal/flood-ripples.md.
 
-// rippleDamping is that share, for each U.
-const rippleDamping = 0.2
+const (
+	// rippleDamping is that share, for each U.
+	rippleDamping = 0.2
+	// A ripple has begun once two neighbours rise by leastRipple apart in a step, in metres. That is well
+	// above a float's rounding, and so small that it cannot reach a centimetre before the next whole survey.
+	leastRipple = 2e-5
+)
 
-// findRippling appends the open blocks in which a face's friction is under one and a half times what would calm it.
-// Both grow with the current, so that cancels.
+// findRippling appends the open blocks in which a ripple has begun, and friction may be too weak to calm it.
 func (s *solver) findRippling(open, rippling []int32) []int32 {
-	depth, faces, perCell := vec.Over(s.depth), vec.Over(s.faces), float32(s.dt/s.terrain.CellSize)
-	squared := vec.Of(perCell * perCell)
+	depth, before, faces := vec.Over(s.depth), vec.Over(s.before), vec.Over(s.faces)
+	perCell, least := vec.Of(float32(s.dt/s.terrain.CellSize)), vec.Of(leastRipple)
 	for _, block := range open {
 		at := int(block)
 		here := depth.Load(at)
-		if vec.Any(faceOf(faces, at, eastward).ripples(here, squared).Or(faceOf(faces, at, southward).ripples(here, squared))) {
-			rippling = append(rippling, block)
+		for axis, ahead := range [...]int{1, s.stride} {
+			f := faceOf(faces, at, axis)
+			apart := here.Sub(before.Load(at)).Sub(depth.Load(at + ahead).Sub(before.Load(at + ahead)))
+			// Growth and friction are both in proportion to the current, so that cancels.
+			share := vec.Larger(here, f.Load(nearSill)).Sub(f.Load(nearSill)).Mul(perCell)
+			if vec.Any(vec.Magnitude(apart).Greater(least).And(share.Mul(share).Mul(f.Load(push)).Greater(f.Load(drag)))) {
+				rippling = append(rippling, block)
+				break
+			}
 		}
 	}
 	return rippling
-}
-
-func (f face) ripples(near, perCellSquared vec.F) vec.Mask {
-	h := vec.Larger(near, f.Load(nearSill)).Sub(f.Load(nearSill))
-	return h.Mul(h).Mul(f.Load(push)).Mul(perCellSquared).Greater(f.Load(drag))
 }
 
 // dampRipples gives some blocks' faces the push of the last step's rise. A face at rest is left so, since it may be closed.
