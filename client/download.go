@@ -68,7 +68,7 @@ func (d *download) receive(body *watchedReader, resumed bool) outcome {
 	case d.written > 0 && !d.sameEachTime:
 		return outcome{err: fmt.Errorf("%w: the download broke off: %w", ErrUnavailable, err), final: true}
 	}
-	return outcome{err: err, uncertain: true}
+	return outcome{err: fmt.Errorf("the download broke off (%w): if that goes on, an operator finds the reason with `tidepool doctor`", err), uncertain: true}
 }
 
 // ErrLostObjects means that a backup was written to its end, and can be restored, but lacks objects.

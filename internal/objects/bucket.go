@@ -38,8 +38,8 @@ type Bucket struct {
 	bucket, prefix string
 	// epoch is zero for a restore, which cannot know the next one.
 	epoch func() uint64
-	// pagePatience is how long one page of a listing may take.
-	pagePatience time.Duration
+	// silencePatience is how long a listing or a read may bring nothing.
+	silencePatience time.Duration
 }
 
 const defaultRegion = "us-east-1"
@@ -55,7 +55,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("the bucket needs an access_key and a secret_key")
 	}
-	b := &Bucket{epoch: func() uint64 { return 0 }, pagePatience: 3 * transferPatience}
+	b := &Bucket{epoch: func() uint64 { return 0 }, silencePatience: 3 * transferPatience}
 	b.bucket, b.prefix, _ = strings.Cut(strings.Trim(at.Path, "/"), "/")
 	const idleConnections, tries = 256, 3
 	transport, err := minio.DefaultTransport(at.Scheme == "https")
@@ -138,7 +138,16 @@ func (b *Bucket) Read(ctx context.Context, name Name, part Range) ([]byte, error
 	return b.read(ctx, b.folder(), name, part)
 }
 
+// whileItMoves ends a transfer that stands still, which is then not taken for one that only needs more time.
+func (b *Bucket) whileItMoves(ctx context.Context, what string) (_ context.Context, moved, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	silence := time.AfterFunc(b.silencePatience, func() { cancel(fmt.Errorf("%s stood still for %v", what, b.silencePatience)) })
+	return ctx, func() { silence.Reset(b.silencePatience) }, func() { silence.Stop(); cancel(nil) }
+}
+
 func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range) ([]byte, error) {
+	ctx, moved, stop := b.whileItMoves(ctx, "the reading of "+name.String())
+	defer stop()
 	var options minio.GetObjectOptions
 	if part.Length > 0 && part != name.Whole() {
 		if err := options.SetRange(int64(part.Offset), int64(part.Offset+part.Length-1)); err != nil {
@@ -154,7 +163,7 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	case err != nil:
-		return nil, b.explain(err)
+		return nil, b.explain(cmp.Or(context.Cause(ctx), err))
 	}
 	defer body.Close()
 	var before int64
@@ -164,12 +173,14 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 	if info.Size >= 0 && info.Size < before+int64(part.Length) { // it is -1 for an answer that comes in chunks
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
-	if _, err := io.CopyN(io.Discard, body, before); err != nil {
-		return nil, b.explain(err)
+	data := make([]byte, before+int64(part.Length))
+	for piece := range slices.Chunk(data, pieceBytes) {
+		if _, err := io.ReadFull(body, piece); err != nil {
+			return nil, b.explain(cmp.Or(context.Cause(ctx), err))
+		}
+		moved()
 	}
-	data := make([]byte, part.Length)
-	_, err = io.ReadFull(body, data)
-	return data, b.explain(err)
+	return data[before:], nil
 }
 
 // Delete implements [Shelf].
@@ -194,16 +205,14 @@ func namesAmong(keys []string) (names []Name) {
 
 // keys returns the objects and folders that lie directly in a folder. A listing may take any time while it makes progress.
 func (b *Bucket) keys(ctx context.Context, folder string) (keys []string, err error) {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	silence := time.AfterFunc(b.pagePatience, func() { stop(fmt.Errorf("a listing stood still for %v", b.pagePatience)) })
-	defer silence.Stop()
+	ctx, moved, stop := b.whileItMoves(ctx, "a listing")
+	defer stop()
 	for entry := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: folder}) {
 		if entry.Err != nil {
 			return nil, b.explain(cmp.Or(context.Cause(ctx), entry.Err))
 		}
 		keys = append(keys, entry.Key)
-		silence.Reset(b.pagePatience)
+		moved()
 	}
 	return keys, b.explain(context.Cause(ctx))
 }

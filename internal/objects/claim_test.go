@@ -154,9 +154,29 @@ func TestAListingThatStandsStillIsGivenUp(t *testing.T) {
 		return true
 	})
 	b := must(OpenBucket(*bucket.config("pool")))
-	b.pagePatience = 50 * time.Millisecond
+	b.silencePatience = 50 * time.Millisecond
 	if _, err := b.keys(t.Context(), b.folder()); err == nil || !strings.Contains(err.Error(), "stood still") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReadThatStandsStillIsNotGivenMoreTime(t *testing.T) {
+	for _, sent := range []string{"", "dep"} {
+		bucket := startMockBucket(t)
+		bucket.SetFault(func(w http.ResponseWriter, r *http.Request) bool {
+			if sent != "" {
+				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				fmt.Fprint(w, sent)
+				w.(http.Flusher).Flush()
+			}
+			<-r.Context().Done()
+			return true
+		})
+		b, name := must(OpenBucket(*bucket.config("pool"))), NameOf(1, []byte("depths"))
+		b.silencePatience = 50 * time.Millisecond
+		if _, err := readPart(t.Context(), b, name, name.Whole()); err == nil || !strings.Contains(err.Error(), "stood still") {
+			t.Errorf("after %q: %v", sent, err)
+		}
 	}
 }
 
