@@ -68,6 +68,11 @@ func checkCoordinators(coordinators []client.Coordinator, status replica.Status)
 			learning = append(learning, c.Name)
 		}
 	}
+	for _, m := range status.Members {
+		if m.Damage != "" && !slices.Contains(learning, m.Name) {
+			learning = append(learning, m.Name)
+		}
+	}
 	spare := (len(coordinators) - 1) / 2
 	switch {
 	case status.Lost != "":

@@ -75,7 +75,6 @@ func checkDisks(health *coordinator.Health, reports []objects.Report) client.Fin
 func checkBucket(stores storeReports) client.Finding {
 	var leader objects.Report
 	var places, settings []string
-	unheard := stores.silent
 	for _, report := range stores.reports {
 		if report.BucketFolder != "" {
 			leader = report
@@ -83,9 +82,6 @@ func checkBucket(stores storeReports) client.Finding {
 		place := report.Bucket
 		if !report.InBucket {
 			place = "no bucket"
-		} else if place == "" {
-			unheard = append(unheard, report.Name)
-			continue
 		}
 		places, settings = append(places, place), append(settings, report.Name+" has "+place)
 	}
@@ -93,8 +89,8 @@ func checkBucket(stores storeReports) client.Finding {
 	switch {
 	case len(slices.Compact(places)) > 1:
 		return finding(client.Problem, "storage", "the coordinators name different buckets (%s): give each the same url and restart it, and %s", strings.Join(settings, ", "), keep)
-	case len(unheard) > 0:
-		return finding(client.Warning, "storage", "it is not known which bucket %s has: start or upgrade it, and %s", strings.Join(unheard, ", "), keep)
+	case len(stores.silent) > 0:
+		return finding(client.Warning, "storage", "it is not known which bucket %s has: start it, and %s", strings.Join(stores.silent, ", "), keep)
 	case leader.BucketFolder == "":
 		return finding(client.Warning, "storage", "the bucket could not be listed just now: %s", keep)
 	case leader.Missing > 0:

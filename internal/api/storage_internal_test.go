@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 func TestDoctorSaysThatAllIsInTheBucketOnlyIfItKnows(t *testing.T) {
@@ -22,7 +23,6 @@ func TestDoctorSaysThatAllIsInTheBucketOnlyIfItKnows(t *testing.T) {
 		{func(_, _ *objects.Report) {}, nil, client.Fine, all},
 		{func(_, l *objects.Report) { l.Space = objects.Space{TotalBytes: 8 << 30} }, nil, client.Problem, all},
 		{func(_, _ *objects.Report) {}, []string{"c3"}, client.Warning, "which bucket c3 has"},
-		{func(f, _ *objects.Report) { f.Bucket = "" }, nil, client.Warning, "which bucket c1 has"},
 		{func(f, _ *objects.Report) { f.Bucket += "s" }, nil, client.Problem, "c1 has s3/b/floodss"},
 		{func(f, _ *objects.Report) { f.InBucket = false }, nil, client.Problem, "c1 has no bucket"},
 		{func(_, l *objects.Report) { l.BucketFolder = "" }, nil, client.Warning, "could not be listed"},
@@ -36,5 +36,17 @@ func TestDoctorSaysThatAllIsInTheBucketOnlyIfItKnows(t *testing.T) {
 		if got.Severity != c.severity || !strings.Contains(got.Message, c.says) || strings.Contains(got.Message, all) != (c.says == all) {
 			t.Errorf("want %v and %q, got %+v", c.severity, c.says, got)
 		}
+	}
+}
+
+func TestDoctorCountsADamagedStoreAsALostCopy(t *testing.T) {
+	status := replica.Status{Members: []replica.Member{
+		{Name: "c1", Voter: true, Reachable: true}, {Name: "c2", Voter: true, Reachable: true, Damage: "000012.blob is damaged"}, {Name: "c3", Voter: true, Reachable: true},
+	}}
+	if got := checkStores(&coordinator.Health{}, storeReports{members: status.Members}); got.Severity != client.Problem || !strings.Contains(got.Message, "000012.blob") {
+		t.Errorf("%+v", got)
+	}
+	if got := checkCoordinators(viewCoordinators(status), status); !strings.Contains(got.Message, "c2 is catching up: stop no other") {
+		t.Errorf("%+v", got)
 	}
 }

@@ -126,12 +126,18 @@ func (r *runner) abandon(number uint64) {
 // the log may lack a promise: if that checkpoint is lost too, or the store's own is later and yet not in the log.
 func (n *Node) bootWithoutStore(damage error, note []byte, stored checkpoint) error {
 	noted, err := decodeCheckpoint(note)
-	if err != nil || !n.log.Holds(noted.Applied) || stored.Applied.Index > noted.Applied.Index || n.alone() {
+	if err != nil || !n.log.Holds(noted.Applied) || stored.Applied.Index > noted.Applied.Index {
 		return damage
 	}
-	n.adopt(nil, noted)
+	at, err := n.atCommit(noted) // whose roster may be long out of date
+	if err != nil {
+		return err
+	}
+	if n.adopt(nil, at); n.alone() {
+		return damage
+	}
 	n.do(func() { n.noteHarm(Broken, damage) })
-	return n.readHistory()
+	return nil
 }
 
 // CheckLog reads the whole log, and has any damage mended. pace hears of each read, and may wait.

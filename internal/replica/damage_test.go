@@ -140,3 +140,20 @@ func TestDamagedEntriesThatWereAppliedStopNoRestart(t *testing.T) {
 		g.converge()
 	}
 }
+
+// The checkpoint in its log is from when it was alone.
+func TestTheFirstOfAGroupThatHasGrownIsMendedToo(t *testing.T) {
+	g := startGroup(t, 1)
+	first := g.members[0]
+	for range 2 {
+		added := g.newMember()
+		g.start(added)
+		must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), added.cfg.Name, added.cfg.Address) }))
+		g.converge()
+	}
+	g.stop(first)
+	damage(t, first, "store-*/MANIFEST-*")
+	g.start(first)
+	g.eventually("it is mended", func() bool { return first.isSound(t) })
+	g.converge()
+}

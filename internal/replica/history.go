@@ -85,19 +85,28 @@ func reignAt(reigns []Reign, index uint64) (at int) {
 // readHistory takes the history on from the store's checkpoint to all that the log knows to be committed.
 // A disk in doubt applies none of that, and may yet be the only one that has it.
 func (n *Node) readHistory() error {
-	at := n.applied
+	at, err := n.atCommit(n.applied)
+	n.bootHistory = at.history()
+	return err
+}
+
+// atCommit takes a checkpoint on through all that the log knows to be committed, without the machine.
+func (n *Node) atCommit(at checkpoint) (checkpoint, error) {
+	at.KnownIn = max(at.KnownIn, n.state.Term)
 	for last, _ := n.log.LastIndex(); at.Applied.Index < min(n.state.Commit, last); {
 		entries, err := n.log.Entries(at.Applied.Index+1, min(n.state.Commit, last)+1, applyBytes)
-		if err != nil {
-			return err
-		}
 		for _, e := range entries {
+			if e.GetType() == pb.EntryConfChangeV2 && err == nil {
+				_, err = at.noteChange(e)
+			}
 			at.noteReign(e)
 			at.Applied = wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 		}
+		if err != nil {
+			return at, err
+		}
 	}
-	n.bootHistory = at.history()
-	return nil
+	return at, nil
 }
 
 func (n *Node) history() History {

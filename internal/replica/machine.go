@@ -83,7 +83,7 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		at := wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 		switch {
 		case e.GetType() == pb.EntryConfChangeV2:
-			changes = append(changes, r.applyChange(at, e.GetData()))
+			changes = append(changes, r.applyChange(e))
 		case len(e.GetData()) > 0 && r.sound:
 			result = r.apply(at.Index, e.GetData())
 		}
@@ -124,20 +124,29 @@ func (r *runner) commit(batch Batch) error {
 	return batch.Commit()
 }
 
-func (r *runner) applyChange(at wal.Position, data []byte) *pb.ConfChangeV2 {
+func (r *runner) applyChange(e *pb.Entry) *pb.ConfChangeV2 {
+	change, err := r.at.noteChange(e)
+	if err != nil {
+		r.sound = false
+		r.n.check(err)
+	}
+	return change
+}
+
+// noteChange takes an entry that changes the roster.
+func (c *checkpoint) noteChange(e *pb.Entry) (*pb.ConfChangeV2, error) {
 	change := new(pb.ConfChangeV2)
 	var roster Roster
-	err := proto.Unmarshal(data, change)
+	err := proto.Unmarshal(e.GetData(), change)
 	if err == nil {
 		err = json.Unmarshal(change.GetContext(), &roster)
 	}
 	if err != nil {
-		r.sound = false
-		r.n.check(fmt.Errorf("log entry %d is no change of roster that this program reads: %w", at.Index, err))
+		return change, fmt.Errorf("log entry %d is no change of roster that this program reads: %w", e.GetIndex(), err)
 	}
-	roster.At, roster.KnownIn = at, r.at.KnownIn
-	r.at.Roster = roster
-	return change
+	roster.At, roster.KnownIn = wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}, c.KnownIn
+	c.Roster = roster
+	return change, nil
 }
 
 func (n *Node) finishApply(owner *raft.RawNode, at checkpoint, changes []*pb.ConfChangeV2, responses []*pb.Message) {
