@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func randomFile(seed byte) []byte {
@@ -116,6 +117,7 @@ func TestAnExportGoesOnThroughOtherGateways(t *testing.T) {
 }
 
 func TestAnExportGoesOnForAsLongAsItGetsFurther(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	file := randomFile(1)
 	var sent atomic.Int64
@@ -146,6 +148,7 @@ func TestAnExportIsRefusedOnceEveryGatewayHasFrozen(t *testing.T) {
 }
 
 func TestASlowAnswerFromALiveGatewayIsAwaited(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	file := randomFile(1)
 	var downloads atomic.Int64

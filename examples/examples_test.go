@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/sandbox"
 	"github.com/tidepool-compute/tidepool/sheet"
@@ -51,6 +52,7 @@ func firstOutput(t *testing.T, name, compiler string, args ...string) []byte {
 }
 
 func TestPi(t *testing.T) {
+	tier.Long(t)
 	row := firstOutput(t, "pi", "go", "build")
 	hits, darts := binary.LittleEndian.Uint64(row), binary.LittleEndian.Uint64(row[8:])
 	if pi := 4 * float64(hits) / float64(darts); math.Abs(pi-math.Pi) > 0.01 {
@@ -69,6 +71,7 @@ func TestHeat(t *testing.T) {
 
 // TestClaims works the first variant out again from the same random numbers, keeping every year.
 func TestClaims(t *testing.T) {
+	tier.Long(t)
 	variants := must(jobfile.LoadSweep(build(t, "claims", "sweep.toml", "go", "build")))
 	job := variants[0].Job
 	job.Contract.Shards = 20
@@ -105,6 +108,7 @@ func TestClaims(t *testing.T) {
 
 // TestStorms checks the losses against their exact means: a level is exponential, and damage rises evenly over 2 m.
 func TestStorms(t *testing.T) {
+	tier.Long(t)
 	dir := t.TempDir()
 	python, err := os.ReadFile("/opt/python-wasi/python.wasm")
 	if err != nil || testing.Short() {

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func must[T any](value T, err error) T {
@@ -62,6 +63,7 @@ func TestTheCutIsFrozen(t *testing.T) {
 }
 
 func TestAnEditChangesOnlyNearbyChunks(t *testing.T) {
+	tier.Long(t)
 	const size, edited = 48 << 20, 48 << 20 / 100
 	data, known := noise(size, 1), map[contract.Hash]bool{}
 	for _, chunk := range must(FromBytes(data).Cut()) {

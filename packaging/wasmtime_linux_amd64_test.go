@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // publishing makes a stand-in for wasmtime's repository. Its patch is the module's library under another number.
@@ -30,6 +32,7 @@ tar --sort=name --mtime=@0 -cf $name-x86_64-linux-c-api.tar.xz $name
 printf %s "$patch"`
 
 func TestAFlawedEngineFailsTheCheckUntilItsPatchIsLinked(t *testing.T) {
+	tier.Long(t)
 	if _, err := exec.LookPath("jq"); err != nil || testing.Short() {
 		t.Skip("this needs jq, and links the engine twice")
 	}

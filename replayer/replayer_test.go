@@ -13,15 +13,18 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
 
 func TestVectors(t *testing.T) {
+	tier.Long(t)
 	nodeTest(t, "", "test/vectors.test.js", "test/damage.test.js")
 }
 
 func TestAgreesWithTidepool(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("builds and runs many kernels")
 	}
@@ -30,6 +33,7 @@ func TestAgreesWithTidepool(t *testing.T) {
 }
 
 func TestAnArchiveHasOnlyOneReading(t *testing.T) {
+	tier.Long(t)
 	needNode(t)
 	sound, err := os.ReadFile("../docs/vectors/match/one-shard.zip")
 	if err != nil {
@@ -49,6 +53,7 @@ func TestAnArchiveHasOnlyOneReading(t *testing.T) {
 
 // What a common tool packs again must pass both readers' checks of its headers.
 func TestBothReadersTakeWhatZipPacks(t *testing.T) {
+	tier.Long(t)
 	needNode(t)
 	if _, err := exec.LookPath("zip"); err != nil {
 		t.Skip("zip is not installed")

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -40,6 +41,7 @@ func TestBothReplayersRefuseASwappedKernelThatGivesTheSameOutputs(t *testing.T) 
 }
 
 func TestTheCommittedAdmissionGivesTodaysBytesForALargeKernel(t *testing.T) {
+	tier.Long(t)
 	needNode(t)
 	const path = "../models/flood/kernel.wasm"
 	submitted, err := os.ReadFile(path)

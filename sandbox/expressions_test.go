@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
@@ -135,6 +136,7 @@ func (a *algebra) constant(t wasm.Type) (c wasm.Code) {
 }
 
 func TestBitsOfGeneratedExpressions(t *testing.T) {
+	tier.Long(t)
 	for seed := range *modules {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // What admission allows, every engine must compile, and not crash on.
 func TestBitsOfExtremeFunctions(t *testing.T) {
+	tier.Long(t)
 	times := strings.Repeat
 	var sum strings.Builder
 	for i := range 1000 {
@@ -87,6 +90,7 @@ func numbered(count int, text string) string {
 }
 
 func TestOneFunctionMayNameVeryManyGlobalsOrSegments(t *testing.T) {
+	tier.Long(t)
 	const count, callOf = 66_000, "(table.set 0 (i32.const 0) (global.get %s)) (call_indirect (result i64) (i32.const 0))"
 	for name, c := range map[string]struct {
 		fields, code string

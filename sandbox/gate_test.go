@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 type outcome struct {
@@ -48,6 +50,7 @@ func awaitRun(p *Program) {
 }
 
 func TestClosedGateSuspendsEveryKindOfKernelUntilItEnds(t *testing.T) {
+	tier.Long(t)
 	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		for shard, want := range map[uint64]error{1: ErrTimeout, 2: context.Canceled, 3: ErrHost, 4: ErrTimeout} {
 			p, gate := job{module: wat(t, endless)}.load(t, e), new(Gate)
@@ -72,6 +75,7 @@ func TestClosedGateSuspendsEveryKindOfKernelUntilItEnds(t *testing.T) {
 }
 
 func TestSuspendingChangesNoAnswer(t *testing.T) {
+	tier.Long(t)
 	const turns = 100_000_000
 	module := wat(t, script(`(local $i i32) (local $sum f64)
 		(loop

@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
@@ -24,6 +26,7 @@ func checkTranscript(t *testing.T, module []byte, path string) {
 }
 
 func TestBitsOfAGoKernel(t *testing.T) {
+	tier.Long(t)
 	checkTranscript(t, compileGo(t, "./testdata/gokernel"), "testdata/gokernel.txt")
 }
 
@@ -32,6 +35,7 @@ func TestBitsOfACKernel(t *testing.T) {
 }
 
 func TestAGoKernelsFailuresAreExplained(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	module, compiled := compileGo(t, "./testdata/gokernel"), &CodeCache{Dir: t.TempDir(), LimitBytes: func() uint64 { return 1 << 30 }}
 	for how, want := range map[string]struct{ reason, log string }{

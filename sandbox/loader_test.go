@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
 )
 
@@ -154,6 +155,7 @@ func TestAdmissionInAChildGivesTheSameModule(t *testing.T) {
 }
 
 func TestCompilingIsStoppedAtEachLimit(t *testing.T) {
+	tier.Long(t)
 	c, admitted := admitText(t, withFunctions(manyLive(10_000))) // it would take 3 GiB
 	onEachEngine(t, func(t *testing.T, e Engine) {
 		for want, limits := range map[string]Limits{
@@ -191,6 +193,7 @@ func awaitSlowLane(b *Budget) {
 }
 
 func TestALargeKernelDoesNotWaitOutCostlyOnes(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("under the race detector, compiling takes a minute")
 	}
@@ -250,6 +253,7 @@ func TestAKernelThatHasMadeWayGetsFurtherEachTime(t *testing.T) {
 }
 
 func TestCostlyKernelsCanBePassedPausedAndCancelled(t *testing.T) {
+	tier.Long(t)
 	defer func(usual Limits) { quickLimits = usual }(quickLimits)
 	quickLimits.Processor = 300 * time.Millisecond
 	c, admitted := admitText(t, withFunctions(strings.Repeat(manyLive(1000), 100))) // it would take minutes

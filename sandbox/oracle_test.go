@@ -16,6 +16,7 @@ import (
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 )
 
@@ -67,6 +68,7 @@ func TestProbesEqualWasmtimesNaNMode(t *testing.T) {
 }
 
 func TestGeneratedModulesEqualWasmtimesNaNMode(t *testing.T) {
+	tier.Long(t)
 	var differWithout uint64
 	for seed := range *modules {
 		module := generate(t, seed)
@@ -156,6 +158,7 @@ func FuzzAdmit(f *testing.F) {
 }
 
 func TestAdmitAgreesWithWasmtimeOnDamagedModules(t *testing.T) {
+	tier.Long(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, seed := range fuzzSeeds(t) {
 		for range 15 * *modules {

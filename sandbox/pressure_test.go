@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
@@ -56,6 +57,7 @@ func crowdedLoops(t testing.TB, seed uint64) (module []byte, ends []int) {
 
 // The interpreter has no registers, so it is the oracle.
 func TestBitsInCrowdedLoops(t *testing.T) {
+	tier.Long(t)
 	for seed := range *modules / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // answer runs shard 0 of a kernel that calls $answer.
@@ -74,6 +75,7 @@ func TestTheInterpreterHoldsTheMostFramesThatThereCanBe(t *testing.T) {
 
 // Each shard looks for what its predecessors left, dirties all it can, and ends in its own way.
 func TestNothingCarriesOver(t *testing.T) {
+	tier.Long(t)
 	for _, pages := range []int{0, 3, 200, 1500} { // past each threshold of linear.Memory
 		module := wat(t, command(fmt.Sprintf(`(memory 2) (table 1 funcref) (global $g (mut i64) (i64.const 0))
 		(data $d "x") (elem declare func $main)
@@ -219,6 +221,7 @@ func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
 
 // wazero gives a slot of its own to each value that lives across a call, so these frames of 10 units take 10 kB.
 func TestLongFunctionsRecurseToTheLimitOnEveryEngine(t *testing.T) {
+	tier.Long(t)
 	module := wat(t, command(`(memory 1)
 		(func $same (param i64) (result i64) (local.get 0))
 		(func $long (param $depth i32) (param $sum i64) (result i64)

@@ -17,7 +17,7 @@ func TestArm64GivesTheSameBits(t *testing.T) {
 		t.Skip("takes a minute or more: ask for it with -arm64")
 	}
 	program := filepath.Join(t.TempDir(), "arm64.test")
-	execute(t, []string{"GOARCH=arm64", "CGO_ENABLED=1", "CC=aarch64-linux-gnu-gcc"}, "go", "test", "-c", "-o", program)
+	execute(t, []string{"GOARCH=arm64", "CGO_ENABLED=1", "CC=aarch64-linux-gnu-gcc"}, "go", "test", "-tags=long", "-c", "-o", program)
 	arm := execute(t, nil, "qemu-aarch64-static", "-L", "/usr/aarch64-linux-gnu", program, "-test.v",
 		"-test.run=^Test(Bits|SelfTest|Depth|Failures|NothingCarries|Timeout|ProbesEqual|GeneratedModules)", "-modules", flag.Lookup("modules").Value.String())
 	t.Log(arm)

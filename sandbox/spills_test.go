@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
@@ -142,6 +143,7 @@ const everyOtherInstruction = `(module
 // A hazard depends only on the instructions around it, so a module with all of them shows all that there are.
 // The other modules are a check on that claim.
 func TestWazeroCanLoseNoValue(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	hazardsOf := buildSpillCheck(t)
 	all, ops := everyInstruction(t)

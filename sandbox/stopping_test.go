@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // endless runs for ever in a different way in each shard from 1 to 4, and at once in shard 0.
@@ -24,6 +26,7 @@ var endless = command(`(memory 100)
 
 // With no loop and no recursion that goes on, each of these would still take half a minute or far more.
 func TestTimeoutStopsStraightCode(t *testing.T) {
+	tier.Long(t)
 	const fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 100000000))"
 	const slow = "(f64.store (i32.const 512) (f64.sqrt (f64.load (i32.const 512))))"
 	recursive := func(after string) string {

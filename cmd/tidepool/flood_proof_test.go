@@ -12,9 +12,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	packed, readErr := os.ReadFile("../../models/flood/proof/testdata/method-3.zip.zst")
 	frozen, err := zstd.DecodeTo(nil, packed)

@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestEachHelpFitsOneScreenAndEndsWithAnExample(t *testing.T) {
+	tier.Long(t)
 	const screenLines = 24
 	var check func(cmd *cobra.Command)
 	check = func(cmd *cobra.Command) {

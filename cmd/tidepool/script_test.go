@@ -14,6 +14,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tidepool": main}) }
@@ -21,6 +22,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tidepool": m
 // TestScripts runs the program as a user would. Each script finds the test
 // vectors in $VECTORS, their kernel in kernel.wasm, and their pool's key in $POOL_KEY.
 func TestScripts(t *testing.T) {
+	tier.Long(t)
 	vectors, err := filepath.Abs("../../docs/vectors")
 	if err != nil {
 		t.Fatal(err)

@@ -21,6 +21,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -87,6 +88,7 @@ func (h heldUp) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 }
 
 func TestWaitingForDataHoldsUpNoOtherJobAndIsNotRunningTime(t *testing.T) {
+	tier.Long(t)
 	k := openKernels(t, t.TempDir(), 64<<20)
 	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes + 1))
 	source, ended := heldUp{chunks, make(chan struct{}, 1), make(chan struct{})}, make(chan error, 1)
@@ -124,6 +126,7 @@ func TestAFailedFetchIsNoAnswer(t *testing.T) {
 }
 
 func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
+	tier.Long(t)
 	job, all := jobWithChunks(noise(inputs.MaxWholeBytes + 1))
 	secret, encrypted := wire.CacheSecret("secret"), map[string][]byte{}
 	for hash, plain := range all.blobs {
@@ -187,6 +190,7 @@ func (w *cutWriter) Write(p []byte) (int, error) {
 }
 
 func TestAThriftyMachineDownloadsAJobsInputsOnlyTwice(t *testing.T) {
+	tier.Long(t)
 	const size = 4 * largeBytes // of which the child keeps the first 32 MiB
 	k := openKernels(t, t.TempDir(), 2*largeBytes/3)
 	job, source := jobWithChunks(noise(size))

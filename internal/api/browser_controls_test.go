@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // submit fills in the form with an action, if it has a field, and presses its button.
@@ -34,6 +35,7 @@ func (b browser) finds(expression, want string) {
 const listedNames = `[...document.querySelectorAll(".name a")].map((a) => a.innerText)`
 
 func TestSearchingAndManagingJobsInABrowser(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(3)), openBrowser(t)
 	sealed := p.analyst.finish(kernels.Job{Name: "Old Levee", Shards: 8, Sums: 30})
 	p.analyst.finish(kernels.Job{Name: "broken levee", Shards: 2, Trap: []uint64{1}})
@@ -105,6 +107,7 @@ func (b browser) holdAnswer(method, path string, ask func()) (release func()) {
 }
 
 func TestALateAnswerUndoesNothingInABrowser(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	job := p.analyst.submit(kernels.Job{Name: "coast", Shards: 1})
 	p.addAccount("reviewer")
@@ -137,6 +140,7 @@ func TestALateAnswerUndoesNothingInABrowser(t *testing.T) {
 }
 
 func TestThePageThroughAnOutageInABrowser(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, launch.Options{Agents: 1}), openBrowser(t)
 	signalMajority := func(signal syscall.Signal) {
 		for _, n := range p.Nodes {

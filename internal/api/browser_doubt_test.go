@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
@@ -36,6 +37,7 @@ func (l *stallingLink) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (l *stallingLink) deliverLate() { l.pool.ServeHTTP(httptest.NewRecorder(), l.first.Swap(nil)) }
 
 func TestThePagesLateChangeUndoesNoLaterOne(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
 	p.addAccount("reviewer")
@@ -82,6 +84,7 @@ func TestThePagesLateChangeUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAClickThatWaitsItsTurnIsNotOvertaken(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
 	p.addAccount("reviewer")
@@ -110,6 +113,7 @@ func TestAClickThatWaitsItsTurnIsNotOvertaken(t *testing.T) {
 }
 
 func TestOneTabsLateChangeUndoesNoneOfAnothers(t *testing.T) {
+	tier.Long(t)
 	p, first := startPool(t, smallPool(0)), openBrowser(t)
 	job := p.analyst.submit(kernels.Job{Shards: 1}).ID
 	p.addAccount("reviewer")

@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // openPage signs in to the page, at an address such as "job=ID".
@@ -49,6 +50,7 @@ func (p testPool) signal(signal syscall.Signal, role string) {
 }
 
 func TestControlsActOnlyOnWhatTheScreenShowed(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	first, second := p.analyst.submit(kernels.Job{Name: "first", Shards: 1}), p.analyst.submit(kernels.Job{Name: "second", Shards: 2})
 	for _, name := range []string{"one", "two"} {
@@ -77,6 +79,7 @@ func TestControlsActOnlyOnWhatTheScreenShowed(t *testing.T) {
 }
 
 func TestTwoLocalPagesHaveTheirOwnSessions(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	b, analysts := openPage(t, p.analyst, "")
 	b.shows("analyst · analyst")
@@ -89,6 +92,7 @@ func TestTwoLocalPagesHaveTheirOwnSessions(t *testing.T) {
 }
 
 func TestAnAnalystsOwnReportIsWholeAndPrints(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	job, reviewer := p.analyst.submit(kernels.Job{Shards: 1}), p.addAccount("reviewer")
 	p.analyst.run("job", "share", job.ID, "reviewer")
@@ -118,6 +122,7 @@ func TestAnAnalystsOwnReportIsWholeAndPrints(t *testing.T) {
 }
 
 func TestThePageLeadsOnFromEachJob(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path := writeJob(t, kernels.Job{Name: "levee", Shards: 4, Sums: 2})
 	writeFile(t, path, strings.Replace(string(must(os.ReadFile(path))), "[outputs.sums]\n", "[outputs.sums]\ncolumns = ['houses', 'shops']\n", 1))
@@ -151,6 +156,7 @@ func TestThePageLeadsOnFromEachJob(t *testing.T) {
 }
 
 func TestADisputedJobExportsAsEvidenceInABrowser(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
 	job := p.analyst.finish(kernels.Job{Shards: 1})
@@ -163,6 +169,7 @@ func TestADisputedJobExportsAsEvidenceInABrowser(t *testing.T) {
 }
 
 func TestTheOperatorsPageOnAPhone(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	const workers = 40
 	p.join(fleet.Profile{Agents: workers}, "")
@@ -178,6 +185,7 @@ func TestTheOperatorsPageOnAPhone(t *testing.T) {
 }
 
 func TestThePageStartsAndSaysWhyWhileGatewaysAreDown(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{Coordinators: 1})
 	job := p.analyst.submit(kernels.Job{Name: "coast", Shards: 1})
 	b, _ := openPage(t, p.analyst, "job="+job.ID)

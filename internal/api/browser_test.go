@@ -21,6 +21,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
@@ -120,6 +121,7 @@ func shoutingKernel(text string) string {
 const hostile = `<img src=/planted onerror="document.title='run'"><script>document.title='run'</script>`
 
 func TestThePageInABrowser(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(3)), openBrowser(t)
 	sealed := p.analyst.finish(kernels.Job{Name: hostile, Shards: 20, Sums: 30, Top: true})
 	p.analyst.run("job", "label", sealed.ID, "<b>"+hostile)
@@ -234,6 +236,7 @@ func TestScreenshots(t *testing.T) {
 }
 
 func TestNoOtherServerOnTheMachineIsSentThePagesCookie(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	url, _ := serve(t, p.analyst.Client)
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, "cookies: ", len(r.Cookies())) }))

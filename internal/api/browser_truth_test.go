@@ -8,11 +8,13 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 const failureText = `document.querySelector("#failure").textContent`
 
 func TestAFailureNamesItsDeedAndIsNotLeftForTheNextPerson(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	job := p.analyst.submit(kernels.Job{Name: "  ", Shards: 1}).ID
 	url, _ := serve(t, p.operator.Client)
@@ -39,6 +41,7 @@ func TestAFailureNamesItsDeedAndIsNotLeftForTheNextPerson(t *testing.T) {
 }
 
 func TestAJobsPageNeitherWaitsForItsOutputsNorMakesUpItsRuns(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(3)), openBrowser(t)
 	base := p.analyst.finish(kernels.Job{Shards: 8})
 	longer := must(p.analyst.Wait(t.Context(), p.analyst.job("job", "extend", base.ID, "--shards", "9").ID, nil))
@@ -53,6 +56,7 @@ func TestAJobsPageNeitherWaitsForItsOutputsNorMakesUpItsRuns(t *testing.T) {
 }
 
 func TestTheOperatorsPageNamesAGatewayThatIsDown(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, launch.Options{Coordinators: 1, Gateways: 2}), openBrowser(t)
 	url, _ := serve(t, p.operator.Client)
 	b.do(chromedp.Navigate(url))
@@ -64,6 +68,7 @@ func TestTheOperatorsPageNamesAGatewayThatIsDown(t *testing.T) {
 }
 
 func TestTypedTextOutlastsAChangeOfItsNeighbours(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	job := p.analyst.submit(kernels.Job{Name: "levee", Shards: 1}).ID
 	p.analyst.submit(kernels.Job{Name: "coast", Shards: 2})
@@ -89,6 +94,7 @@ func TestTypedTextOutlastsAChangeOfItsNeighbours(t *testing.T) {
 }
 
 func TestACoordinatorsPortIsWholeOnEveryScreen(t *testing.T) {
+	tier.Long(t)
 	p, b := startPool(t, smallPool(0)), openBrowser(t)
 	url, _ := serve(t, p.operator.Client)
 	b.do(chromedp.Navigate(url))

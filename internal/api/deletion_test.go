@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -17,6 +18,7 @@ func (p testPool) storedBytes() (bytes uint64) {
 }
 
 func TestADeletedSourceGoesOnceNoJobRestsOnIt(t *testing.T) {
+	tier.Long(t)
 	const size = 16 << 20
 	p := startPool(t, smallPool(3))
 	for _, ending := range []string{"delete", "cancel"} {
@@ -60,6 +62,7 @@ func TestReportsGoWhenTheyAreReplacedOrTheirLastJobIsDeleted(t *testing.T) {
 }
 
 func TestAnInputThatWasUploadedTwiceGoesWithItsLastJob(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	users := []user{p.analyst, p.analyst, p.addAccount("other")}
 	for _, size := range []int{200_000, 24 << 20} {

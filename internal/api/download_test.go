@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestOverHTTP10AnAnswerHasALengthOrIsRefused(t *testing.T) {
@@ -45,6 +46,7 @@ func TestOverHTTP10AnAnswerHasALengthOrIsRefused(t *testing.T) {
 }
 
 func TestStalledExportsHoldUpNobodysOutputs(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path := writeJob(t, kernels.Job{Shards: 1, Input: noise(24<<20, 1)}) // more than the sockets on the way hold
 	writeFile(t, path, strings.Replace(string(must(os.ReadFile(path))), `reduce = 'sum'`, `reduce = 'concat'`, 1))

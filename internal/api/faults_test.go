@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func (p testPool) withRole(role string) (node launch.Node) {
@@ -41,6 +42,7 @@ func (u user) waitInBackground(id string) func() client.Job {
 }
 
 func TestAJobSealsAfterItsLeaderIsKilledAndItsProgressNeverFalls(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{Gateways: 2})
 	p.join(paced(8, 20*time.Millisecond), "")
 	path := writeJob(t, kernels.Job{Shards: 800, Top: true})
@@ -68,6 +70,7 @@ func TestAJobSealsAfterItsLeaderIsKilledAndItsProgressNeverFalls(t *testing.T) {
 }
 
 func TestWithoutAMajoritySubmitAndStatusRefuseAndWaitWaits(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{})
 	path := writeJob(t, kernels.Job{Shards: 20})
 	job := p.analyst.job("submit", path)
@@ -141,6 +144,7 @@ func (p testPool) forgetAtGateways() {
 }
 
 func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	options, path := launch.Options{Dir: p.Dir}, writeJob(t, kernels.Job{Shards: 4})
 	kept := p.analyst.job("submit", path)
@@ -171,6 +175,7 @@ func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 }
 
 func TestReceiptsCoverRevocationsAndOutliveNewKeys(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	options := launch.Options{Dir: p.Dir}
 	p.operator.run("account", "add", "leaver")

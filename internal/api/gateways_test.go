@@ -10,10 +10,12 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // `doctor` and `tidepool web` check the gateways in their config, which a browser lacks.
 func TestAPageAtAGatewayShowsThatAnotherIsDown(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{Coordinators: 1, Gateways: 2})
 	await := func(text string) {
 		pooltest.Eventually(t, "the page said "+text, func() bool { return strings.Contains(p.operator.send(http.MethodGet, "/diagnosis", "").body, text) })

@@ -23,6 +23,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -71,6 +72,7 @@ func (w countingWriter) Write(p []byte) (int, error) {
 }
 
 func TestAFolderFromSubmitToReplay(t *testing.T) {
+	tier.Long(t)
 	p, dir := startPool(t, launch.Options{Agents: 3}), t.TempDir()
 	files := map[string][]byte{
 		"dem":       noise(5<<20, 1),
@@ -106,6 +108,7 @@ func TestAFolderFromSubmitToReplay(t *testing.T) {
 }
 
 func TestOnlyNewChunksAreUploaded(t *testing.T) {
+	tier.Long(t)
 	const size = 40 << 20
 	analyst, link := startPool(t, smallPool(0)).analyst.behindRelay()
 	data := noise(size, 1)
@@ -118,6 +121,7 @@ func TestOnlyNewChunksAreUploaded(t *testing.T) {
 }
 
 func TestTransfersResume(t *testing.T) {
+	tier.Long(t)
 	const size, perConnection = 24 << 20, 3 << 20
 	p := startPool(t, smallPool(3))
 	analyst, link := p.analyst.behindRelay()
@@ -147,6 +151,7 @@ func TestTransfersResume(t *testing.T) {
 }
 
 func TestASecondSubmitGoesOnFromTheFirst(t *testing.T) {
+	tier.Long(t)
 	const size = 64 << 20
 	analyst, link := startPool(t, smallPool(0)).analyst.behindRelay()
 	file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Input: noise(size, 1)})))
@@ -223,6 +228,7 @@ func TestBadBatchesAreRefused(t *testing.T) {
 }
 
 func TestChunksSurviveDamageToAnyOneDisk(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{Agents: 3})
 	job := p.analyst.finish(kernels.Job{Shards: 1, Input: noise(5<<20, 1)})
 	var want bytes.Buffer

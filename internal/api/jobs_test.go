@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func paced(agents int, shardTime time.Duration) fleet.Profile {
@@ -22,6 +23,7 @@ func paced(agents int, shardTime time.Duration) fleet.Profile {
 }
 
 func TestAnExtendedJobEqualsTheJobSubmittedWhole(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	spec := kernels.Job{Shards: 1001, Sums: 3, Top: true}
 	job := p.analyst.finish(spec)
@@ -49,6 +51,7 @@ func TestAnExtendedJobEqualsTheJobSubmittedWhole(t *testing.T) {
 }
 
 func TestAScreenedJobHasOutputsButNoHashUntilItIsSealed(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path, saved := writeJob(t, kernels.Job{Shards: 500, Assurance: "screening"}), filepath.Join(t.TempDir(), "job.zip")
 	text := p.analyst.run("submit", path, "--wait", "--json")
@@ -64,6 +67,7 @@ func TestAScreenedJobHasOutputsButNoHashUntilItIsSealed(t *testing.T) {
 }
 
 func TestJobsAreListedLabelledAndControlled(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	ctx, path := t.Context(), writeJob(t, kernels.Job{Shards: 4})
 	var ids []string
@@ -156,6 +160,7 @@ func TestAStoppedReplayOnAPoolGoesOnWithItsJob(t *testing.T) {
 }
 
 func TestAConfidentialJobWaitsForItsGroup(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path := writeJob(t, kernels.Job{Shards: 50})
 	writeFile(t, path, "group = 'insurer'\n"+string(must(os.ReadFile(path))))
@@ -196,6 +201,7 @@ func TestAConfidentialJobWaitsForItsGroup(t *testing.T) {
 }
 
 func TestADisputedJobTellsItsAnalystEverywhere(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	// With nobody but liars who agree, the pool seals their answer.
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")

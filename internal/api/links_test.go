@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -31,6 +32,7 @@ func forward(t *testing.T, next func() string, up func(io.Writer, io.Reader) (in
 }
 
 func TestAnAgentDownloadsFromAnotherGatewayThanItsSessions(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{Coordinators: 1, Gateways: 2})
 	for _, owner := range []string{"library", "school", "office"} {
 		first := p.Analyst.Gateways[0]
@@ -60,6 +62,7 @@ func trickle(to io.Writer, from io.Reader) (int64, error) {
 }
 
 func TestALongSubmissionGetsThroughASlowLink(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	terms := kernels.Job{Shards: 1}
 	p.analyst.submit(terms) // which uploads the kernel

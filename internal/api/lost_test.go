@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -56,6 +57,7 @@ func (p testPool) awaitRemoval(name string) {
 }
 
 func TestACoordinatorIsNotRemovedUntilTheRestHaveItsObjects(t *testing.T) {
+	tier.Long(t)
 	p, obstacle := poolWithALaggard(t)
 	p.operator.refused("not yet copied", "pool", "remove-coordinator", p.Nodes[1].Name)
 	must(0, os.Remove(obstacle))
@@ -63,6 +65,7 @@ func TestACoordinatorIsNotRemovedUntilTheRestHaveItsObjects(t *testing.T) {
 }
 
 func TestADeadCoordinatorIsRemovedOnceTheRestShareTheirObjects(t *testing.T) {
+	tier.Long(t)
 	p, obstacle := poolWithALaggard(t)
 	kill(t, p.Nodes[1])
 	pooltest.Eventually(t, "its removal was refused", func() bool {
@@ -74,6 +77,7 @@ func TestADeadCoordinatorIsRemovedOnceTheRestShareTheirObjects(t *testing.T) {
 }
 
 func TestFilesThatThePoolHasLostAreUploadedAgain(t *testing.T) {
+	tier.Long(t)
 	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(5<<20, 1)}
 	first := p.analyst.finish(job)
 	var want, got bytes.Buffer
@@ -97,6 +101,7 @@ func TestFilesThatThePoolHasLostAreUploadedAgain(t *testing.T) {
 func TestSubmittingAJobAgainReplacesAllThatItLost(t *testing.T) { submitAgainAfterALoss(t) }
 
 func TestSubmittingAJobAgainWithItsKeyReplacesAllThatItLost(t *testing.T) {
+	tier.Long(t)
 	submitAgainAfterALoss(t, "--key", "one")
 }
 
@@ -122,6 +127,7 @@ func submitAgainAfterALoss(t *testing.T, flags ...string) {
 }
 
 func TestAJobCanBeSubmittedAgainAtOnceAfterItsFilesWereDeleted(t *testing.T) {
+	tier.Long(t)
 	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(1<<20, 1)}
 	p.analyst.run("job", "delete", p.analyst.finish(job).ID)
 	contains(t, p.operator.run("account", "quota", "analyst", "1GiB"), " 0 B ")
@@ -129,6 +135,7 @@ func TestAJobCanBeSubmittedAgainAtOnceAfterItsFilesWereDeleted(t *testing.T) {
 }
 
 func TestSubmissionsOutliveTheDeletionOfJobsWithTheSameFiles(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})))
 	var loops sync.WaitGroup

@@ -25,6 +25,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -151,6 +152,7 @@ func TestSignsOfLifeLeaveNoDeadConnectionBehindTheGuidesProxy(t *testing.T) {
 }
 
 func TestAnOfficeBehindNginxFetchesAnInputOnce(t *testing.T) {
+	tier.Long(t)
 	const size, agents = 8 << 20, 4
 	p := startPool(t, smallPool(0))
 	office, link := p.analyst.behindRelay()

@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -56,6 +57,7 @@ func TestAnOperatorManagesAccounts(t *testing.T) {
 }
 
 func TestAnOperatorInvitesExplainsAndBansWorkers(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	p.operator.refused("host:port", "invite", "create", "office", "--gateway", "nowhere")
 	p.join(paced(4, 0), "")
@@ -90,6 +92,7 @@ func TestAnOperatorInvitesExplainsAndBansWorkers(t *testing.T) {
 }
 
 func TestAnOperatorDrainsAndReplacesACoordinatorWhileAJobRuns(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, launch.Options{})
 	job, old := p.analyst.submit(kernels.Job{Shards: 50}), p.withRole("leader")
 	p.operator.refused("no coordinator", "pool", "drain", "c9")
@@ -125,6 +128,7 @@ func startSpareCoordinator(t *testing.T, p testPool, name string) (address strin
 }
 
 func TestABackupRestoresASealedJobWithoutHaltingOnLaterReceipts(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path, backup := writeJob(t, kernels.Job{Shards: 20}), filepath.Join(t.TempDir(), "pool.backup")
 	sealed := p.analyst.job("submit", path, "--wait")

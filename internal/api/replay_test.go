@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/replay"
 )
 
@@ -28,6 +29,7 @@ func (u user) stopAfter(text string, args ...string) {
 }
 
 func TestAResumedReplayOnAPoolTakesItsNewTimeout(t *testing.T) {
+	tier.Long(t)
 	p, export := startPool(t, smallPool(3)), filepath.Join(t.TempDir(), "local.zip")
 	p.analyst.run("run", writeJob(t, kernels.Job{Shards: 2, Seed: export, Input: make([]byte, 200<<20)}), "-o", export)
 	newest := func() client.Job { return must(p.analyst.Jobs(t.Context(), client.JobFilter{})).Jobs[0] }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // begin sends a request through a tunnel, and returns once the answer's head has come.
@@ -64,6 +65,7 @@ func TestARequestThatIsUnderWayChangesNothingOnceItsTokenIsVoid(t *testing.T) {
 }
 
 func TestADownloadEndsWithTheRightToIt(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	job := p.analyst.submit(kernels.Job{Shards: 4}).ID
 	page := make([]byte, 64<<20) // more than the sockets on the way hold

@@ -11,11 +11,13 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func TestWhatCannotFitIsRefusedBeforeItRuns(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	maps := writeJob(t, kernels.Job{Shards: 3, Sums: kernels.Map, Wet: kernels.MapWet})
 	p.analyst.refused("operator", "account", "quota", "analyst", "1TiB")

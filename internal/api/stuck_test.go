@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestARetriedExtensionFindsItsJobThoughTheBaseIsDeleted(t *testing.T) {
@@ -21,6 +22,7 @@ func TestARetriedExtensionFindsItsJobThoughTheBaseIsDeleted(t *testing.T) {
 }
 
 func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	slow := kernels.Job{Shards: 2, Input: make([]byte, 200<<20), Timeout: time.Millisecond}
 	job := p.analyst.finish(slow)

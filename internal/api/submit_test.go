@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -32,6 +33,7 @@ func writeFile(t *testing.T, path, text string) {
 }
 
 func TestBadInputGetsOneLineAndLeavesNoJob(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	// broken returns a good job, one of whose files is replaced or, by an empty text, removed.
 	broken := func(name, text string) string {
@@ -154,6 +156,7 @@ func TestAKeyMakesOneJobAndFilesAreUploadedOnce(t *testing.T) {
 }
 
 func TestATrappingKernelFailsOnlyItsOwnJob(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	bad, good := p.analyst.submit(kernels.Job{Shards: 40, Trap: []uint64{17, 30}}), writeJob(t, kernels.Job{Shards: 40, Top: true})
 	sealed := p.analyst.job("submit", good, "--wait")
@@ -194,6 +197,7 @@ func TestThePythonExampleGetsPastAProxysErrorPage(t *testing.T) {
 }
 
 func TestThePythonExampleGetsPastAFrozenGatewayAndFailsOnADispute(t *testing.T) {
+	tier.Long(t)
 	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
 		t.Skip("Python 3.11 is not installed")
 	}
@@ -275,6 +279,7 @@ sys.exit(submit.main(*sys.argv[1:3]))`
 }
 
 func TestThePythonExampleGetsTheHashOfRun(t *testing.T) {
+	tier.Long(t)
 	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
 		t.Skip("Python 3.11 is not installed")
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -54,6 +55,7 @@ func (p testPool) hasInObjects(data []byte) (found bool) {
 }
 
 func TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds(t *testing.T) {
+	tier.Long(t)
 	const size = 1 << 20
 	p := startPool(t, launch.Options{Agents: 3})
 	first := p.analyst.job("submit", writeTiles(t, 4, size, 1), "--wait")
@@ -77,6 +79,7 @@ func TestADeletedJobsFileGoesFromAPackThatAnotherJobNeeds(t *testing.T) {
 }
 
 func TestJobsAreAcceptedWhileTheirPacksAreTrimmed(t *testing.T) {
+	tier.Long(t)
 	const tiles, size = 96, 512 << 10
 	p := startPool(t, smallPool(0))
 	first, half := p.analyst.job("submit", writeTiles(t, tiles, size, 1)), must(jobfile.Load(writeTiles(t, tiles, size, 2)))
@@ -108,6 +111,7 @@ func hasInBucket(bucket *mockbucket.Bucket, data []byte) bool {
 
 // The pack is trimmed twice. A pool that is restored from a data folder from before that must find the inputs of the job that nobody deleted.
 func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing.T) {
+	tier.Long(t)
 	const size = 1 << 20
 	p, bucket := startPoolWithABucket(t)
 	var jobs []string
@@ -147,6 +151,7 @@ func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing
 
 // A pool that is restored from an older data folder knows only the first copy.
 func TestAFileThatIsUploadedAgainKeepsItsFirstCopyInABucket(t *testing.T) {
+	tier.Long(t)
 	p, bucket := startPoolWithABucket(t)
 	job := kernels.Job{Shards: 1, Input: noise(1000, 1)}
 	copies := func() (keys []string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -47,6 +48,7 @@ func TestOnePersonsInvitationsAreOneOwner(t *testing.T) {
 }
 
 func TestAJobWaitsForTheVouchedVotesThatItAsksFor(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	path := writeJob(t, kernels.Job{Shards: 20})
 	if err := os.WriteFile(path, append([]byte("vouched = true\n"), must(os.ReadFile(path))...), 0o600); err != nil {
@@ -74,6 +76,7 @@ func TestAJobWaitsForTheVouchedVotesThatItAsksFor(t *testing.T) {
 }
 
 func TestAClassWithABugNeverConfirmsItself(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	profile := paced(24, 5*time.Millisecond)
 	profile.Platforms, profile.Liars = 8, []fleet.Liars{{Kind: fleet.SameBug, Share: 0.2, Rate: 0.01, OnePlatform: true}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -26,6 +27,7 @@ func flooded(t *testing.T, delays func(*wire.Lease) bool) *mapsRig {
 }
 
 func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards, from = floodedShards, 1850 // by then the export needs only subtrees of four, and the first shards are merged into those
 	m := flooded(t, holdBack(shards))
@@ -38,6 +40,7 @@ func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
 }
 
 func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards, late, parked = floodedShards, 2000, 2002
 	m := flooded(t, holdBack(late))
@@ -69,6 +72,7 @@ func TestASlowHolderLeavesItsNeighboursTogether(t *testing.T) {
 }
 
 func TestAGatheringOutlastsOneMishapWhole(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards, late = floodedShards, 2000
 	m := flooded(t, holdBack(late))
@@ -88,6 +92,7 @@ func TestAGatheringOutlastsOneMishapWhole(t *testing.T) {
 }
 
 func TestOneWrongValueCostsItsNeighboursNoRun(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards, late, spoiled = floodedShards, 2000, 2001
 	m := flooded(t, holdBack(late))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -28,6 +29,7 @@ func (m *mapsRig) wantOnlyKeptSubtrees() {
 }
 
 func TestABulkyJobIsStoppedAndSealedWithNoMoreRuns(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 4000, 1, 2, 3)
 	m.until("some were merged", func() bool { return m.job().SettledPrefix() > 900 })
@@ -39,6 +41,7 @@ func TestABulkyJobIsStoppedAndSealedWithNoMoreRuns(t *testing.T) {
 }
 
 func TestABulkyJobCanBeStoppedAnywhereAndTwice(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, cuts := range [][]uint64{{871}, {1100, 603}} {
 		t.Run(fmt.Sprint(cuts), func(t *testing.T) {

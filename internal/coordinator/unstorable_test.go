@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func (m *mapsRig) wantFailedAsTooLarge() {
@@ -51,6 +52,7 @@ func (n noMerges) Put(name objects.Name, data []byte) error {
 }
 
 func TestAMergeTooLargeToStoreFailsItsJob(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 1000)
 	m.core.config.Objects = noMerges{m}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -241,6 +242,7 @@ func (m *mapsRig) wantSealedRight() {
 }
 
 func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 2000, 1, 2, 3, 4)
 	m.wantSealedRight()
@@ -379,6 +381,7 @@ func holdBack(shard uint64) func(*wire.Lease) bool {
 }
 
 func TestABlockThatIsOverturnedAfterMergingIsMended(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards, wrong = 4096, 2049
 	m := newMapsRig(t, shards, 1, 2, 3)
@@ -400,6 +403,7 @@ func TestABlockThatIsOverturnedAfterMergingIsMended(t *testing.T) {
 }
 
 func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 2048, 1, 2, 3)
 	m.until("some were accepted", func() bool { return m.job().Accepted() > 300 })
@@ -423,6 +427,7 @@ func TestOnlyAnOpenJobsValuesAreInterim(t *testing.T) {
 }
 
 func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 8000, 1, 2, 3)
 	for m.job().Running() {
@@ -438,6 +443,7 @@ func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
 }
 
 func TestAJobThatHasUsedItsRoomWaitsAndFillsNoDisk(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 1500, 1, 2, 3)
 	m.diskBytes, m.delays = 24<<20, holdBack(0)
@@ -479,6 +485,7 @@ func shortOfRoom(t *testing.T) *mapsRig {
 }
 
 func TestParkedValuesCostNoRunsAndOutliveTheirLeader(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := shortOfRoom(t)
 	m.newLeader()
@@ -498,6 +505,7 @@ func TestParkedValuesCostNoRunsAndOutliveTheirLeader(t *testing.T) {
 }
 
 func TestAHolderThatLeavesOrKeepsSilentCostsOneRun(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, lose := range map[string]func(*mapsRig){
 		"they leave": func(m *mapsRig) {

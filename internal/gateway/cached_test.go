@@ -9,10 +9,12 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 func TestCachesGetCiphertextAndOnlyByTheJobsSecret(t *testing.T) {
+	tier.Long(t)
 	r, c, l := withLeader(t)
 	const chunk = "the heights of a confidential valley"
 	hash, secret := contract.HashOf([]byte(chunk)), wire.DeriveCacheSecret([]byte("pool"), "group", 0)

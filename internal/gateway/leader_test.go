@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -73,6 +74,7 @@ func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
 }
 
 func TestAGatewayThatIsCutOffLetsItsAgentsGo(t *testing.T) {
+	tier.Long(t)
 	for _, reaches := range []string{"no coordinator", "a follower"} {
 		t.Run(reaches, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +98,7 @@ func TestAGatewayThatIsCutOffLetsItsAgentsGo(t *testing.T) {
 
 // Only on that status does a reverse proxy try another gateway.
 func TestAGatewayThatIsCutOffAnswers503UntilItHasALeader(t *testing.T) {
+	tier.Long(t)
 	r := newRig(t)
 	c := r.newCoordinator("c1")
 	r.start(gateway.Config{CutOffAfter: 3 * wire.LinkHeartbeat}, c)

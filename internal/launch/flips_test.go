@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 const addsWrongly, trustsTooSoon, misremembers = "adds-wrongly", "trusts-too-soon", "misremembers"
@@ -30,6 +31,7 @@ var plantedBugs = mutant.Bugs{
 }
 
 func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product with a fault")
 	}
@@ -48,6 +50,7 @@ func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
 }
 
 func TestALeaderShowsNoResultHashThatItMisremembers(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product with a fault")
 	}

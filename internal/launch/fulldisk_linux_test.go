@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // smallDisk returns a folder on a disk of its own. That takes a private mount
@@ -50,6 +51,7 @@ func fill(t *testing.T, path string) {
 }
 
 func TestFullDisksAreNamedAndStillElectCancelAndDelete(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := smallDisk(t, "1g")
 	if dir == "" {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // addKeeper does what an operator would.
@@ -42,6 +43,7 @@ func (p *rolling) awaitKeepers(names ...string) {
 }
 
 func TestAddedKeepersShareTheWorkAndMayFailInAnyWay(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product with a fault")
 	}

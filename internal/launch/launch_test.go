@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -59,6 +60,7 @@ func jobOf(t *testing.T, dir string, args ...string) (job client.Job) {
 }
 
 func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "a pool")
 	jobFile, err := kernels.Job{Shards: 300, Sums: 8, Input: []byte("terrain")}.Write(t.TempDir())

@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // mapJob has enough shards for some to be merged.
@@ -74,6 +75,7 @@ func loseAndRestore(t *testing.T, pool *launch.Pool, id string, restarted ...*os
 }
 
 func TestMapsOutliveEveryDiskInTurnAndThenThePool(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	pool := pooltest.Start(t, launch.Options{Agents: 3})
 	id := jobOf(t, pool.Dir, "submit", must(mapJob(75).Write(t.TempDir())), "--wait").ID
@@ -98,6 +100,7 @@ func TestMapsOutliveEveryDiskInTurnAndThenThePool(t *testing.T) {
 }
 
 func TestMapsInABucket(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	url := seaweed.ForTest(t)
 	pool := pooltest.Start(t, launch.Options{})

@@ -19,9 +19,11 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestAPoolsKeysAreReplacedInMidJob(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	program := pooltest.Program(t, "tidepool")
 	p := startRolling(t, program)

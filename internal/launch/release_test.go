@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A storedPool is what a release said of its pool in testdata. It computed the second hash with `tidepool run`.
@@ -61,6 +62,7 @@ func must[T any](value T, err error) T {
 }
 
 func TestThePoolOfEachReleaseResumes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, p := range storedPools {
 		t.Run(p.release, func(t *testing.T) {
@@ -71,6 +73,7 @@ func TestThePoolOfEachReleaseResumes(t *testing.T) {
 }
 
 func TestTheBackupOfEachReleaseRestores(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, p := range storedPools {
 		t.Run(p.release, func(t *testing.T) {

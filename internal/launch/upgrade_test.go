@@ -163,6 +163,7 @@ func (p *rolling) workers() []client.Worker {
 }
 
 func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product with a fault")
 	}

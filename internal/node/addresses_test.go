@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func (p *pool) coordinator(name string) client.Coordinator {
@@ -38,6 +39,7 @@ func (p *pool) remove(name string) {
 }
 
 func TestAllLearnACoordinatorsNewAddressFromItsOwnSettings(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
@@ -52,6 +54,7 @@ func TestAllLearnACoordinatorsNewAddressFromItsOwnSettings(t *testing.T) {
 }
 
 func TestAnAddressPassesOnlyFromACoordinatorThatIsDown(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
@@ -59,6 +60,7 @@ func (p *pool) backUp() (path string) {
 }
 
 func TestAnEmptyCoordinatorOfADrillTakesNoSeatInTheRealPool(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -143,6 +145,7 @@ func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
 }
 
 func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -161,6 +164,7 @@ func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testin
 
 // Both the backup and the host are from before the pool grew, so the restore takes itself for the pool's own.
 func TestNodesThatKnowOfLaterCoordinatorsShunARestoreWithoutThem(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
@@ -207,6 +211,7 @@ func TestAnEmptiedCoordinatorDoesNotJoinThePoolThatARestoreReplaced(t *testing.T
 }
 
 func TestARestoredPoolDoesNotWaitForFormerCoordinators(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func (p *pool) check(err error) {
@@ -53,6 +54,7 @@ func (p *pool) says(name, words string) {
 
 // Either file is enough: the first on the host itself, and the second on one that is set up afresh from the operator's copy.
 func TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, lost := range []string{"added.toml", "members.toml"} {
 		t.Run("without "+lost, func(t *testing.T) {
@@ -78,6 +80,7 @@ func TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins(t *testing.T) {
 
 // Any one of the two files and the others' calls is enough.
 func TestACopyFromBeforeThePoolGrewDoesNotLeadAlone(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for sign, lost := range map[string][]string{"members.toml": {"added.toml"}, "added.toml": {"members.toml"}, "calls": {"added.toml", "members.toml", "tally.v1"}} {
 		t.Run(sign, func(t *testing.T) {
@@ -130,6 +133,7 @@ func TestACoordinatorThatWasAddedBeforeTheFirstStartStopsNothing(t *testing.T) {
 }
 
 func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
 	p.start("c1", "g1", "k1")
@@ -197,6 +201,7 @@ func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
 }
 
 func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
 	p.start("c1", "g1", "k1")

@@ -23,6 +23,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -268,6 +269,7 @@ func TestALostPoolIsRestored(t *testing.T) {
 
 // The folder of one coordinator may lack objects that only the lost ones had.
 func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
+	tier.Long(t)
 	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")

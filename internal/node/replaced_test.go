@@ -7,9 +7,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestAnEmptiedGatewayFindsAPoolWhoseFoundersAreAllReplaced(t *testing.T) {
+	tier.Long(t)
 	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // restoreBesideThePool restores c1 from a backup that the running pool has passed, and leaves it stopped.
@@ -36,6 +37,7 @@ func (p *pool) thirdStaysOutside() {
 }
 
 func TestARestoreThatSawThePoolWorkTakesNoDisk(t *testing.T) {
+	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	p.start("c1")
 	p.says("c1", "the pool has worked without it")
@@ -60,6 +62,7 @@ func TestARestoreThatSawThePoolWorkTakesNoDisk(t *testing.T) {
 }
 
 func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
+	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.empty("c3")
@@ -76,6 +79,7 @@ func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
 }
 
 func TestARestoreWaitsForARivalThatHasMoved(t *testing.T) {
+	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.empty("c3")
@@ -87,6 +91,7 @@ func TestARestoreWaitsForARivalThatHasMoved(t *testing.T) {
 }
 
 func TestARestoreWaitsForTheSilentPeerOfARival(t *testing.T) {
+	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.start("c3", "c1")
@@ -119,6 +124,7 @@ func TestAnEmptiedCoordinatorRejoinsThePoolBesideAnUnusedRestore(t *testing.T) {
 }
 
 func TestTwoRestoresWaitUntilOneIsGivenUp(t *testing.T) {
+	tier.Long(t)
 	p, backup := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.empty("c2", "c3")
@@ -135,6 +141,7 @@ func TestTwoRestoresWaitUntilOneIsGivenUp(t *testing.T) {
 }
 
 func TestARestoreGoesOnWaitingWhenItsRivalIsRestored(t *testing.T) {
+	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	newer := p.backUp()
 	p.stop("c2", "c3")

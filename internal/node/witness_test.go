@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // snapshot copies all that stopped hosts have, with their settings' folders.
@@ -98,6 +99,7 @@ func TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation(t *testing.T
 }
 
 func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -133,6 +135,7 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 
 // The host is put back whole, and so is the gateway through which it is asked.
 func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, when := range []string{"before it grew", "before its first start"} {
 		for _, witness := range []string{"g2", "k1"} {
@@ -170,6 +173,7 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 
 // No gateway or client has seen the later state, so only the coordinator can tell.
 func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
+	tier.Long(t)
 	all := []string{"c1", "c2", "c3", "g1"}
 	p := newPool(t, 3, all...)
 	p.start(all...)
@@ -196,6 +200,7 @@ func TestACoordinatorThatComesBackWithLostWritesHaltsThePool(t *testing.T) {
 }
 
 func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

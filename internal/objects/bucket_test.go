@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/seaweed"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestBucket(t *testing.T) {
+	tier.Long(t)
 	url := seaweed.ForTest(t)
 	config := func(prefix string) *BucketConfig {
 		return &BucketConfig{URL: url + prefix, AccessKey: seaweed.AccessKey, SecretKey: seaweed.SecretKey}

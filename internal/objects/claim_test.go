@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mockbucket"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 type mockBucket struct{ *mockbucket.Bucket }
@@ -223,6 +224,7 @@ func TestALeaderThatMayNotWriteFailsUntilItMay(t *testing.T) {
 }
 
 func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {
+	tier.Long(t)
 	bucket := startMockBucket(t)
 	leader := startHoldersOf(t, bucket.config("pool"))[0]
 	eventually(t, "the bucket was listed", leader.Inventory.Claimed)

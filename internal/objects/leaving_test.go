@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestWhichObjectsALeaverWouldStrand(t *testing.T) {
@@ -43,6 +45,7 @@ func leftOut(t *testing.T) (leader, leaver, late *holder) {
 }
 
 func TestNoCoordinatorLeavesAnObjectOnAMinority(t *testing.T) {
+	tier.Long(t)
 	for _, up := range []bool{true, false} {
 		leader, leaver, late := leftOut(t)
 		leaver.down.Store(!up)

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -82,6 +83,7 @@ func TestAKeepersReadsFromABucketHaveOnlyItsTasksLimit(t *testing.T) {
 }
 
 func TestARestoreOutwaitsASlowBucket(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	bucket, data := startMockBucket(t), []byte("depths")
 	name := NameOf(1, data)

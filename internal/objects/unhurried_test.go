@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -38,6 +39,7 @@ func TestAFetchGoesOnForAsLongAsItMoves(t *testing.T) {
 }
 
 func TestAMoveToABucketEndsThoughEachCopyTakesLongerThanAPutMay(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	bucket, data := startMockBucket(t), []byte("depths")
 	name := NameOf(1, data)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -23,6 +24,7 @@ import (
 // that keeps loading its checkpoints must have the leader's digests, and store the same bytes.
 // Once the agents behave, every job must end.
 func FuzzAgents(f *testing.F) {
+	tier.Long(f)
 	for seed := range uint64(100) {
 		f.Add(seed)
 	}

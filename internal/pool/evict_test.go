@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // evict takes the two checkpoints after which a loaded ledger has evicted all that it can.
@@ -48,6 +49,7 @@ func sealedRig(t *testing.T, jobs int, shards uint64) *rig {
 }
 
 func TestASealedJobCostsAFewKiBAndIsStillRechecked(t *testing.T) {
+	tier.Long(t)
 	const jobs, shards, mostBytes = 100, 200, 4 << 10
 	r := sealedRig(t, jobs, shards)
 	held, store := heapBytes(), r.store

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // When the leader's own commits are slow, no agent answers and every lease looks late.
 func TestAFleetThatIsLateAsAWholeIsNotSearchedWithoutEnd(t *testing.T) {
+	tier.Long(t)
 	const agents, lateFor, mostPerSecond = 20_000, 10, 100_000
 	r := newRig(t, ledger.DefaultRules())
 	r.tuning.VotesPerSecond *= 100 // so that the whole job is leased at once

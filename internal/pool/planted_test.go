@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A planted fault replaces some sound code in a file. One test, in a package, must then fail.
@@ -15,6 +16,7 @@ type plantedFault struct{ name, file, sound, broken, in, test string }
 // The bound on colluders' risk rests on the draw, and on what it charges. A group's secrecy rests on who is given
 // its work. A fault in either changes no honest job's result, so each is planted here to show that some test fails.
 func TestPlantedFaultsAreCaught(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the rules again")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -39,6 +40,7 @@ func heapBytes() int64 {
 }
 
 func TestAJobThatWaitsCostsAFewKiB(t *testing.T) {
+	tier.Long(t)
 	const jobs, mostBytes = 500, 16 << 10 // the first one's pages included
 	r := newRig(t, ledger.DefaultRules())
 	r.lead()

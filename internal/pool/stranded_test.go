@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -167,6 +168,7 @@ func TestAJobThatIsShortOfRoomIsSealedFromItsLowestShards(t *testing.T) {
 }
 
 func TestAStreamOfSmallJobsDoesNotKeepLongShardsFromEnding(t *testing.T) {
+	tier.Long(t)
 	c := newCrowd(t, 3, 1)
 	long := c.start("ana", 1, 30*time.Minute)
 	var small []*ledger.Job

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func crashable() vfs.FS { return vfs.NewCrashableMem() }
@@ -55,6 +57,7 @@ func (g *group) proposeAnywhere(entry []byte) bool {
 
 // Pebble cannot run in the simulator, so its part in a power cut is tested here.
 func TestPowerCutsUnderLoad(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	g := newGroup(t, 3, crashable)

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A's and B's disks hold writes. B's goes back unseen, and B and C go on so far that A would be sent a snapshot.
@@ -59,6 +60,7 @@ func TestAWitnessTakesNoSnapshot(t *testing.T) {
 
 // All are started on earlier copies, and work on. The newer folders then come back in turn, and none has flushed its last writes.
 func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
+	tier.Long(t)
 	g := startGroup(t, 3)
 	copies := func() (putBack []func()) {
 		for _, m := range g.members {
@@ -210,6 +212,7 @@ func tallyOneMoreWrite(_ *testing.T, g *group) {
 
 // All go back to copies. Then two of the three later folders are put back, and the third is emptied.
 func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name          string

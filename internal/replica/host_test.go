@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func startGroup(t *testing.T, size int) *group {
@@ -128,6 +130,7 @@ func (g *group) refuses(words string, request func(*Host) error) {
 }
 
 func TestBackupAndRestore(t *testing.T) {
+	tier.Long(t)
 	g := startGroup(t, 3)
 	g.write(3, 1<<20)
 	var backup bytes.Buffer

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func openTestStore(dir string, sizes Sizes, create bool) (Store, error) {
@@ -67,6 +69,7 @@ func checkValueOrDamage(t *testing.T, store Store, values [][]byte) {
 }
 
 func TestEveryReadGivesTheValueOrReportsDamage(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, pattern := range []string{"*.sst", "*.blob"} {
 		for name, harm := range harms {

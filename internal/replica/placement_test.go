@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // intercept passes a member's messages through a function, which may call send.
@@ -36,6 +38,7 @@ func TestALeaderThatNoClientReachesHandsOver(t *testing.T) {
 }
 
 func TestALeaderWhoseEntriesAreLostStepsDown(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newGroup(t, 3, crashable)
 	g.start(g.members...)
@@ -51,6 +54,7 @@ func TestALeaderWhoseEntriesAreLostStepsDown(t *testing.T) {
 }
 
 func TestALeaderThatIsFarFromTheRestStepsDown(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newGroup(t, 3, crashable)
 	g.start(g.members...)
@@ -61,6 +65,7 @@ func TestALeaderThatIsFarFromTheRestStepsDown(t *testing.T) {
 }
 
 func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, backup := range []bool{false, true} {
 		t.Run(fmt.Sprint("backup ", backup), func(t *testing.T) {
@@ -85,6 +90,7 @@ func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
 }
 
 func TestALeaderWhoseLinksASnapshotFillsStaysUntilThatEnds(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	rest := g.others(away)
 	g.stop(rest...)

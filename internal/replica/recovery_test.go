@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func copyOf(t *testing.T, m *member) (restore func()) {
@@ -154,6 +156,7 @@ func (g *group) fillStores() {
 }
 
 func TestDamageIsMendedFromPeers(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, pattern := range []string{"log/*.log", "store-*/*.sst", "store-*/*.blob", "store-*/MANIFEST-*"} {
 		t.Run(filepath.Base(pattern), func(t *testing.T) {
@@ -209,6 +212,7 @@ func folderBytes(dir string) (total int64) {
 }
 
 func TestDisksLevelOff(t *testing.T) {
+	tier.Long(t)
 	g := startGroup(t, 3)
 	for range 10 {
 		g.write(20, 100_000)
@@ -292,6 +296,7 @@ func TestATallyThatLagsOrIsAnothersAccusesNobody(t *testing.T) {
 }
 
 func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	disk.hangs.Store(true)
 	g.start(away)
@@ -316,6 +321,7 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 }
 
 func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for size, noted := range map[int]map[string]string{1: {"c1": "its address"}, 3: nil} {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func restoreFrom(cfg Config, backup io.Reader, first ...[]byte) error {
@@ -35,6 +37,7 @@ func salvageFrom(cfg Config, folder string, first ...[]byte) error {
 }
 
 func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
+	tier.Long(t)
 	g := startGroup(t, 1)
 	m := g.members[0]
 	var backup bytes.Buffer

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A smallDisk says that it holds so many bytes. While hangs is set, nothing can make a store on it.
@@ -73,6 +75,7 @@ func awayUntilItNeedsASnapshot(t *testing.T) (*group, *member, *smallDisk) {
 }
 
 func TestAMemberWithNoRoomForASecondStoreGivesUpItsVoteAndMakesRoom(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	oldID := g.leader().host().Status().Members[g.leader().host().node.roster().find(away.cfg.Name)].ID
 	disk.bytes.Store(usedBytes(away.cfg.Dir) + usedBytes(g.leader().cfg.Dir)/2)
@@ -84,6 +87,7 @@ func TestAMemberWithNoRoomForASecondStoreGivesUpItsVoteAndMakesRoom(t *testing.T
 }
 
 func TestAMemberTakesItsVoteBackIfNoLeaderIsLeftToAdmitIt(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	g.stop(g.others(g.leader(), away)...)
 	disk.bytes.Store(usedBytes(away.cfg.Dir) + 1000)
@@ -99,6 +103,7 @@ func (n *Node) roster() (r Roster) {
 }
 
 func TestAMemberThatNoSnapshotFitsSaysSoAndCatchesUpOnceTheStateIsSmall(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	disk.bytes.Store(5_000_000)
 	g.start(away)
@@ -109,6 +114,7 @@ func TestAMemberThatNoSnapshotFitsSaysSoAndCatchesUpOnceTheStateIsSmall(t *testi
 }
 
 func TestAPeerThatHangsInMidTransferIsNotReadyAndPinsNothing(t *testing.T) {
+	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
 	disk.hangs.Store(true)
 	g.start(away)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -21,6 +22,7 @@ raise = 2
 
 // Every job and map of either mode must read the solver's cells as the terrain's.
 func TestAStudyInLargerCellsHasTheSameLossesAndMaps(t *testing.T) {
+	tier.Long(t)
 	for _, mode := range []string{sim.Fast, sim.Full} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
@@ -66,6 +68,7 @@ func TestAStudySolvesEveryCellUnlessItsFileSaysOtherwise(t *testing.T) {
 }
 
 func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const size = 2
 	fit := func(site brook.Site) subgrid.Choice {
@@ -90,6 +93,7 @@ func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 }
 
 func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	lay := func(site brook.Site) *Plan {
 		s := load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) })
@@ -126,6 +130,7 @@ func TestACulvertInsideOneLargeCellIsRefused(t *testing.T) {
 
 // An analyst calibrates with one flood, which loads only a part of the study.
 func TestOneFloodIsThatOfTheStudysMap(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	path := brook.Fine(3).Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 3").Write(t)
 	whole, err := study.Load(path, nil)

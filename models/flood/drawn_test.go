@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -21,6 +22,7 @@ import (
 var drawnSeeds = flag.Int("drawn-seeds", 0, "test the errors of years that draw more than a peak over so many seeds; 200 take some minutes")
 
 func TestARangeOfNoWidthGivesTheFixedValuesLoss(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(n string, mode string, years int64) Scenario {
 		site := brook.New().Replace("study.toml", "[hydraulics]", "[hydraulics]\nmanning_n = "+n)
@@ -48,6 +50,7 @@ func centralLoss(flood sim.Flood, portfolio *damage.Portfolio) (loss float64) {
 }
 
 func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const correlation, step = 0.5, 0.25
 	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty, f.Years = false, 15_000 })
@@ -83,6 +86,7 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 }
 
 func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for mode, years := range map[string]int64{sim.Fast: 10_000, sim.Full: 300} {
 		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
@@ -110,6 +114,7 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 }
 
 func TestReachesAddTheirLoss(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := brook.Leveed().Replace("study.toml", "log_mean = 2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
 	s := load(t, site, func(f *study.File) { f.Years = 200 })
@@ -134,6 +139,7 @@ func TestReachesAddTheirLoss(t *testing.T) {
 }
 
 func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(chance string) Scenario {
 		site := brook.Leveed().Replace("study.toml", "[[102.4, 0], [103, 0.3], [103.5, 1]]", "[[102.4, "+chance+"]]")
@@ -147,6 +153,7 @@ func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
 }
 
 func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(infiltration string) *Results {
 		return run(t, load(t, brook.Stormy().Replace("study.toml", "infiltration = 5", "sizes = 4\ninfiltration = "+infiltration), nil), t.TempDir(), nil)
@@ -158,6 +165,7 @@ func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
 }
 
 func TestJointRangeIsTheUsualOneWhereOnlyThePeakMatters(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(n string) Scenario {
 		site := brook.New().Replace("study.toml", "[hydraulics]", "record_years = 30\n[hydraulics]\nmanning_n = "+n)
@@ -227,6 +235,7 @@ func TestDrawnYearsErrorsAreHonest(t *testing.T) {
 
 // The river hardly matters beside the fixed tributary, which wets the house only under a large factor.
 func TestADrawnFlowFactorMultipliesFixedFlowsToo(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(mode string) brook.Site {
 		return oneHouse(275, 0, "years = 200\nmode = '"+mode+"'\ntributary = [{ point = [25, 175], flow = 150 }]").

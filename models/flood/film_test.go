@@ -5,12 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 func TestRunoffIsNoFlood(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// One house stands on a hill, and a little below its cell.
 	site := func() brook.Site {
@@ -29,6 +31,7 @@ func TestRunoffIsNoFlood(t *testing.T) {
 }
 
 func TestRainDoesNotDryAHouseInShallowRiverWater(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := func() brook.Site {
 		return brook.Flashy().Replace("study.toml", "log_sd", "sizes = 8\nlog_sd").Replace("series.csv", ",20\n", ",0.1\n").Replace("series.csv", ",10\n", ",0.1\n")
@@ -48,6 +51,7 @@ func TestRainDoesNotDryAHouseInShallowRiverWater(t *testing.T) {
 }
 
 func TestRainDoesNotDryTheMapsOfASubgrid(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	wetCells := func(mode, rain string) (counts [3]float64) {
 		site := madeUp(24, 20, 20, func(x, y float64) float64 {

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -42,6 +43,7 @@ func run(t *testing.T, s *study.Study, dir string, progress Progress) *Results {
 }
 
 func TestScenariosAreComparedYearByYear(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	results := run(t, load(t, brook.New().Append("study.toml", scenarios), nil), t.TempDir(), nil)
 	baseline, levee, wetter := results.Scenarios[0], results.Scenarios[1], results.Scenarios[2]
@@ -113,6 +115,7 @@ func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
 }
 
 func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
+	tier.Long(t)
 	dir := t.TempDir()
 	sharded := func(yearsPerShard int64) Scenario {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Years, f.YearsPerShard = 300, yearsPerShard }), dir, nil).Scenarios[0]
@@ -132,6 +135,7 @@ func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
 }
 
 func TestFullModeAgreesWithFastMode(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	inMode := func(mode string) *Results {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
@@ -178,6 +182,7 @@ func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
 }
 
 func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	alone := run(t, load(t, brook.New(), nil), t.TempDir(), nil).Scenarios[0]
 	beside := run(t, load(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'double'\nflow_factor = 2\n"), nil), t.TempDir(), nil).Scenarios
@@ -192,6 +197,7 @@ func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
 }
 
 func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	large := func() brook.Site { return brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 2.7") }
 	dammed := run(t, load(t, large().Append("study.toml", "[[scenario]]\nname = 'dam'\nflow_factor = 0.1\n"), nil), t.TempDir(), nil).Scenarios[1]
@@ -207,6 +213,7 @@ func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
 }
 
 func TestASmallRingDikeBesideAWideRiverGetsItsExtraFloods(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := madeUp(16, 16, 50, func(x, y float64) float64 {
 		switch {
@@ -251,6 +258,7 @@ func (n noRows) Run(ctx context.Context, job *Job) error {
 }
 
 func TestTheRowsOfEveryJobAreCounted(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for output, site := range map[string]brook.Site{
 		sim.LimitsOutput: brook.Estuary(), sim.RefitsOutput: brook.Estuary(), sim.YearDrawsOutput: brook.Estuary(), sim.RareOutput: brook.New(),

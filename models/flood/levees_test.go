@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -323,6 +324,7 @@ scenario = [{ name = "ring", levee = [{ line = [[115, 125], [195, 125], [195, 16
 }
 
 func TestALeveeThatOnlyTheLargestFloodTopsStopsNoStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var houses strings.Builder
 	for i := range 32 {

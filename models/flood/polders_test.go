@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -68,6 +69,7 @@ func forEachTown(t *testing.T, check func(t *testing.T, with func(buildings stri
 }
 
 func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
+	tier.Long(t)
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
 		alone, among := with(house), with(house+shed+"barn,350,150,HOME,0,9000000,0\n")
 		if alone.BuildingLoss[0] != among.BuildingLoss[0] || alone.BuildingChance[0] != among.BuildingChance[0] || alone.BuildingLoss[0] == 0 {
@@ -88,6 +90,7 @@ func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
 }
 
 func TestMapsHaveTheDepthsOfTheYears(t *testing.T) {
+	tier.Long(t)
 	const gauges, apart = 300, 0.02
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
 		var buildings strings.Builder
@@ -127,6 +130,7 @@ func TestWaterThatIsTheSameEveryYearHasItsDepthOnEveryMap(t *testing.T) {
 }
 
 func TestABreachThatNoYearMeetsHasItsBuildingsAndItsRange(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := polders(0)
 	site["study.toml"], _, _ = strings.Cut(site["study.toml"], "[[reach]]")
@@ -137,6 +141,7 @@ func TestABreachThatNoYearMeetsHasItsBuildingsAndItsRange(t *testing.T) {
 }
 
 func TestFloodsThatAreStillRisingBehindABreachStopTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, site := range map[string]brook.Site{
 		"a reach that seldom fails": leveed(9).Append("study.toml", reach("town", 1050, 650, 101, 102, 0.1, 5)),
@@ -158,6 +163,7 @@ func seldomTopped() brook.Site {
 }
 
 func TestTheErrorCoversFloodsThatNoYearHasMet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir, site := t.TempDir(), seldomTopped().Append("study.toml", "[[scenario]]\nname = 'higher'\nlevee = [{ line = [[50, 550], [1550, 550]], raise = 5 }]\n")
 	truth := run(t, load(t, site, study.WithYears(200_000)), dir, nil).Scenarios

@@ -9,11 +9,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 func TestStudyRunsAsManyYearsAsItsPrecisionTakes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const precision = 0.0006
 	site := brook.New().Replace("study.toml", "years = 2000", "precision = 0.0006").Append("study.toml", scenarios)
@@ -32,6 +34,7 @@ func TestStudyRunsAsManyYearsAsItsPrecisionTakes(t *testing.T) {
 }
 
 func TestPrecisionGoesOnPastFloodsThatNoYearHasMet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := t.TempDir()
 	truth := run(t, load(t, seldomTopped(), study.WithYears(200_000)), dir, nil).Scenarios[0].AverageAnnualLoss
@@ -42,6 +45,7 @@ func TestPrecisionGoesOnPastFloodsThatNoYearHasMet(t *testing.T) {
 }
 
 func TestEachRoundOfAPrecisionIsWholeShards(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, shard := range []int64{40, 67} {
 		s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years, f.Precision, f.YearsPerShard = "full", 0, 0.015, shard })

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -85,6 +86,7 @@ func correlatedRanges(correlation float64, seeds int, loss func(river, sea, rain
 }
 
 func TestCorrelatedPeaksKeepTheirRange(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, loss := range map[string]func(river, sea, rain float64) float64{
 		"the river": func(river, _, _ float64) float64 { return river },

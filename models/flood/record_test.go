@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -63,6 +64,7 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 }
 
 func TestOnlyAScenarioWhoseYearsDoDamageHasARange(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	with := func(floor float64, scenario string) []Scenario {
 		site := oneHouse(275, floor, "years = 50").Replace("study.toml", "sizes = 12", "sizes = 12, record_years = 20")

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 )
 
@@ -151,6 +152,7 @@ func twoWritings(seed uint64) [2]writing {
 }
 
 func TestOneStudyWrittenTwoWaysHasOneLoss(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range uint64(*valleys) {
 		v, ways := randomValley(seed), twoWritings(seed)

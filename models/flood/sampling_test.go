@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
@@ -44,6 +45,7 @@ func yearsOf(t *testing.T, s *study.Study) func(seed [32]byte, years int) ([]flo
 }
 
 func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s, years := load(t, brook.New(), nil), 10_000
 	if *muncieYears > 0 {
@@ -100,6 +102,7 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 }
 
 func TestTheErrorOfTheWorstYearHoldsTheTruth(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir, site, held := t.TempDir(), oneHouse(275, 0, "years = 100"), 0
 	hundredYear := func(adjust func(*study.File)) PeriodLoss {

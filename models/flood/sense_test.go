@@ -5,12 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	early := brook.New().Replace("study.toml", "duration_hours = 3", "duration_hours = 1")
 	for _, c := range []struct {
@@ -29,6 +31,7 @@ func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
 }
 
 func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	tidal := func() brook.Site {
 		return brook.New().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
@@ -50,6 +53,7 @@ func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
 }
 
 func TestHigherSeaRaisesEveryYearsLoss(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	results := run(t, load(t, brook.Coast().Append("study.toml", "[[scenario]]\nname = 'rise'\nsea_rise = 0.3"), nil), t.TempDir(), nil)
 	baseline, rise := results.Scenarios[0], results.Scenarios[1]
@@ -66,6 +70,7 @@ func TestHigherSeaRaisesEveryYearsLoss(t *testing.T) {
 }
 
 func TestBuildingLosesTheSameAloneAsInAStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := brook.New()
 	among := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].BuildingLoss[4]
@@ -97,6 +102,7 @@ hydraulics = { duration_hours = 12 }
 }
 
 func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := slowPolder()
 	for _, mode := range []string{"fast", "full"} {
@@ -135,6 +141,7 @@ hydraulics = { duration_hours = 4 }
 }
 
 func TestAPolderThatHasYetToReachItsHouseStopsTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, c := range []struct{ gap, hours float64 }{{10, 4}, {10.3, 12}} {
 		site := madeUp(12, 16, 100, func(x, y float64) float64 {
@@ -178,6 +185,7 @@ func TestOneYearThatHasJustToppedALeveeStopsNoStudy(t *testing.T) {
 }
 
 func TestBuildingsThatNeverFloodHideNoUnsettledFlood(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := slowPolder().Append("buildings.csv", "city,150,350,RES,0.3,20000000000,0\n")
 	results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
@@ -42,6 +43,7 @@ func splitMuncie(t *testing.T, parts int) *study.Study {
 }
 
 func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	loss := func(parts int) (average float64) {
 		s, shares, flows := splitMuncie(t, parts), []float64{0.3, 0.14, 0.06}, []float64(nil)
@@ -94,6 +96,7 @@ outflow = [{ edge = "east", from = 0, to = 450, slope = 0.001 }]
 }
 
 func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, levee := range []float64{0, 0.8} {
 		whole, thirds := run(t, load(t, windingRiver(1, levee), nil), t.TempDir(), nil), load(t, windingRiver(3, levee), nil)
@@ -110,6 +113,7 @@ func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
 }
 
 func TestAnErrorThatWasNotMeasuredIsNotGiven(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := load(t, brook.Fine(2), func(f *study.File) { f.Hydraulics.Subgrid, f.Years = new(2), 1000 })
 	if stated := run(t, s, t.TempDir(), nil).Cells.SplitError; stated != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // inNamespace runs a script of testdata as root, with mounts of its own.
@@ -20,6 +21,7 @@ func inNamespace(v village, script string, args ...string) {
 }
 
 func TestRootsServiceHasAnAccountOfItsOwnAndStillObeysRoot(t *testing.T) {
+	tier.Long(t)
 	v := newVillage(t, 0)
 	inNamespace(v, "service.sh", v.invite("ann").Word)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -39,6 +40,7 @@ func costlyJob(t *testing.T) string {
 }
 
 func TestAJobThatNoAgentHasTheMemoryToCompileSaysSoAndSoDoThey(t *testing.T) {
+	tier.Long(t)
 	v, homes := newVillage(t, 0), []Home{Home(t.TempDir()), Home(t.TempDir()), Home(t.TempDir())}
 	for i, home := range homes {
 		// At the usual low priority, a compiler gets almost no processor time while other tests run.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestTheChargerIsBelievedBeforeTheBattery(t *testing.T) {
@@ -74,6 +75,7 @@ func awaitSandbox(t *testing.T, agent *exec.Cmd) (pid int) {
 }
 
 func TestShardsGiveWayToOtherSessionsButLeaveTheTerminalsAlone(t *testing.T) {
+	tier.Long(t)
 	session := func(pid any) string {
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%v/autogroup", pid))
 		return string(text)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -26,6 +27,7 @@ func residentBytes(p *process.Process) (bytes uint64) {
 }
 
 func TestLargeOutputsKeepToTheMemoryCap(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("the race detector takes memory of its own")
 	}
@@ -39,6 +41,7 @@ func TestLargeOutputsKeepToTheMemoryCap(t *testing.T) {
 
 // No contract says how many rows a concat output has, so its first shards must ask before they copy them.
 func TestTheFirstRowsOfAJobKeepToTheMemoryCap(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("the race detector takes memory of its own")
 	}

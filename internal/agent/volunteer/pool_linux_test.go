@@ -29,6 +29,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -110,6 +111,7 @@ func (v village) awaitProgress(id string) {
 }
 
 func TestJoinWorkPauseAndLeave(t *testing.T) {
+	tier.Long(t)
 	v, home := newVillage(t, 2), Home(filepath.Join(t.TempDir(), "agent"))
 	agent := v.start(home, nil, "join", v.invite("ann").Word, "--foreground", "--busy-percent", "0", "--mains-only=false", "--cores", "1")
 	awaitStatus(t, home, Waiting, "")
@@ -243,6 +245,7 @@ func TestAProxyThatSpeaksTLSIsCheckedAsABrowserWould(t *testing.T) {
 }
 
 func TestAgentBehindAProxyReturnsFromSleepDeathAndOutage(t *testing.T) {
+	tier.Long(t)
 	v, home := newVillage(t, 2), Home(t.TempDir())
 	invite := must(pki.ParseInvite(v.invite("office").Word))
 	proxy := newOfficeProxy(t, &invite)
@@ -279,6 +282,7 @@ func TestAgentBehindAProxyReturnsFromSleepDeathAndOutage(t *testing.T) {
 }
 
 func TestCloneIsNoSecondVoterAndIsToldHowToBecomeOne(t *testing.T) {
+	tier.Long(t)
 	v, original, clone := newVillage(t, 1), Home(t.TempDir()), Home(t.TempDir())
 	v.start(original, nil, "agent", "--invitation", v.invite("ann").Word)
 	awaitStatus(t, original, Waiting, "")
@@ -299,6 +303,7 @@ func TestCloneIsNoSecondVoterAndIsToldHowToBecomeOne(t *testing.T) {
 }
 
 func TestAVolunteerCountsOnlyItsProcessorTimeAndStopsAtItsTraffic(t *testing.T) {
+	tier.Long(t)
 	v, home := newVillage(t, 2), Home(t.TempDir())
 	agent := v.start(home, nil, "agent", "--slots", "1", "--invitation", v.invite("ann").Word)
 	awaitStatus(t, home, Waiting, "")

@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A doorway passes connections on for those that it admits. The others hear nothing, as from a firewall.
@@ -80,6 +81,7 @@ func startTinyproxy(t *testing.T, from net.IP) string {
 }
 
 func TestALaptopMovesBetweenOfficeAndHomeWithNoHelp(t *testing.T) {
+	tier.Long(t)
 	v, home, proxysAddress := newVillage(t, 2), Home(t.TempDir()), net.IPv4(127, 0, 0, 2)
 	invite := must(pki.ParseInvite(v.invite("ann").Word))
 	proxy, gateway := newDoorway(t, startTinyproxy(t, proxysAddress)), newDoorway(t, invite.Gateways[0])

@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/agent/update"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 var fleetSize = flag.Int("agents", 3, "how many agents are updated")
@@ -119,6 +120,7 @@ func (v village) keepBusy(shards uint64) (finish func()) {
 }
 
 func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds two programs, which the race detector would not watch")
 	}

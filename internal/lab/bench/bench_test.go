@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/basin"
 )
 
@@ -23,6 +24,7 @@ func TestTheTwoRunsAreTheSameDay(t *testing.T) {
 }
 
 func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
+	tier.Long(t)
 	day := fleet.Field()
 	day.Fleet.Agents, day.Fleet.Offices.Count, day.Shards, day.SpeedUp, day.Jobs = 30, 5, 500, 1000, 2
 	scenario := Day(day)
@@ -46,6 +48,7 @@ func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
 
 // This keeps the script in step with the commands and the API: any call that fails ends the study.
 func TestEveryCallOfTheScriptSucceeds(t *testing.T) {
+	tier.Long(t)
 	scenario := Calls()
 	scenario.Fleet.Agents, scenario.Fleet.ShardTime.Duration, scenario.Job.Shards = 8, 20*time.Millisecond, 200
 	_, times, err := scenario.timeCalls(t.Context(), programs(t))
@@ -55,6 +58,7 @@ func TestEveryCallOfTheScriptSucceeds(t *testing.T) {
 }
 
 func TestRestartedGatewaysGetTheirAgentsBack(t *testing.T) {
+	tier.Long(t)
 	scenario := Reconnect()
 	scenario.Fleet.Agents, scenario.Fleet.ShardTime.Duration, scenario.Job.Shards = 30, 20*time.Millisecond, 500
 	result, err := scenario.Run(t.Context(), programs(t))
@@ -71,6 +75,7 @@ func programs(t *testing.T) Setup {
 }
 
 func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
+	tier.Long(t)
 	town := basin.Small()
 	town.Everything, town.Side, town.Valley, town.Buildings, town.Years = false, 40, 400, 100, 20
 	result, err := Basin{Town: town, Fleet: fleet.Profile{Agents: 4, Seed: 1}, Percent: 10}.Run(t.Context(), programs(t))
@@ -83,6 +88,7 @@ func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
 }
 
 func TestShortSoakEndsAndReadsThePool(t *testing.T) {
+	tier.Long(t)
 	soak := NewSoak()
 	soak.Analysts, soak.For, soak.LargeShards, soak.Keep, soak.Fleet.Agents = 3, time.Second, 200, 1, 6
 	readings, err := soak.Run(t.Context(), programs(t))

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -42,6 +43,7 @@ func recorded(t *testing.T, run func(*history.Recorder) error) history.Figures {
 }
 
 func TestAPoolKeepsItsPromisesUnderFaults(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it takes most of a minute")
 	}
@@ -59,6 +61,7 @@ func TestAPoolKeepsItsPromisesUnderFaults(t *testing.T) {
 }
 
 func TestRecordingAPoolThatRunsElsewhere(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	pool := pooltest.Start(t, launch.Options{Coordinators: 1})
 	options := Options{Seed: 2, Duration: time.Second, Analysts: 2, Fleet: Volunteers(testAgents, 2), Log: t.Output(), Tidelab: pooltest.Program(t, "tidelab")}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -85,6 +86,7 @@ func forgeries() map[string]forgery {
 }
 
 func TestAForgingGatewayChangesNoResultAndFramesNoAgent(t *testing.T) {
+	tier.Long(t)
 	path := writeJob(t, kernels.Job{Shards: 200, Sums: kernels.SmallValue})
 	want := hashFrom(t, "run", path)
 	for name, forgery := range forgeries() {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -171,6 +172,7 @@ func vices(stolen <-chan *wire.Lease) map[string]vice {
 }
 
 func TestMisbehavingAgentsChangeNothingAndStopNothing(t *testing.T) {
+	tier.Long(t)
 	const honestAgents = 16
 	s, stolen := newSite(t, 0), make(chan *wire.Lease)
 	s.startFleet(t, fleet.Config{

@@ -23,6 +23,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -120,6 +121,7 @@ func crowd() int {
 }
 
 func TestOneHashFromRunReplayAndPoolsOfAnySize(t *testing.T) {
+	tier.Long(t)
 	path := writeJob(t, kernels.Job{Shards: 3001, Sums: 20, Top: true, Input: []byte("terrain")})
 	want := hashFrom(t, "run", path)
 	for name, test := range map[string]struct {
@@ -158,6 +160,7 @@ func TestOneHashFromRunReplayAndPoolsOfAnySize(t *testing.T) {
 }
 
 func TestJobWaitsForAThirdOwnerAndSaysSo(t *testing.T) {
+	tier.Long(t)
 	s, path := newSite(t, 0), writeJob(t, kernels.Job{Shards: 50})
 	id := s.submit(t, path)
 	for agents := range int64(2) {
@@ -175,6 +178,7 @@ func TestJobWaitsForAThirdOwnerAndSaysSo(t *testing.T) {
 }
 
 func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
+	tier.Long(t)
 	s, agents := newSite(t, 0), crowd()
 	f := s.startFleet(t, fleet.Config{Profile: fleet.Profile{
 		Agents: agents, Seed: 1, ShardTime: millis(50), SpeedSigma: 0.5, CostSigma: 0.5,

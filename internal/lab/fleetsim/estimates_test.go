@@ -7,10 +7,12 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // Like machines run a long job with three votes on each block, and misreport their times.
 func TestNoClaimedTimesDriveTheSpeedsAway(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, claim := range map[string]func(random *rand.Rand, seat int, seconds float64) float64{
 		"some are far too short": func(random *rand.Rand, _ int, seconds float64) float64 {

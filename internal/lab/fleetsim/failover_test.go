@@ -9,10 +9,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // What a leader last found of a job's throughput stays once the last shard is cut, so its first finding must be right.
 func TestAFailOverJustBeforeTheLastShardIsCutCostsLittle(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards = 10_000
 	stretch := func(failAt uint64) float64 {

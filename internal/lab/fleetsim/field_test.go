@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // warmPool returns some honest and trusted agents of a run's fleet.
@@ -30,6 +31,7 @@ func finish(t *testing.T, s *Sim, j *Job) *Job {
 }
 
 func TestPausesLoseNoWork(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range int64(3) {
 		s := warmPool(fleet.InOffices(), 200, seed, func(p *fleet.Profile) {
@@ -42,6 +44,7 @@ func TestPausesLoseNoWork(t *testing.T) {
 }
 
 func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var stretches []float64
 	for _, seed := range []int64{0, 1, 5, 18, 26} { // the first shards once stood still on these
@@ -80,6 +83,7 @@ func checkRisingCosts(t *testing.T, seed int64, classes int, anyPairs bool) (str
 }
 
 func TestAFifthOfAJobCanBeLookedAtByHalfOfItsWait(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var shares []float64
 	for seed := range int64(3) {
@@ -106,6 +110,7 @@ func TestThreeUnequalOwnersAreNearTheirFloor(t *testing.T) {
 }
 
 func TestDownloadsTakeTurnsAndLeaveRoomForTheCaches(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	terrain := fleet.Terrain()
 	s := warmPool(terrain, 1000, 1, func(p *fleet.Profile) { p.Offices.Count, p.Links.GatewaysMbit = 4, 500 })
@@ -116,6 +121,7 @@ func TestDownloadsTakeTurnsAndLeaveRoomForTheCaches(t *testing.T) {
 }
 
 func TestManyJobsWithLargeInputsShareTheMachinesOut(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const agents, jobs = 1500, 12
 	terrain := fleet.Terrain()
@@ -128,6 +134,7 @@ func TestManyJobsWithLargeInputsShareTheMachinesOut(t *testing.T) {
 
 // A few machines that are a thousand times as fast give most of the answers. They must not drag the others' speeds away.
 func TestAFewVeryFastMachinesLeaveForecastsSound(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range int64(4) {
 		run := small(60)

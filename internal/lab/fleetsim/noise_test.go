@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // noisyJob runs a new pool's first job, until it is sealed, fails or seems stuck. It returns why it failed.
@@ -28,6 +29,7 @@ func noisyJob(agents int, shards uint64, noise float64, seed int64) (j *Job, fai
 }
 
 func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for agents, seeds := range map[int][]int64{3: {0, 1, 4, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
 		for _, seed := range seeds {
@@ -49,6 +51,7 @@ func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
 
 // Three machines that are wrong on one run in five never leave a job waiting, or seal it wrong.
 func TestThreeMachinesThatOftenSlipEndAJobOrFailIt(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for seed := range int64(10) {
 		if j, failure := noisyJob(3, 600, 0.2, seed); j.Wrong || !j.Done() && !strings.Contains(failure, "wrong answers") {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // stretchBesideALaptop is that of a job on some machines of one class with many slots, and a last one with a single slot.
@@ -39,6 +40,7 @@ func TestOneLaptopDoesNotSetThePace(t *testing.T) {
 
 // Plotters with a tenth of the machines are too many for any quorum of strangers.
 func TestPlottersWhoShareAnInvitationWinNothing(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Plotter, 0.1)
 	trial.Shards, trial.Tactics = 600, Repertoire()[1]

@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) {
@@ -89,6 +90,7 @@ func FuzzSmallHonestPool(f *testing.F) {
 }
 
 func TestStretchOfASmallFleet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for classes, limits := range map[int][]float64{8: {2.4, 2.2, 1.3}, 1: {2.4 + thirdRun, 2.2 + thirdRun, 1.3}} {
 		race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
@@ -116,6 +118,7 @@ func TestACancelledSimulationStops(t *testing.T) {
 
 // On a busy pool the only idle agents are those that have gone, and a gateway takes half a minute to find that out.
 func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	run := small(80)
 	run.Fleet.LeavePerHour, run.Fleet.Liars = 15, nil
@@ -138,6 +141,7 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 
 // The limit is for two votes on a block. One class takes a third, and so may a job in which a liar is caught.
 func TestUpsetsCostLittle(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const limit, seeds = 2.6, 7
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
@@ -176,6 +180,7 @@ func upsetLap(t *testing.T, upset Upset, classes int, anyPairs bool, seed int64,
 }
 
 func TestAnalystsGetEqualShares(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// Shares are of accepted work. They take equal time only if no job is so small, and no agent so wrong, that it takes more votes.
 	equalVotes := small(400)

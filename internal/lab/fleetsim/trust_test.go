@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -28,6 +29,7 @@ func riskOf(t *testing.T, trial Trial, jobs int) Risk {
 }
 
 func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const jobs, share = 8, 0.03
 	for kind, rival := range map[fleet.Kind]Rival{fleet.Always: Fixed2, Sleeper: Adaptive, fleet.Flaky: Adaptive, fleet.SameBug: Adaptive} {
@@ -42,6 +44,7 @@ func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
 
 // Two faulty machines cannot fill a quorum of three, so here every wrong job would be the work of a pair.
 func TestTwoMachinesOfOneClassWithOneBugSealNothingWrong(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	trial := trialOf(Standard, fleet.SameBug, 2.0/12)
 	trial.Agents, trial.Shards, trial.Day.Fleet.LeavePerHour = 12, 510, 0
@@ -62,11 +65,13 @@ func riskBound(trial Trial) float64 {
 }
 
 func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	checkPlottersWins(t, 8)
 }
 
 func TestPlottersWinNoPairsOnOneClass(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	if all := checkPlottersWins(t, 1); all.WrongByTwo > 0 || all.ExpectedByTwo > 0 {
 		t.Errorf("%+v", all)
@@ -96,6 +101,7 @@ func checkPlottersWins(t *testing.T, classes int) (all Risk) {
 
 // Among offices of two classes, one look is worth more to plotters than a job's whole allowance.
 func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const jobs = 24
 	trial := trialOf(Standard, fleet.Plotter, 0.02)
@@ -110,6 +116,7 @@ func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
 // Each block that a plotter alone confirms is a gamble that would have won. So one job shows the odds as
 // well as hundreds of attacks do. The plotters are what a dispatcher likes best at the end of a job.
 func TestPlottersConfirmNoMoreThanTheirShareOfLooks(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	t.Run("eight classes", func(t *testing.T) { checkPlottersLooks(t, 8, false) })
 	t.Run("one class, in a job that began before version 4", func(t *testing.T) { checkPlottersLooks(t, 1, true) })
@@ -143,6 +150,7 @@ func checkPlottersLooks(t *testing.T, classes int, anyPairs bool) {
 }
 
 func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Plotter, 0.4)
 	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 50, 600, 8
@@ -174,6 +182,7 @@ func TestVouchedMachinesClearTheHonestWhenMostLie(t *testing.T) {
 }
 
 func TestAClassThatSharesABugSealsNothingWrong(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const jobs = 40
 	trial := trialOf(Policy(Fixed2), ClassBug, 0.4)
@@ -188,6 +197,7 @@ func TestAClassThatSharesABugSealsNothingWrong(t *testing.T) {
 }
 
 func TestSmallPoolsWithLiarsEndRightly(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	if risk := riskOf(t, trialOf(Standard, SmallPool, 0), 500); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.Caught == 0 {
 		t.Errorf("%+v", risk)
@@ -195,6 +205,7 @@ func TestSmallPoolsWithLiarsEndRightly(t *testing.T) {
 }
 
 func TestJobsEndThoughEveryMachineIsWrongNowAndThen(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// The tiny pool's first job pays for the records that are voided before the noise is noticed.
 	for _, c := range []struct {

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // Larger blocks cost stretch, so a leader that keeps up must not cut them.
 func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	// At 33 µs, the last votes of some seeds take four fifths of the leader's time, which is no longer keeping up.
 	for seed, perVote := range map[int64]time.Duration{1: 33, 7: 30, 8: 30} {
@@ -23,6 +25,7 @@ func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
 // The fleet is a fortieth of field's, so its leader stands for one that takes 60 µs over a vote.
 // Even with no straggler checks, that could count only four fifths of the votes on single shards.
 func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const shards = 50_000
 	for _, seed := range []int64{1, 7, 8, 9} {
@@ -36,6 +39,7 @@ func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {
 
 // The fleet is a tenth of brisk's, and so is its leader.
 func TestShortShardsTakeFewVotesFromTheStart(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const scale, shards = 10, 200_000
 	day := fleet.Brisk()

@@ -44,7 +44,7 @@ type Tests struct{ dir string }
 func (b Bugs) BuildTests(t testing.TB, dir string, folders ...string) Tests {
 	t.Helper()
 	tests := Tests{t.TempDir()}
-	arguments := []string{"test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", b.Overlay(t, dir), "-o", tests.dir + string(filepath.Separator)}
+	arguments := []string{"test", "-c", "-tags=long", "-vet=off", "-ldflags=-s -w", "-overlay", b.Overlay(t, dir), "-o", tests.dir + string(filepath.Separator)}
 	if output, err := exec.CommandContext(t.Context(), "go", append(arguments, folders...)...).CombinedOutput(); err != nil {
 		t.Fatalf("building with the bugs: %v\n%s", err, output)
 	}

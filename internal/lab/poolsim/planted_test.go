@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A plantedBug changes a line or two of the product, in a build that only this test makes.
@@ -69,6 +70,7 @@ var plantedBugs = []plantedBug{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product again")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMain(m *testing.M) {
@@ -49,6 +50,7 @@ func TestPoolKeepsItsPromises(t *testing.T) { sweep(t, Options{}) }
 func TestLogKeepsItsPromises(t *testing.T) { sweep(t, Options{LogOnly: true}) }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	tier.Long(t)
 	for seed := range uint64(10) {
 		var first, second bytes.Buffer
 		a, b, untraced := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
@@ -60,6 +62,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 // With a round trip of 50 ms, a calm pool keeps its leader, and one that loses it soon writes again.
 func TestFailOverAcrossACountry(t *testing.T) {
+	tier.Long(t)
 	for _, powerLoss := range []bool{false, true} {
 		var pauses []time.Duration
 		for seed := range uint64(100) {
@@ -93,6 +96,7 @@ func TestFailOverAcrossACountry(t *testing.T) {
 
 // A leader whose messages come about as late as the others give up on it once split them over two terms.
 func TestFailOverFromALaggingLeader(t *testing.T) {
+	tier.Long(t)
 	for _, lag := range []time.Duration{550 * time.Millisecond, 700 * time.Millisecond} {
 		var pauses []time.Duration
 		for seed := range uint64(100) {

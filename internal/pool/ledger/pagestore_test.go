@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -20,6 +21,7 @@ func (m *meter) Set(key, value []byte) {
 }
 
 func TestAPageIsWrittenInProportionToItsChanges(t *testing.T) {
+	tier.Long(t)
 	const shards = 512
 	c, store := &clerk{}, &meter{Store: memstore.Store{}}
 	p := &page{job: &Job{record: &schema.Job{}}, span: reduce.Block{Level: 9}}

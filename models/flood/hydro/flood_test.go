@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/oracle"
 )
@@ -53,6 +54,7 @@ func farthestApart(cells int, a, b func(cell int) float64) (metres float64) {
 }
 
 func TestValleysSettleAsInTheOracleAtAThirdOfTheStep(t *testing.T) {
+	tier.Long(t)
 	for seed := range uint64(*valleys) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
@@ -191,6 +193,7 @@ func TestTideIsReadAtItsHighestAndKeptOutByADike(t *testing.T) {
 
 // A storm is read at its highest, so a moment's overshoot on a steep face would stay in the answer.
 func TestStormsPeakAlikeAtAQuarterOfTheStep(t *testing.T) {
+	tier.Long(t)
 	seeds := []uint64{57, 101} // a pool on the edge of stability, and an inflow that starts fast on small, dry cells
 	for seed := range uint64(*valleys) {
 		seeds = append(seeds, seed)

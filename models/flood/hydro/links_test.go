@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -75,6 +76,7 @@ func TestLeveeHoldsBelowItsStrength(t *testing.T) {
 }
 
 func TestCulvertPassesTheStandardFormulasFlow(t *testing.T) {
+	tier.Long(t)
 	pipe := hydro.Culvert{Height: 1.2, Barrels: 1, Length: 20, Manning: 0.013}
 	box, long := pipe, pipe
 	box.Width, box.Barrels, box.ToInvert, pipe.ToInvert, long.Length, long.Manning = 2, 2, -0.5, -0.5, 100, 0.024

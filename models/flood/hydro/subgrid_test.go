@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
@@ -174,6 +175,7 @@ func apartAtAThirdOfTheStep(river hydro.River, parts int, flow float64) (metres 
 }
 
 func TestValleysAndStormsAreStableInAnySubgrid(t *testing.T) {
+	tier.Long(t)
 	for seed := range uint64(*valleys) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()

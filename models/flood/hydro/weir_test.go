@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -87,6 +88,7 @@ func TestALeveeThatSlantsPassesAWeirsFlowWhateverItsSides(t *testing.T) {
 // All the water must cross the shortest line that runs from wall to wall on the crest. On a wide, slanting crest that goes
 // from one edge to the other, and is shorter than either. Less than critical flow crosses it, so it is the weir's length.
 func TestAWideSlantingLeveePassesAWeirsFlowOverItsShortestLine(t *testing.T) {
+	tier.Long(t)
 	for _, l := range []levee{{rows: 40, angle: math.Pi / 3, top: 10}, {rows: 20, angle: math.Pi / 3, top: 10}, {rows: 24, angle: math.Pi / 4, top: 8}} {
 		t.Run(fmt.Sprint(l), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -101,6 +102,7 @@ func TestDamageFromTheLevelsOfHECRAS(t *testing.T) {
 }
 
 func TestRiverLevelsAreNearThoseOfHECRAS(t *testing.T) {
+	tier.Long(t)
 	for _, flow := range []float64{5000, 10000, 15000} {
 		t.Run(fmt.Sprint(flow), func(t *testing.T) {
 			t.Parallel()
@@ -127,6 +129,7 @@ var all = flag.Bool("all", false, "compare the solvers on the study's whole ladd
 
 // The kernel's solver must agree with the plain one in float64, and with itself at half the step.
 func TestFloodsAreThoseOfTheOracleAndOfHalfTheStep(t *testing.T) {
+	tier.Long(t)
 	whole, s := central(t)
 	flows := []float64{8000 * cfs, 19000 * cfs}
 	if *all {

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // onTheHost is the packages whose results reach a study's contracts or figures without passing through the sandbox.
@@ -20,6 +22,7 @@ var (
 )
 
 func TestNothingOnTheHostDependsOnTheProcessor(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it compiles for arm64")
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -72,6 +73,7 @@ func TestEveryEarlierMethodIsFrozen(t *testing.T) {
 }
 
 func TestFrozenExportsVerify(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	if *freeze {
 		freezeExports(t)
@@ -89,6 +91,7 @@ func TestFrozenExportsVerify(t *testing.T) {
 
 // Release 0.3.0 itself made this on a pool. Its buildings are a GeoPackage, and its duration cuts off its hydrograph.
 func TestAnExportOfAStudyThatIsNowRefusedVerifies(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	export := unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip")
 	if results, err := verify(t, export, true); err != nil || results.Scenarios[0].AverageAnnualLoss == 0 {
@@ -130,6 +133,7 @@ func exportAgain(t *testing.T, w io.Writer, site brook.Site, parts exporttest.En
 }
 
 func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for method, export := range map[int][]byte{
 		1: unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip"),
@@ -154,6 +158,7 @@ func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 }
 
 func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	parts := exporttest.Unpack(t, frozenExports(t, 1).Get("coast.zip"))
 	for link, changed := range map[string]exporttest.Entries{
@@ -173,6 +178,7 @@ func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
 }
 
 func TestAnExportWhoseRawFilesChangedPlacesIsRefused(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const a, b = "files/10.tif", "files/100.tif"
 	for method := 1; method <= releasedMethods(); method++ {
@@ -190,7 +196,7 @@ func TestFrozenExportsVerifyOnArm64(t *testing.T) {
 		t.Skip("it needs -arm64 and qemu-user-static")
 	}
 	// The sandbox's own tests compare shards on arm64. These are all the other links.
-	test := exec.Command("go", "test", "-count=1", "-timeout=30m", "-v", "-exec", qemu, "-run", "^TestFrozenExportsVerify$")
+	test := exec.Command("go", "test", "-tags=long", "-count=1", "-timeout=30m", "-v", "-exec", qemu, "-run", "^TestFrozenExportsVerify$")
 	test.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0", "SKIP_SHARDS=1")
 	if said, err := test.CombinedOutput(); err != nil || !bytes.Contains(said, []byte("--- PASS")) {
 		t.Errorf("%v: %s", err, said)
@@ -250,6 +256,7 @@ func samples(t *testing.T) []sample {
 }
 
 func TestEachKindOfStudyExportsAndVerifiesByTheNewestMethod(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, sample := range samples(t) {
 		file, err := seal(t, sample.site, sample.years).export()

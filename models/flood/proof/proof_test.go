@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
@@ -153,6 +154,7 @@ func smallStudy() brook.Site {
 }
 
 func TestEveryChangeNamesItsLink(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := seal(t, smallStudy(), 1000)
 	file, err := s.export()
@@ -224,6 +226,7 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 }
 
 func TestOutputsThatAPoolForgedFailOnlyTheirReplay(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	file, err := (&notary{t: t, liesAbout: "baseline-years"}).seal(brook.Mapped("depth"), 0).export()
 	if err != nil {
@@ -235,6 +238,7 @@ func TestOutputsThatAPoolForgedFailOnlyTheirReplay(t *testing.T) {
 }
 
 func TestAStudyThatChangedSinceItsRunIsNotExported(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := seal(t, smallStudy(), 100)
 	path := filepath.Join(filepath.Dir(s.path), "buildings.csv")
@@ -259,6 +263,7 @@ func TestFilesFromOutsideTheFolderStayInsideTheArchive(t *testing.T) {
 }
 
 func TestTheFitOfASubgridIsChecked(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := brook.Fine(11).Replace("study.toml", "duration_hours = 3", "duration_hours = 2\nsubgrid = 3").Replace("study.toml", "log_skew = -0.3", "log_skew = -0.3\nsizes = 6")
 	file, err := seal(t, site, 0).export()
@@ -271,6 +276,7 @@ func TestTheFitOfASubgridIsChecked(t *testing.T) {
 }
 
 func TestAStudyAcrossNewKeysVerifiesIfEachIsVouchedFor(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s, newKey := seal(t, smallStudy(), 100), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
 	var file bytes.Buffer

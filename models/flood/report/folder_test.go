@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestAResultsFolderHoldsOneRunAndTheAnalystsOwnFiles(t *testing.T) {
+	tier.Long(t)
 	dir := t.TempDir()
 	runInto := func(site brook.Site) []string {
 		s, err := study.Load(site.Write(t), nil)
@@ -48,6 +50,7 @@ func TestAResultsFolderHoldsOneRunAndTheAnalystsOwnFiles(t *testing.T) {
 }
 
 func TestResultsReplaceNoneOfTheStudysOwnFiles(t *testing.T) {
+	tier.Long(t)
 	for _, name := range []string{"scenarios/baseline/buildings.csv", "scenarios/before/buildings.csv"} {
 		path := brook.Mapped("depth").Replace("study.toml", "buildings.csv", name).Write(t)
 		dir := filepath.Dir(path)

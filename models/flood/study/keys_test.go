@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -199,6 +200,7 @@ func computes(s *Study) string {
 }
 
 func TestNoKeyIsAcceptedAndThenIgnored(t *testing.T) {
+	tier.Long(t)
 	for name, site := range map[string]brook.Site{
 		"river": brook.New(), "storm": brook.Flashy(), "coast": brook.Coast(), "depths": brook.Mapped("depth"), "levels": brook.Mapped("level"),
 	} {

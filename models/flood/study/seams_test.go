@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 )
 
@@ -40,6 +41,7 @@ func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
 }
 
 func TestSoundLowlandOnSmallerCellsHasNoSeam(t *testing.T) {
+	tier.Long(t)
 	const side = 240
 	for seed := range uint64(60) {
 		random, coarse := rand.New(rand.NewPCG(seed, 1)), 2+int(seed%5)

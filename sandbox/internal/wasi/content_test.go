@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestContentActsAsOneSlice(t *testing.T) {
+	tier.Long(t)
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	nearABlock := func() uint64 {

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 var update = flag.Bool("update", false, "rebuild the programs")
@@ -54,6 +56,7 @@ func must[T any](value T, err error) T {
 }
 
 func TestProgramsMatchTheirSources(t *testing.T) {
+	tier.Long(t)
 	for _, m := range Methods {
 		fresh := buildProgram(t, m)
 		if *update {
