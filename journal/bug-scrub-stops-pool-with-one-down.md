@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestACoordinatorIsNotSparedWhileAnotherIsDown` failed without the fix.
+**Test.** A test of that count failed without the fix. Now [a damaged coordinator keeps its vote](damage-keeps-its-vote.md), and `TestAMemberWithABrokenStoreVotesButServesNobody` covers this case.

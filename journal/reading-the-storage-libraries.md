@@ -9,7 +9,7 @@ The simulator could find none of these faults, since its store and disk do what 
 | Pebble reports damage | It panics if a blob file is missing or has a bad footer, and on any error half-way through rewriting one | The process ended, and would again after each start | the same, and `TestRewriteReportsADamagedBlobFile` |
 | A sync at the start makes a readable batch durable | After a failed sync, Linux marks the pages clean | The member could acknowledge entries that were not on its disk | `TestBatchThatOutlivesAFailedSyncIsMadeDurable` |
 | `EIO` means damage | A failed sync gives it too, with no file's name | The member gave up a sound store, or stopped without naming the file | `TestFailedSyncStopsAndNamesTheFile` |
-| A damaged log reads as wrong bytes | A bad sector gives `EIO` | The member stopped, though peers could mend it | `TestUnreadableSectorIsDamage` |
+| A damaged log reads as wrong bytes | A bad sector gives `EIO` | The member stopped, though peers could mend it | `TestASectorThatCannotBeReadIsAHole` |
 | Syncing the data folder's parent is enough | That may be new too, and a path that ends in a slash is its own parent | A power cut could take a new folder whole | `TestNewFolderSurvivesAPowerCut` |
 | The block cache has 32 MiB | Pebble takes its memory tables out of that | Under load there was no cache | `TestCacheHasRoomBesideFullMemoryTables` |
 | The store is private | Pebble makes its folder open to all | In a data folder that an operator had made, other users could read the pool's secret | `TestStoreIsPrivate` |

@@ -1,0 +1,39 @@
+# Judging a leader by its work
+
+**The problem.** Raft keeps a leader for as long as its heartbeats arrive. Each way for such a leader to be useless had got a rule of its own: no gateway linked, entries lost, a bucket out of reach, a bucket that denies writes. Testers kept finding the next:
+
+- A leader of five was cut off from two, beside one full disk. It heard a majority, and could store on none.
+- A proxy answered 404 in the bucket's place. That was neither a denial nor a failed probe.
+- Its host [lost large packets, or let in no new connection](bug-quiet-leader-loses-large-packets.md), while no job ran.
+
+**The rule** (`replica/duty.go`). A leader whose work keeps failing gives way, if another says that it is fit. The work is requests, objects and the log. The cause of a failure does not matter, except that full disks are nobody's fault.
+
+The hard part is that a successor may fail in the same way.
+
+| Option | Why not, or why |
+|---|---|
+| Give way whenever work fails | With full disks no election can be won, and `doctor` loses the leader that it needs. |
+| Have all coordinators try each kind of work all the time | That is a probe for each symptom again. The old probe of the bucket passed where real writes failed. |
+| **Followers say what they know against themselves, and a failure counts as such knowledge for a while** | Chosen. A follower knows whether it has a gateway and the bucket, and whether it hears a majority that can store. Any other fault of the whole pool passes the lead round once, and again after a time that doubles. |
+
+**Requests** fail where the leader cannot see them. Gateways could report their failures, but one gateway with a bad network would then unseat leader after leader, and the report would need the link. So the gateway tries a new connection with 12 KiB each way, twice. If that fails, and works to another coordinator, it ends its link. A new link needs the same, so it stays down. The leader's rule then sees that no gateway reaches it. That needs no new message, and a busy leader has 16 s to pass.
+
+A first design counted any two failed puts. But puts that share a slow link all time out together, and only then get more time. So a put must fail that began after the first had failed.
+
+## What was measured
+
+The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 11 s.
+
+| Fault on the leader's host | Before | After |
+|---|---|---|
+| Large packets lost, no job running | never | 23 s |
+| The same, only toward the gateway | not run | 18 s |
+| The same, only toward the other coordinators | not run | 20 s |
+| No new connection let in | never | 17 s |
+| The same, with a job running | never | 13 s |
+
+The older symptoms take as long as they did: 13 s for a leader that is cut off from the gateways, and 10 s for one whose entries are lost.
+
+**Cost.** A gateway makes at most one extra connection in 5 s, and only while requests fail or tunnels end. A bucket that answers reads and fails all writes now moves the lead, which it did not before.
+
+**What stays apart.** A slow disk and a lagging link fail nothing, so they are still judged by comparing the leader with its followers. A leader at which some puts still succeed stays, however many fail. So does one that some gateway reaches.
