@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -79,7 +80,11 @@ func newSimTrustCommand() *cobra.Command {
 	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
 	flags.Float64Var(&trial.Noise, "noise", 0, "the share of their shards that all other machines get wrong")
 	flags.BoolVar(&trial.NoiseIsNew, "new-noise", false, "start before the pool has noticed that noise")
-	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug spoils")
+	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug or a miscompile spoils")
+	flags.StringVar((*string)(&trial.Engine), "engine", "", "the engine that miscompiles (default wasmtime), or that blamers blame (default wazero)")
+	flags.Float64Var(&trial.WithoutCgo, "without-cgo", 0, "the share of the agents that have only wazero and its interpreter")
+	flags.Float64Var(&trial.Older, "older", 0, "the share of the agents that can be assigned no engine")
+	flags.BoolVar(&trial.LiarsWithoutCgo, "liars-without-cgo", false, "have the liars claim that wazero is their own engine")
 	flags.Float64SliceVar(&trial.Classes, "classes", nil, "the sizes of the classes of machine, such as 95,5")
 	flags.Float64SliceVar(&trial.Makers, "makers", nil, "the shares of the makers of processors, such as 65,35")
 	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")
@@ -98,6 +103,9 @@ func printRisk(w io.Writer, r fleetsim.Risk) {
 	}
 	if r.Slandered > 0 {
 		fmt.Fprintf(w, "; %d right seals were disputed", r.Slandered)
+	}
+	for _, engine := range slices.Sorted(maps.Keys(r.Blamed)) {
+		fmt.Fprintf(w, "; %d jobs found %s faulty", r.Blamed[engine], engine)
 	}
 	if r.Lied > 0 {
 		fmt.Fprintf(w, "; %d of %d liars were caught, and %d honest agents were marked", r.Caught, r.Lied, r.Framed)

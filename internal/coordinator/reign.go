@@ -128,7 +128,7 @@ type outbox struct{ *reign }
 func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
 	o.Keep(lease.Job)
 	frame := o.sessionOf(worker).frame()
-	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
+	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent, Engine: wire.Engine(lease.Engine)})
 }
 
 // Keep tells the gateways of a job. They end one that they are not told of, and its agents drop their leases without a word.
@@ -167,7 +167,7 @@ func wireBlock(job uint64, span reduce.Block) *wire.Block {
 // poolLease returns a lease whose level, if it was too large for a byte, is one that no ticket is good for.
 func poolLease(lease *wire.Lease) dispatch.Lease {
 	block := lease.GetBlock()
-	return dispatch.Lease{Job: block.GetJob(), Span: poolSpan(block), Ticket: lease.GetTicket(), Urgent: lease.GetUrgent()}
+	return dispatch.Lease{Job: block.GetJob(), Span: poolSpan(block), Ticket: lease.GetTicket(), Urgent: lease.GetUrgent(), Engine: poolEngine(lease.GetEngine())}
 }
 
 func poolSpan(block *wire.Block) reduce.Block {

@@ -64,7 +64,7 @@ func (m *match) takeOver(withCrew bool) {
 func (m *match) recount() { m.block.Recount(m.ledger.Job(m.job).Block(reduce.Block{}), nil) }
 
 func (m *match) proofOf(worker ledger.WorkerID, ticket []byte) trust.Proof {
-	proof, valid := m.referee.Check(m.machines[worker-1], m.job, reduce.Block{}, ticket)
+	proof, valid := m.referee.Check(m.machines[worker-1], m.job, reduce.Block{}, 0, ticket)
 	if !valid {
 		m.t.Fatal("the ticket is refused")
 	}

@@ -51,7 +51,7 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 	if c.in.liar != nil {
 		c.in.liar.noteSent(frame)
 	}
-	if frame.Hello != nil && (c.in.fleet.config.Profile.Classes() > 0 || c.in.seat.Platform > 0) {
+	if frame.Hello != nil && (c.in.fleet.config.Profile.Classes() > 0 || c.in.seat.Platform > 0 || c.in.seat.Build == WithoutCgo) {
 		frame.Hello.Platform = c.in.seat.PlatformName()
 	}
 	if frame.Hello != nil {

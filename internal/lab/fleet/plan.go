@@ -27,6 +27,7 @@ const (
 	forFlakes
 	forOffices
 	forRhythm
+	forBuilds
 )
 
 func (p Profile) random(use purpose, number uint64) *rand.Rand {
@@ -109,6 +110,7 @@ type Seat struct {
 	Platform int
 	// Maker is that of its processor, from 1, if a simulator has given it one.
 	Maker  int
+	Build  Build
 	Liars  *Liars  // nil for an honest seat
 	Exodus *Exodus // nil if it stays
 }
@@ -122,7 +124,9 @@ func (s Seat) Kind() Kind {
 }
 
 // PlatformName returns the platform that the seat's agent reports.
-func (s Seat) PlatformName() string { return fmt.Sprint("stand-in/", s.Platform) }
+func (s Seat) PlatformName() string {
+	return fmt.Sprint("stand-in/", s.Platform, "/", s.Build.Engine().Version())
+}
 
 // Seats returns all of the fleet's seats.
 func (p Profile) Seats() []Seat {
@@ -160,6 +164,13 @@ func (p Profile) Seats() []Seat {
 		for _, number := range deal(p.headCount(inOrder[i].Share)) {
 			seats[number].Exodus = &inOrder[i]
 		}
+	}
+	deal = dealer(forBuilds)
+	for _, number := range deal(p.headCount(p.WithoutCgo)) {
+		seats[number].Build = WithoutCgo
+	}
+	for _, number := range deal(p.headCount(p.Older)) {
+		seats[number].Build = Older
 	}
 	deal = dealer(forOffices)
 	for i, size := range p.Offices.sizes(p.Agents) {

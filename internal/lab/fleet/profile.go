@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 const (
@@ -62,6 +63,9 @@ type Profile struct {
 	Platforms int `toml:"platforms,omitempty"`
 	// PlatformShares, if set in its place, are the sizes of the classes, in any unit.
 	PlatformShares []float64 `toml:"platform_shares,omitempty"`
+	// These shares of the agents are built [WithoutCgo], and are [Older].
+	WithoutCgo float64 `toml:"without_cgo,omitempty"`
+	Older      float64 `toml:"older,omitempty"`
 
 	Offices Offices  `toml:"offices,omitempty"`
 	Links   Links    `toml:"links,omitempty"`
@@ -92,6 +96,8 @@ type Liars struct {
 	// Rate is the share of shards that [Flaky] and [SameBug] get wrong.
 	Rate  float64  `toml:"rate"`
 	After Duration `toml:"after"`
+	// Engine, if set, is the only one that they are wrong on. With [SameBug] that is a miscompile, and with [Always] a liar who blames its engine.
+	Engine sandbox.Engine `toml:"engine,omitempty"`
 	// OnePlatform makes these liars exactly the machines of one more class of platform.
 	OnePlatform bool `toml:"one_platform,omitempty"`
 }
@@ -166,6 +172,8 @@ func (p Profile) Validate() error {
 		within("drift_sigma", p.DriftSigma, 0, maxSigma),
 		within("cost_rise", p.CostRise, 0, maxCostRise),
 		within("platforms", float64(p.Platforms), 0, maxAgents),
+		within("without_cgo", p.WithoutCgo, 0, 1),
+		within("older", p.Older, 0, 1),
 		p.Offices.validate(),
 		within("links.gateways_mbit", p.Links.GatewaysMbit, 0, maxMbit),
 		within("links.office_mbit", p.Links.OfficeMbit, 0, maxMbit),
@@ -195,6 +203,9 @@ func (p Profile) Validate() error {
 	for _, group := range p.Liars {
 		if !slices.Contains([]Kind{Always, Flaky, SameBug, Plotter}, group.Kind) {
 			errs = append(errs, fmt.Errorf("liars.kind is %.40q, but must be %s, %s, %s or %s", group.Kind, Always, Flaky, SameBug, Plotter))
+		}
+		if group.Engine != "" && !slices.Contains(WithCgo.Engines(), group.Engine) {
+			errs = append(errs, fmt.Errorf("liars.engine is %.40q, but must be one of %v", group.Engine, WithCgo.Engines()))
 		}
 		errs = append(errs, within("liars.share", group.Share, 0, 1), within("liars.rate", group.Rate, 0, 1))
 		liars += p.headCount(group.Share)

@@ -58,6 +58,7 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 		Gateways:   f.config.Invite.Gateways,
 		Dialer:     in,
 		Runner:     in,
+		Engines:    slices.DeleteFunc(s.Build.Engines(), func(e sandbox.Engine) bool { return !slices.Contains(f.kernels.Engines(), e) }),
 		Spool:      agent.SharedSpool(f.spoolDir(), name),
 		OnLink:     in.noteLink,
 	})
@@ -167,8 +168,11 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if err := working.sleepUntil(ctx, called.Add(sleepFirst(shard.Job.Contract, takes))); err != nil {
 		return sandbox.Result{}, err
 	}
+	if in.seat.Build == WithoutCgo {
+		shard.Engine = cmp.Or(shard.Engine, sandbox.Wazero)
+	}
 	result, err := in.fleet.kernels.Run(ctx, shard)
-	if err == nil && in.liar != nil && in.liar.rework(shard, result.Outputs) {
+	if err == nil && in.seat.LiesOn(shard.Engine) && in.liar.rework(shard, result.Outputs) {
 		takes = 0
 	}
 	if in.fleet.config.Profile.ShardTime.Duration > 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A cast is one job of a trial: who is in its pool, and who lies.
@@ -33,6 +34,7 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	}
 	c.submitAt = upFor * profile.ShardTime.Duration
 	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile, rate)}
+	profile.WithoutCgo, profile.Older = c.WithoutCgo, c.Older
 	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile)); err != nil {
 		return nil, err
 	}
@@ -47,7 +49,7 @@ func (t Trial) cast(seed int64) (*cast, error) {
 		}
 		return ""
 	}
-	for c.Kind == ClassBug && len(c.config.BadShards) < c.BadShards {
+	for c.spoilsShards() && len(c.config.BadShards) < c.BadShards {
 		c.config.BadShards = append(c.config.BadShards, c.random.Uint64N(c.Shards))
 	}
 	// Single shards give liars the most blocks to meet on.
@@ -55,12 +57,14 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	return c, nil
 }
 
+func (c *cast) spoilsShards() bool { return c.Kind == ClassBug || c.Kind == Miscompile }
+
 func (c *cast) validate(profile fleet.Profile) error {
 	switch {
 	case len(c.Claims) != 0 && len(c.Claims) != 2:
 		return errors.New("plotters claim two classes: the gamblers', and their backers'")
-	case c.Kind == ClassBug && c.BadShards < 1:
-		return errors.New("a class's bug must spoil at least one shard")
+	case c.spoilsShards() && c.BadShards < 1:
+		return errors.New("a shared bug must spoil at least one shard")
 	case (c.Kind == Office || c.Kind == Accomplice) && profile.Offices.Count == 0:
 		return fmt.Errorf("the fleet %q has no offices", c.Day.Name)
 	case c.EveryBlock && c.Vouched <= 0:
@@ -88,6 +92,10 @@ func (c *cast) liars(profile fleet.Profile, rate float64) fleet.Liars {
 		liars.Kind, liars.After.Duration = fleet.Always, never
 	case ClassBug:
 		liars.Kind = fleet.SameBug
+	case Miscompile:
+		liars.Kind, liars.Share, liars.Engine = fleet.SameBug, 1, cmp.Or(c.Engine, sandbox.Wasmtime)
+	case Blamer:
+		liars.Kind, liars.Engine = fleet.Always, cmp.Or(c.Engine, sandbox.Wazero)
 	case Office, Accomplice:
 		liars.Kind, liars.Share = fleet.Plotter, 1/float64(max(c.Agents, 1))
 	}
@@ -102,6 +110,9 @@ func usualSlots(profile fleet.Profile) int {
 }
 
 func (c *cast) reseat(seat *fleet.Seat) {
+	if seat.Liars != nil && c.LiarsWithoutCgo {
+		seat.Build = fleet.WithoutCgo
+	}
 	if len(c.Classes) > 0 {
 		seat.Platform = fleet.DrawShare(c.random, c.Classes)
 	}
@@ -147,7 +158,7 @@ func (c *cast) giveStanding(s *Sim) {
 	}
 	for _, seat := range s.seats {
 		switch id := seat.occupant.id; {
-		case seat.Liars == nil && c.random.Float64() < c.Vouched:
+		case (seat.Liars == nil || c.Kind == Miscompile) && c.random.Float64() < c.Vouched:
 			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(id), Vouched: true}}})
 		case seat.plots() && c.config.Warm:
 			s.Ledger().Prime(s.Ledger().Worker(id), longRecord, seat.Speed)

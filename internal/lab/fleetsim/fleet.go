@@ -19,7 +19,9 @@ type seat struct {
 func (s *seat) plots() bool { return s.Kind() == fleet.Plotter }
 
 // everRight is false for a machine that has no way to earn trust.
-func (s *seat) everRight() bool { return s.Kind() != fleet.Always || s.Liars.After.Duration > 0 }
+func (s *seat) everRight() bool {
+	return s.Kind() != fleet.Always || s.Liars.After.Duration > 0 || !s.LiesOn("")
+}
 
 func (s *Sim) seatFleet() {
 	profile := &s.config.Fleet

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -58,7 +59,7 @@ func (l *leader) takeFrame() (votes int) {
 func (l *leader) attach(m *machine, held []dispatch.Lease) {
 	hello := &wire.Hello{
 		Protocol: wire.Protocol, PublicKey: m.publicKey(), Capacity: m.capacity(),
-		Platform: m.PlatformName(), Cached: m.sim.config.Fleet.Links.HasCache(m.Seat),
+		Platform: m.PlatformName(), Cached: m.sim.config.Fleet.Links.HasCache(m.Seat), Engines: m.offeredEngines(),
 	}
 	if m.Maker != 0 {
 		hello.Maker = fmt.Sprint("maker ", m.Maker)
@@ -96,7 +97,7 @@ func (l *leader) answer(m *machine, lease dispatch.Lease, r *run) {
 }
 
 func wireLease(lease dispatch.Lease) *wire.Lease {
-	return &wire.Lease{Block: &wire.Block{Job: lease.Job, Start: lease.Span.Start, Level: uint32(lease.Span.Level)}, Ticket: lease.Ticket}
+	return &wire.Lease{Block: &wire.Block{Job: lease.Job, Start: lease.Span.Start, Level: uint32(lease.Span.Level)}, Ticket: lease.Ticket, Engine: wire.Engine(lease.Engine)}
 }
 
 func leaseOf(block *wire.Block) dispatch.Lease {
@@ -125,7 +126,7 @@ func (l *leader) flush() {
 		}
 		for _, granted := range frame.Leases {
 			lease := leaseOf(granted.Block)
-			lease.Ticket, lease.Urgent = granted.Ticket, granted.Urgent
+			lease.Ticket, lease.Urgent, lease.Engine = granted.Ticket, granted.Urgent, quorum.Engine(granted.Engine)
 			m.send(leaseMessage, lease, nil)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -34,6 +35,8 @@ type Job struct {
 	Submitted, Nearly, Ended time.Duration
 	// Runs counts the shard runs that were reported, and Computed also those of cancelled leases.
 	Runs, Computed uint64
+	// Assigned counts the shard runs that were begun on an assigned engine, by its number.
+	Assigned [quorum.Interpreter + 1]uint64
 	// Accepted shards have had a quorum.
 	Accepted uint64
 	// Wrong says that a wrong value is in the result.

@@ -116,6 +116,10 @@ func (m *machine) receive(msg message) {
 }
 
 func (m *machine) take(held *run, lease dispatch.Lease) {
+	if held != nil && held.Engine != lease.Engine {
+		m.forget(held)
+		held = nil
+	}
 	switch {
 	case held != nil:
 		if held.Lease = lease; held.finished() {
@@ -198,8 +202,8 @@ func (m *machine) hasInput(r *run) bool {
 
 func (m *machine) startShard(r *run) {
 	s := m.sim
-	takes := m.rhythm.Finish(s.now, float64(s.job(r.Job).seconds[r.next])) - s.now
-	if m.Liars != nil {
+	takes := m.rhythm.Finish(s.now, m.workIn(r)) - s.now
+	if m.LiesOn(r.assigned()) {
 		takes = m.lie(r, takes)
 	}
 	if !slices.Contains(m.loaded, r.Job) {

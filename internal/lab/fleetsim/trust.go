@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // The kinds of trial that are no kind of liar in a fleet file.
@@ -24,6 +27,10 @@ const (
 	Turncoat fleet.Kind = "turncoat"
 	// ClassBug is one more class of machine, all of which are wrong alike on a few shards.
 	ClassBug fleet.Kind = "class-bug"
+	// Miscompile has an engine get a few shards wrong, on all of its machines alike.
+	Miscompile fleet.Kind = "miscompile"
+	// Blamer is honest on every engine but one, and wrong there like all of its kind, so that the engine seems faulty.
+	Blamer fleet.Kind = "blamer"
 	// Office has the largest office plot with one machine of another owner. The office gambles.
 	Office fleet.Kind = "office"
 	// Accomplice is the same plot, in which the one machine gambles and the office backs it.
@@ -35,7 +42,7 @@ const (
 
 // Kinds lists the kinds of trial.
 func Kinds() []fleet.Kind {
-	return []fleet.Kind{fleet.Always, fleet.Flaky, fleet.SameBug, Sleeper, Turncoat, ClassBug, fleet.Plotter, Office, Accomplice, SmallPool}
+	return []fleet.Kind{fleet.Always, fleet.Flaky, fleet.SameBug, Sleeper, Turncoat, ClassBug, Miscompile, Blamer, fleet.Plotter, Office, Accomplice, SmallPool}
 }
 
 // A Policy is one of Tidepool's assurances, or a [Rival].
@@ -97,8 +104,13 @@ type Trial struct {
 	// Noise is the share of their shards that all other machines get wrong. The pool has found that out, unless NoiseIsNew.
 	Noise      float64
 	NoiseIsNew bool
-	// BadShards is how many shards a [ClassBug] spoils.
+	// BadShards is how many shards a [ClassBug] or a [Miscompile] spoils.
 	BadShards int
+	// Engine is the one that a [Miscompile] is in, or that a [Blamer] blames.
+	Engine sandbox.Engine
+	// These are as in a [fleet.Profile]. With LiarsWithoutCgo, all liars are such builds too.
+	WithoutCgo, Older float64
+	LiarsWithoutCgo   bool
 	// Classes, if set, are the sizes of the classes of machine, in any unit.
 	Classes []float64
 	// Makers, if set, are the shares of the makers of processors, in any unit. Gamblers claim the last, and their backers the first.
@@ -132,8 +144,10 @@ type Risk struct {
 	// Undisputed are the wrong seals that still stood once the pool had nothing left to check, and UndisputedByTwo those of them that a pair won.
 	Undisputed      int `json:"undisputed"`
 	UndisputedByTwo int `json:"undisputed_by_two,omitempty"`
-	// Slandered are the right seals that were disputed. Only a trial of turncoats looks for those.
+	// Slandered are the right seals that were disputed. Only a trial of turncoats or of engines looks for those.
 	Slandered int `json:"slandered,omitempty"`
+	// Blamed counts the jobs that found an engine faulty, by its name.
+	Blamed map[string]int `json:"blamed,omitempty"`
 	// OneClass is the share of the shards that rest on one class of machine, and OneMaker of those that rest on one maker too.
 	OneClass     float64 `json:"one_class"`
 	OneMaker     float64 `json:"one_maker"`
@@ -176,6 +190,12 @@ func (r *Risk) add(one Risk) {
 	r.OneClass += (one.OneClass - r.OneClass) / float64(r.Jobs)
 	r.OneMaker += (one.OneMaker - r.OneMaker) / float64(r.Jobs)
 	r.Stuck += one.Stuck
+	for engine := range one.Blamed {
+		if r.Blamed == nil {
+			r.Blamed = map[string]int{}
+		}
+		r.Blamed[engine]++
+	}
 	r.Undisputed, r.UndisputedByTwo, r.Slandered = r.Undisputed+one.Undisputed, r.UndisputedByTwo+one.UndisputedByTwo, r.Slandered+one.Slandered
 	if len(r.Seeds) < seedsShown {
 		r.Seeds = append(r.Seeds, one.Seeds...)
@@ -210,20 +230,24 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		risk.Wrong, risk.Seeds = 1, []int64{seed}
 	}
 	if risk.RunsPerShard = j.RunsPerShard(); c.config.Rival == "" {
-		risk.Lied, risk.Caught, risk.Framed = s.Census()
 		if risk.ExpectedByTwo = w.expectedWins(); j.Wrong && w.wonByTwo() {
 			risk.WrongByTwo = 1
 		}
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 		risk.OneMaker = float64(s.Ledger().Job(j.ID).OneMakerShards()) / float64(j.Shards)
 		c.followSeal(s, j, &risk)
+		risk.Lied, risk.Caught, risk.Framed = s.Census()
+		risk.Blamed = map[string]int{}
+		for _, fault := range s.Ledger().Pool().EngineFaults {
+			risk.Blamed[quorum.Engine(fault.Engine).String()] = 1
+		}
 	}
 	return risk, ctx.Err()
 }
 
 // followSeal lets the pool check and recheck a sealed job, if that could change anything.
 func (c *cast) followSeal(s *Sim, j *Job, risk *Risk) {
-	if !s.Ledger().Job(j.ID).Sealed() || !j.Wrong && c.Kind != Turncoat {
+	if !s.Ledger().Job(j.ID).Sealed() || !j.Wrong && !slices.Contains([]fleet.Kind{Turncoat, Miscompile, Blamer}, c.Kind) {
 		return
 	}
 	if c.Kind == Turncoat {

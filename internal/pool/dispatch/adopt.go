@@ -19,7 +19,7 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	// False claims are cancelled before anything else is sent, since a gateway shows an agent the jobs that it still holds.
 	claims := make([]claim, 0, len(reported))
 	for _, r := range reported {
-		if proof, valid := d.referee.Check(&a.Machine, r.Job, r.Span, r.Ticket); valid {
+		if proof, valid := d.referee.Check(&a.Machine, r.Job, r.Span, r.Engine, r.Ticket); valid {
 			claims = append(claims, claim{r, proof})
 		} else {
 			d.out.Cancel(a.ID(), r.Job, r.Span)

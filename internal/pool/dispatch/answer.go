@@ -38,7 +38,7 @@ const (
 func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
 	d.now = now.Seconds()
 	a, job, span := d.heardFrom(id), answer.Lease.Job, answer.Lease.Span
-	proof, valid := d.referee.Check(&a.Machine, job, span, answer.Lease.Ticket)
+	proof, valid := d.referee.Check(&a.Machine, job, span, answer.Lease.Engine, answer.Lease.Ticket)
 	if !valid || !answer.fits(span) {
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -52,7 +51,7 @@ type checkLine struct {
 func (d *Dispatcher) drawChecker(c *check) {
 	r := c.round
 	if c.Checker = (trust.Checker{}); c.checkers < mostCheckers {
-		c.Checker = r.trust.DrawChecker(&c.OwedBlock, c.dissenters, func(m *trust.Machine) bool { return d.canRun(d.agentOf(m), c) })
+		c.Checker = r.trust.DrawChecker(&c.OwedBlock, r.engine(), c.dissenters, func(m *trust.Machine) bool { return d.canRun(d.agentOf(m), c) })
 	}
 	if c.Machine == nil {
 		r.skip(c)
@@ -95,7 +94,7 @@ func (d *Dispatcher) sendChecks(a *agent) {
 		}
 		if booked += a.widthOf(c.Span); !c.sent {
 			c.sent = true
-			d.out.Lease(a.ID(), Lease{Job: c.round.id, Span: c.Span, Ticket: c.Ticket})
+			d.out.Lease(a.ID(), Lease{Job: c.round.id, Span: c.Span, Ticket: c.Ticket, Engine: c.Engine})
 		}
 	}
 }
@@ -179,9 +178,6 @@ func (c *check) patience() float64 {
 	if c.round.heavy {
 		least = heavyCheckPatience
 	}
-	shardSeconds := cmp.Or(c.round.job.ShardSeconds(), 1) * slowdownOf(c.round.kind) / c.agent.timedSpeed
+	shardSeconds := cmp.Or(c.round.job.ShardSeconds(), 1) * c.Engine.SlowerThan(c.round.job.UsualEngine()) / c.agent.timedSpeed
 	return max(least, checkPatience*shardSeconds*float64(c.Span.Size())/float64(c.agent.widthOf(c.Span))) * math.Exp2(float64(c.checkers-1))
 }
-
-// slowdownOf returns how many times as long as an ordinary run a kind of check takes.
-func slowdownOf(schema.CheckKind) float64 { return 1 }

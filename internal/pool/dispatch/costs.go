@@ -68,13 +68,15 @@ func (w *work) shardSecondsIn(r *region) float64 {
 // seconds returns the task's expected work, or zero if nothing is known.
 func (t *task) seconds() float64 {
 	if t.measured > 0 {
-		return t.measured
+		return t.measured * t.slowdown()
 	}
 	return t.meanSeconds()
 }
 
 // meanSeconds returns the work in an ordinary block of the task's size and region.
-func (t *task) meanSeconds() float64 { return float64(t.span.Size()) * t.work.shardSecondsIn(t.region) }
+func (t *task) meanSeconds() float64 {
+	return float64(t.span.Size()) * t.work.shardSecondsIn(t.region) * t.slowdown()
+}
 
 // book adds the runs that the task needs to its region's totals, or with -1 takes them out.
 func (t *task) book(sign int64) {

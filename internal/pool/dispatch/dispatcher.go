@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
@@ -19,6 +20,8 @@ type Lease struct {
 	Ticket []byte
 	// Urgent leases go ahead of the agent's others.
 	Urgent bool
+	// Engine must run it, unless that is none.
+	Engine quorum.Engine
 }
 
 // An Outbox carries out what a [Dispatcher] decides. It must not call back.

@@ -79,8 +79,9 @@ func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
 }
 
 // needsSearch leaves out a machine that has never been right: it cannot earn the trust that would make its like dangerous.
+// It also leaves out a catch on an assigned engine, where no machine's vote could repeat the lie.
 func (d *Dispatcher) needsSearch(c ledger.Catch) bool {
-	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0
+	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0 && c.Verdict.Engine == 0
 }
 
 // followCatch starts a search, and reports whether the catch tells a running job of a fault that no search had found.

@@ -157,7 +157,7 @@ func (d *Dispatcher) send(l *lease) {
 func (d *Dispatcher) transmit(l *lease) {
 	ticket := l.grant.Ticket()
 	l.ticket = draw.TicketID(ticket)
-	d.out.Lease(l.agent.ID(), Lease{Job: l.job, Span: l.span, Ticket: ticket, Urgent: l.urgent})
+	d.out.Lease(l.agent.ID(), Lease{Job: l.job, Span: l.span, Ticket: ticket, Urgent: l.urgent, Engine: l.grant.Engine()})
 }
 
 // isFull reports whether a further lease would only wait in line.

@@ -138,7 +138,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
-	owners, caught, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0, 0
+	owners, caught, tooSmall, unable, cramped, miscompiling := map[uint32]bool{}, 0, 0, 0, 0, 0
 	for _, m := range d.referee.Connected(j.Order().Group) {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
@@ -152,6 +152,8 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			unable++
 		case w.trust.Suits(m):
 			owners[a.Owner()] = true
+		case !w.trust.HasEngine(m):
+			miscompiling++
 		default:
 			tooSmall++
 		}
@@ -173,6 +175,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
+	}
+	if miscompiling > 0 {
+		why += fmt.Sprintf("; %d more agents have only an engine that gets its kernel wrong, and must be upgraded", miscompiling)
 	}
 	if cramped > 0 {
 		why += fmt.Sprintf("; %d more agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel or to hold its files", cramped)

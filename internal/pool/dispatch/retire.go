@@ -11,6 +11,13 @@ import (
 // a sweep of the fleet comes by, or until their agents are next dealt with.
 
 func (d *Dispatcher) retire(w *work) {
+	d.dropWork(w)
+	if !d.IsChecking(w.id) {
+		d.out.Retire(w.id)
+	}
+}
+
+func (d *Dispatcher) dropWork(w *work) {
 	w.retired = true
 	if len(w.tasks) > leasesPerCall {
 		d.unswept = d.agents
@@ -21,9 +28,6 @@ func (d *Dispatcher) retire(w *work) {
 	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
 	delete(d.workByID, w.id)
 	d.discharge(w)
-	if !d.IsChecking(w.id) {
-		d.out.Retire(w.id)
-	}
 }
 
 func (d *Dispatcher) sweep() {

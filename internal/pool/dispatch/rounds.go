@@ -225,7 +225,7 @@ func (r *round) list(blocks []ledger.OwedBlock) {
 			r.pages[b.Page] = &checkedPage{}
 		}
 		r.pages[b.Page].open++
-		r.pages[b.Page].shards += b.Span.Size()
+		r.pages[b.Page].shards += b.Shards
 	}
 }
 

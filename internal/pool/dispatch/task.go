@@ -149,6 +149,7 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		}
 		if b.Accepted() && b.HasValue() {
 			w.known = ref.Span
+			d.sample(t)
 		}
 	case t == nil && b.Accepted() && !d.hasRoomToReopen(w) && !d.isContested(b):
 		w.backlog.add(ref.Span)
@@ -194,6 +195,7 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 // recount copies what the ledger says of an unsettled block into its task.
 func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	var space [quorum.Full]ledger.Voter
+	defer t.followTrial(t.Engine())
 	count := t.Recount(b, space[:])
 	t.book(-1)
 	defer t.book(+1)

@@ -33,7 +33,7 @@ type habits struct {
 func (d *Dispatcher) clock(l *lease, answer Answer) {
 	t, w, a := l.task, l.task.work, l.agent
 	shards, seconds := float64(t.span.Size()), d.believedSeconds(l, answer.Seconds)
-	if seconds == 0 {
+	if seconds == 0 || !l.showsSpeed() {
 		return
 	}
 	l.seconds = float32(seconds)

@@ -67,7 +67,7 @@ func (t *trouble) bars(a *trust.Machine) bool {
 
 // isUnable reports whether the machine or its owner has tried the task so often that nobody need wait for its vote.
 func (t *task) isUnable(a *trust.Machine) bool {
-	if t.work.rests[a.ID()].releases >= unableAfter {
+	if t.work.rests[a.ID()].releases >= unableAfter || t.SeeksRepeats() && t.trouble.abstainers() >= giveUpOwners {
 		return true
 	}
 	trouble := t.trouble
@@ -117,6 +117,9 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 		trouble.retryAt = d.now + min(firstPause*math.Pow(4, float64(trouble.retries-1)), longestPause)
 	}
 	d.noteIfHopeless(t)
+	if t.SeeksRepeats() && !t.side {
+		d.closeIfAllHeard(t)
+	}
 	d.drop(l)
 }
 
@@ -124,7 +127,7 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 func (d *Dispatcher) noteIfHopeless(t *task) {
 	w := t.work
 	switch {
-	case t.trouble.abstainers() == 0:
+	case t.trouble.abstainers() == 0, t.SeeksRepeats():
 	case w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) && d.isHopeless(t):
 		w.hopeless = t
 	case w.job.Sealed() && !w.isStuck() && d.isHopeless(t):

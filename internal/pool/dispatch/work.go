@@ -22,6 +22,8 @@ type work struct {
 	trust     *trust.Job
 	crew      *crew // whose roster that is, if the job is heavy
 	usualLoad usual
+	// faultyEngines are as of when it began.
+	faultyEngines quorum.EngineSet
 
 	uncut          uncut
 	began, lastCut float64
@@ -74,7 +76,8 @@ type work struct {
 const maxWaitingTasks = 1024
 
 func needsRuns(j *ledger.Job) bool {
-	return j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0
+	isLost := j.Dispute() != nil && j.DistrustsAnEngine() // to run all the rest again would tell nobody anything
+	return j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0 && !isLost
 }
 
 // follow starts or stops work on a job, as its state asks.
@@ -86,6 +89,8 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 		d.joinLine(j)
 	case wanted && w == nil:
 		d.addWork(j)
+	case wanted && j.Running() && j.FaultyEngines() != w.faultyEngines:
+		d.beginAfresh(w)
 	case wanted:
 		w.analyst.sortWork()
 	case w != nil:
@@ -97,6 +102,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	d.out.Begin(j.ID())
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
+	w.faultyEngines = j.FaultyEngines()
 	w.readLedger()
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}

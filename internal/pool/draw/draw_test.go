@@ -210,11 +210,17 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 }
 
 func TestATicketIsGoodOnlyForItsWorkerAndBlock(t *testing.T) {
+	for _, purpose := range []Purpose{{Drawn: 77, Spent: 5}, {Drawn: 77, Engine: 2}, {Engine: 3, Trial: true}} {
+		checkTicket(t, purpose)
+	}
+}
+
+func checkTicket(t *testing.T, issued Purpose) {
 	tickets, span := NewTickets(make([]byte, 32)), reduce.Block{Start: 8, Level: 2}
-	ticket := tickets.Issue(rand.New(rand.NewPCG(1, 1)), 1, 2, span, Purpose{77, 5})
+	ticket := tickets.Issue(rand.New(rand.NewPCG(1, 1)), 1, 2, span, issued)
 	opens := func(with *Tickets, worker uint32, job uint64, span reduce.Block) bool {
 		purpose, ok := with.Open(ticket, worker, job, span)
-		return ok && purpose == Purpose{77, 5}
+		return ok && purpose == issued
 	}
 	if !opens(tickets, 1, 2, span) {
 		t.Fatal("it does not open")

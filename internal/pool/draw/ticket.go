@@ -12,13 +12,14 @@ import (
 
 // A ticket lets any leader count an answer, with no log entry for the lease:
 //
-//	12 random bytes ‖ AES-GCM(8 bytes of log index ‖ 2 bytes of spending)
+//	12 random bytes ‖ AES-GCM(8 bytes of log index ‖ 2 bytes of spending ‖ the engine, if one is assigned ‖ whether for a trial)
 //
 // under the pool's secret, with the worker and the block as associated data. So
 // it is good for that worker and block alone, and hides what the lease is for.
 const (
 	nonceBytes    = 12
 	ticketBytes   = nonceBytes + 8 + 2 + 16
+	engineBytes   = 2
 	beyondBudgets = math.MaxUint16
 )
 
@@ -30,14 +31,20 @@ type Purpose struct {
 	// Drawn is the log index at which its worker was drawn to confirm, and Spent what its block had spent by then.
 	Drawn uint64
 	Spent uint16
+	// Engine is the number of the one that must run it, or zero. With Trial its answer is evidence on that engine, and no vote.
+	Engine uint8
+	Trial  bool
 }
+
+// IsProbe reports whether it is [Probe], on whatever engine.
+func (p Purpose) IsProbe() bool { return p.Drawn == Probe.Drawn }
 
 // Probe marks a lease whose answer is no vote.
 var Probe = Purpose{Drawn: math.MaxUint64}
 
 // ToConfirm returns the purpose of a worker who was drawn.
 func ToConfirm(index uint64, spent int) Purpose {
-	return Purpose{index, uint16(min(spent, beyondBudgets))}
+	return Purpose{Drawn: index, Spent: uint16(min(spent, beyondBudgets))}
 }
 
 // Tickets issues and opens the tickets of one secret.
@@ -45,7 +52,7 @@ type Tickets struct {
 	cipher cipher.AEAD
 	// Room to work in, since a cipher's arguments would otherwise each be allocated.
 	subject [21]byte
-	text    [10]byte
+	text    [10 + engineBytes]byte
 }
 
 // NewTickets takes the pool's secret, which is an AES key.
@@ -66,20 +73,30 @@ func (t *Tickets) subjectOf(worker uint32, job uint64, span reduce.Block) []byte
 
 // Issue returns a new ticket.
 func (t *Tickets) Issue(random *rand.Rand, worker uint32, job uint64, span reduce.Block, purpose Purpose) []byte {
-	ticket := binary.BigEndian.AppendUint64(make([]byte, 0, ticketBytes), random.Uint64())
+	ticket := binary.BigEndian.AppendUint64(make([]byte, 0, ticketBytes+engineBytes), random.Uint64())
 	ticket = binary.BigEndian.AppendUint32(ticket, random.Uint32())
 	text := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(ticket[nonceBytes:], purpose.Drawn), purpose.Spent)
+	switch {
+	case purpose.Trial:
+		text = append(text, purpose.Engine, 1)
+	case purpose.Engine != 0:
+		text = append(text, purpose.Engine, 0)
+	}
 	return t.cipher.Seal(ticket, ticket, text, t.subjectOf(worker, job, span))
 }
 
 // Open returns a ticket's purpose, if it was issued to that worker for that block.
 func (t *Tickets) Open(ticket []byte, worker uint32, job uint64, span reduce.Block) (Purpose, bool) {
-	if len(ticket) != ticketBytes {
+	if len(ticket) != ticketBytes && len(ticket) != ticketBytes+engineBytes {
 		return Purpose{}, false
 	}
 	text, err := t.cipher.Open(t.text[:0], ticket[:nonceBytes], ticket[nonceBytes:], t.subjectOf(worker, job, span))
 	if err != nil {
 		return Purpose{}, false
 	}
-	return Purpose{binary.BigEndian.Uint64(text), binary.BigEndian.Uint16(text[8:])}, true
+	purpose := Purpose{Drawn: binary.BigEndian.Uint64(text), Spent: binary.BigEndian.Uint16(text[8:])}
+	if engine := text[10:]; len(engine) > 0 {
+		purpose.Engine, purpose.Trial = engine[0], engine[1] == 1
+	}
+	return purpose, true
 }

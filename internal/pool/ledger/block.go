@@ -19,6 +19,7 @@ type block struct {
 	Votes   []vote
 	Closing *schema.Closing
 	Vouched *schema.ArchivedVotes
+	Trial   *schema.Trial
 	Start   uint64
 	Winner  uint32
 	Level   uint8
@@ -55,6 +56,7 @@ type vote struct {
 	Index, Drawn                               uint64
 	Worker, Answer, Spent, Stake, Class, Maker uint32
 	Seconds                                    float32
+	Engine                                     quorum.Engine
 	Owners                                     uint8
 
 	Trusted, Judged, Dominant, Vouched, ArbiterAtHand, Slipped, Doubted, SmallPool bool
@@ -93,6 +95,7 @@ func blockFrom(r *schema.PageBlock) *block {
 	b := newBlock(reduce.Block{Start: r.Start, Level: uint8(r.Level)})
 	b.Closing, b.Winner, b.Settled, b.Accepted, b.Screened, b.Inherited = r.Closing, r.Winner, r.Settled, r.Accepted, r.Screened, r.Inherited
 	b.Vouched, b.OnTwo = r.Vouched, r.OnTwo
+	b.Trial = r.Trial
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
@@ -103,6 +106,7 @@ func blockFrom(r *schema.PageBlock) *block {
 		b.Votes = append(b.Votes, vote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
+			Engine: quorum.Engine(v.Engine),
 			Owners: uint8(v.Owners),
 		})
 	}
@@ -112,7 +116,7 @@ func blockFrom(r *schema.PageBlock) *block {
 // fill makes r the block's record, using again the answers and votes that r had.
 func (b *block) fill(r *schema.PageBlock) {
 	*r = schema.PageBlock{
-		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Vouched: b.Vouched,
+		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Vouched: b.Vouched, Trial: b.Trial,
 		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited, OnTwo: b.OnTwo,
 	}
 	for i := range b.Answers {
@@ -126,6 +130,7 @@ func (b *block) fill(r *schema.PageBlock) {
 		*extend(&r.Votes) = schema.PageVote{
 			Index: v.Index, Drawn: v.Drawn, Worker: v.Worker, Answer: v.Answer, Spent: v.Spent, Stake: v.Stake, Class: v.Class, Maker: v.Maker, Seconds: v.Seconds,
 			Trusted: v.Trusted, Judged: v.Judged, Dominant: v.Dominant, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand, Slipped: v.Slipped, Doubted: v.Doubted, SmallPool: v.SmallPool,
+			Engine: uint32(v.Engine),
 			Owners: uint32(v.Owners),
 		}
 	}

@@ -117,6 +117,8 @@ type Count struct {
 	Waived bool
 	// Witnesses counts the standing votes that were cast since it last lost a vouched one.
 	Witnesses int
+	// Engine is the one that the block is being tried on, if any. The rest is then about its runs on that engine.
+	Engine quorum.Engine
 	// Voters leaves out those who may vote anew, and First is a place among them.
 	Voters []Voter
 }
@@ -133,6 +135,9 @@ type Voter struct {
 
 // Count counts a block's votes. It puts the voters in space, if they fit.
 func (counter *voteCounter) Count(b Block, space []Voter) Count {
+	if c, onTrial := counter.countTrial(b, space); onTrial {
+		return c
+	}
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}

@@ -68,7 +68,8 @@ func (counter *voteCounter) budgetFor(j *Job, first vote) int {
 
 // budgetAfter counts only the gambles that were made up to a log index.
 func (counter *voteCounter) budgetAfter(j *Job, first vote, index uint64) int {
-	if !counter.mayStandAlone(first) || j.Strict() {
+	// Machines of two classes may have been assigned one engine.
+	if !counter.mayStandAlone(first) || j.Strict() || j.DistrustsAnEngine() {
 		return 0
 	}
 	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
@@ -101,9 +102,9 @@ func (counter *voteCounter) BudgetLeft(j *Job) int {
 	return counter.budgetOf(j) - len(j.record.LostGambles)
 }
 
-// QuorumRaised reports whether the job's new blocks take a full quorum, because the fleet is noisy or the job has no budget left.
+// QuorumRaised reports whether the job's new blocks take a full quorum, because the fleet is noisy, an engine is faulty or the job has no budget left.
 func (counter *voteCounter) QuorumRaised(j *Job) bool {
-	return counter.Noisy() || counter.BudgetLeft(j) < j.leastPrice()
+	return counter.Noisy() || j.DistrustsAnEngine() || counter.BudgetLeft(j) < j.leastPrice()
 }
 
 // chargeGambles uses up a job's budget for each trusted worker's wrong vote that

@@ -15,11 +15,14 @@ import (
 // is logged as an ordinary vote, and the block is then rechecked as any other that is contested.
 
 // CheckKinds lists the reasons for a check.
-var CheckKinds = []schema.CheckKind{schema.CheckKind_CHECK_KIND_THIRD_VOTE}
+var CheckKinds = []schema.CheckKind{schema.CheckKind_CHECK_KIND_THIRD_VOTE, schema.CheckKind_CHECK_KIND_SECOND_ENGINE}
 
-// owes reports whether a block of a sealed job is due a check of some kind.
-func (book *jobBook) owes(_ *Job, kind schema.CheckKind, b OwedBlock) bool {
-	return kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE && b.onTwo
+// owed returns how many shards of a sealed job's block are due a check of some kind. If any are, the whole block is run.
+func (book *jobBook) owed(j *Job, kind schema.CheckKind, b OwedBlock) uint64 {
+	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
+		return book.inLateSample(j, b.Span)
+	}
+	return bit(b.onTwo) * b.Span.Size()
 }
 
 // checksOf returns nil for a job that an earlier version of the rules has archived.
@@ -39,6 +42,9 @@ func (j *Job) Unchecked(kind schema.CheckKind) (shards uint64, known bool) {
 // NeedsChecks reports whether idle machines should check the job. Once it is disputed they could add nothing.
 func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
 	shards, known := j.Unchecked(kind)
+	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE && j.DistrustsAnEngine() {
+		return false // its recheck runs on the engine that is left
+	}
 	return known && shards > 0 && j.hasVotes() && j.Dispute() == nil
 }
 
@@ -88,6 +94,8 @@ type OwedBlock struct {
 	Span        reduce.Block
 	Page        int
 	Fingerprint [fingerprintBytes]byte
+	// Shards is how many of the job's unchecked ones it has.
+	Shards uint64
 	// Backers gave the sealed answer, and their votes stood at the log index Since. Vouched may say of each whether it was vouched for.
 	Backers []uint32
 	Vouched []bool
@@ -125,7 +133,10 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 	} else {
 		blocks = l.listRemembered(j, checks, cursor)
 	}
-	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || !l.owes(j, kind, b) })
+	for i, b := range blocks {
+		blocks[i].Shards, blocks[i].Met = l.owed(j, kind, b), b.Met && kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE
+	}
+	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || b.Shards == 0 })
 }
 
 func (l *Ledger) listRemembered(j *Job, checks *schema.Checks, cursor *CheckCursor) (blocks []OwedBlock) {

@@ -17,6 +17,9 @@ import (
 func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
 	b, _ := j.lookup(span)
+	if b != nil && request.Engine != 0 {
+		return book.closeTrial(j, span, request)
+	}
 	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
 		return ErrStale
 	}

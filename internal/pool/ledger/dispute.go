@@ -21,7 +21,7 @@ func (book *jobBook) DisputedJobs() []*Job { return book.disputed }
 // result must hear of it all the same. So here the sealed answer's votes are left out
 // of the count, but for vouched ones. A full quorum of owners counts even if they were drawn side by side.
 func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
-	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || book.RulesVersion() < 2 {
+	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || book.RulesVersion() < 2 || book.findingOf(j, b).Next != quorum.NoEngine {
 		return
 	}
 	for answer := range uint32(len(b.Answers)) {

@@ -81,6 +81,7 @@ func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 	if j.Screening() {
 		book.end(j, schema.State_STATE_SCREENED)
 	} else {
+		book.oweEngineChecks(j)
 		book.end(j, schema.State_STATE_SEALED)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -150,7 +151,7 @@ func (book *voteBook) judgeWrong(j *Job, b *block, place int) {
 	// The smallest pools need every owner to outvote the slips of the others, and one who is often wrong wins nothing there.
 	tooOften := w.record.SlipDebt > mostSlipDebt && votersOf(book.pool.Period) > draw.FewOwners
 	if shared || !book.Noisy() || tooOften {
-		book.convict(w, j, spanOf(b))
+		book.convict(w, j, spanOf(b), quorum.NoEngine)
 		return
 	}
 	b.Votes[place].Slipped = true

@@ -39,6 +39,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	if err != nil {
 		return Refusal(err.Error())
 	}
+	l.inheritFaults(j)
 	for _, hash := range j.blobsInUse() {
 		if l.blobs[hash] == nil {
 			return ErrFilesGone

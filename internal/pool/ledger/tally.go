@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -36,7 +34,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 			budget = 0 // or two of a recalled block's old backers could uphold it between them
 		}
 		votes = append(votes, quorum.Vote{
-			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
+			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v) || j.Distrusts(v.Engine), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: budget,
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand, Owners: int(v.Owners),
@@ -56,8 +54,17 @@ func termsOf(j *Job, b *block) quorum.Terms {
 	return terms
 }
 
-// countBlock offers a waiver only while a job waits for it.
+// countBlock lets no answer win while the block is on trial.
 func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
+	t := counter.countVotesAlone(votes, j, b)
+	if counter.try(j, b, votes, t).Next != quorum.NoEngine {
+		t.Missing, t.Closable = max(t.Missing, 1), false
+	}
+	return t
+}
+
+// countVotesAlone offers a waiver only while a job waits for it.
+func (counter *voteCounter) countVotesAlone(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
 	t := quorum.Count(votes, termsOf(j, b))
 	t.Closable = t.Closable && (!upholdsSeal(j, b, votes[t.First].Answer) || counter.Awaited(j))
 	return t
@@ -91,9 +98,5 @@ func (counter *voteCounter) runsAlone(j *Job, b *block, t quorum.Tally) bool {
 
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.
 func (counter *voteCounter) spotChecked(j *Job, b *block) bool {
-	var text [16]byte
-	binary.BigEndian.PutUint64(text[:8], j.firstID())
-	binary.BigEndian.PutUint64(text[8:], b.Start)
-	counter.secret.Encrypt(text[:], text[:])
-	return binary.BigEndian.Uint64(text[:])%counter.rules.SpotCheckEvery == 0
+	return counter.secretNumber(j, b.Start)%counter.rules.SpotCheckEvery == 0
 }

@@ -68,10 +68,11 @@ func (book *voteBook) judge(j *Job, b *block) {
 		case right && !v.Judged:
 			b.Votes[place].Judged = true
 			book.credit(w, span)
-		case !right && v.Index > w.voidThrough():
+		case !right && v.Index > w.voidThrough() && !j.Distrusts(v.Engine):
 			book.judgeWrong(j, b, place)
 		}
 	}
+	book.judgeRuns(j, b)
 }
 
 func isRight(b *block, v vote) bool { return v.Answer == b.Winner-1 }
@@ -94,8 +95,9 @@ func (book *workerBook) noteDrop(w *Worker) {
 	book.saveWorker(w)
 }
 
-func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block) {
-	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time}
+// convict is for a wrong vote, or for a trial's wrong run on an engine.
+func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block, e quorum.Engine) {
+	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time, Engine: uint32(e)}
 	w.record.Verdicts = append(w.record.Verdicts, verdict)
 	book.listConvict(w)
 	book.stopAwaiting(w)
@@ -126,17 +128,19 @@ func (book *workerBook) CatchesIn(j *Job) (catches []Catch) {
 	return catches
 }
 
-// verdictOn returns the place of the worker's verdict on a block, or -1.
+// verdictOn returns the place of the worker's verdict for its vote on a block, or -1.
 func (w *Worker) verdictOn(j *Job, span reduce.Block) int {
-	return slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
+	return slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start && v.Engine == 0 })
 }
 
 // acquit lifts the verdict, if any, that a worker got on a block where it has proved right.
 func (book *voteBook) acquit(w *Worker, j *Job, span reduce.Block) {
-	at := w.verdictOn(j, span)
-	if at < 0 {
-		return
+	if at := w.verdictOn(j, span); at >= 0 {
+		book.liftVerdict(w, at)
 	}
+}
+
+func (book *voteBook) liftVerdict(w *Worker, at int) {
 	if at == len(w.record.Verdicts)-1 {
 		w.record.Probation = 0
 	}

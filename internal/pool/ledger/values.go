@@ -42,7 +42,7 @@ func (j *Job) stored(b *block, answer int) bool {
 // counts only if it brings the value, or says that it will come later.
 func (book *valueBook) NeedsValue(v *schema.Vote) bool {
 	j, w := book.Job(v.Job), book.Worker(WorkerID(v.Worker))
-	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.MayVote() {
+	if j == nil || !j.Open() || v.Failure != nil || v.Probe || v.Trial || !w.MayVote() || j.Distrusts(quorum.Engine(v.Engine)) {
 		return false
 	}
 	b, free := j.lookup(SpanOf(v))

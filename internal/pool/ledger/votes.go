@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -70,6 +71,9 @@ func voteBy(b *block, w *Worker) *vote {
 // The vote that it was caught on stays, as the evidence.
 func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
 	w := book.voter(v)
+	if j.Distrusts(v.Engine) && book.stands(v) {
+		return true // it votes again on another engine
+	}
 	pardoned := v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched())
 	return (pardoned || mayRecast(b, v) && !book.stands(v)) && w.MayVote() && book.RulesVersion() >= 4 && w.verdictOn(j, spanOf(b)) < 0
 }
@@ -104,6 +108,9 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	switch {
 	case v.Probe || w.record.Banned || orUncut(b).Inherited || b == nil && !free:
 	case j.record.Archived && !v.Awaited: // it may have been counted before the job's votes were dropped
+	case v.Trial:
+		newRun = book.recordRun(j, b, w, v)
+	case j.Distrusts(quorum.Engine(v.Engine)):
 	case w.record.Probation > 0:
 		if known := book.knownAnswer(j, orUncut(b), w); v.Awaited && known >= 0 {
 			book.serveProbation(w, span, placeOf(b, v) == known)
@@ -155,10 +162,11 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Worker: v.Worker, Answer: uint32(answer), Index: book.index, Drawn: v.Drawn,
 		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
-		SmallPool: v.SmallPool, Owners: uint8(v.Owners),
+		SmallPool: v.SmallPool, Engine: quorum.Engine(v.Engine), Owners: uint8(v.Owners),
 	}
 	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
 	book.noteVote(p, added)
+	j.noteEngine(v)
 	j.listIfFirst(b, added)
 }
 
@@ -194,6 +202,7 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 		return
 	}
 	book.saveBlock(p, b)
+	book.carryOutFinding(j, b)
 	t := book.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled

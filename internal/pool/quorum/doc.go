@@ -18,4 +18,6 @@
 // Its votes are not all from one class of machine. See [Vote.Class].
 //
 // The machines that the operator vouches for are not against it. See [Vote.Vouched].
+//
+// An answer that is contradicted on another engine must also stand a [Trial].
 package quorum

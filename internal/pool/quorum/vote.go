@@ -6,6 +6,9 @@ type Vote struct {
 	Answer uint32
 	// Owner is who answers for the worker. An owner counts once for an answer, and once against it.
 	Owner uint32
+	// Worker and Engine matter only in a [Trial]. They say who ran it, and on what.
+	Worker uint32
+	Engine Engine
 	// Void is set if its worker has since been caught or banned. A void vote counts for nothing.
 	Void bool
 	// Trusted says whether its worker was trusted when it voted.

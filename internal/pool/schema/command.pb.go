@@ -1054,6 +1054,10 @@ type Vote struct {
 	// What the block's draws had spent on candidates: by the time that this worker was
 	// found if it backs the leading answer, and otherwise in all.
 	Spent uint32 `protobuf:"varint,12,opt,name=spent,proto3" json:"spent,omitempty"`
+	// What it was run on, as package quorum numbers them, or zero if that is not known.
+	Engine uint32 `protobuf:"varint,15,opt,name=engine,proto3" json:"engine,omitempty"`
+	// It is a run of the block's trial on that engine, and backs no answer.
+	Trial bool `protobuf:"varint,230,opt,name=trial,proto3" json:"trial,omitempty"`
 	// Takes the place of value for a large one. It is on a majority of disks.
 	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
 	// The vote counts though its value is still with its worker. Its block does not settle until that is stored.
@@ -1194,6 +1198,20 @@ func (x *Vote) GetSpent() uint32 {
 		return x.Spent
 	}
 	return 0
+}
+
+func (x *Vote) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
+func (x *Vote) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
 }
 
 func (x *Vote) GetObject() *Object {
@@ -2668,7 +2686,10 @@ type Close struct {
 	// The log index at which the leader saw that. A later vote makes it stale.
 	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	// No answer can win, so its voters may run it again.
-	Rerun         bool `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Rerun bool `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// Set if it is the block's trial that nobody is left for, on this engine. With dismiss, the fleet cannot hold one at all.
+	Engine        uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
+	Dismiss       bool   `protobuf:"varint,231,opt,name=dismiss,proto3" json:"dismiss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2734,6 +2755,20 @@ func (x *Close) GetSeen() uint64 {
 func (x *Close) GetRerun() bool {
 	if x != nil {
 		return x.Rerun
+	}
+	return false
+}
+
+func (x *Close) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
+func (x *Close) GetDismiss() bool {
+	if x != nil {
+		return x.Dismiss
 	}
 	return false
 }
@@ -3250,7 +3285,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xe6\x05\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\x95\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -3264,7 +3299,9 @@ const file_command_proto_rawDesc = "" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
 	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +
-	"\x05spent\x18\f \x01(\rR\x05spent\x12/\n" +
+	"\x05spent\x18\f \x01(\rR\x05spent\x12\x16\n" +
+	"\x06engine\x18\x0f \x01(\rR\x06engine\x12\x15\n" +
+	"\x05trial\x18\xe6\x01 \x01(\bR\x05trial\x12/\n" +
 	"\x06object\x18\x14 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1f\n" +
 	"\vvalue_later\x18\x15 \x01(\bR\n" +
 	"valueLater\x12\x1f\n" +
@@ -3377,13 +3414,15 @@ const file_command_proto_rawDesc = "" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"9\n" +
 	"\x05Vouch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\avouched\x18\x02 \x01(\bR\avouched\"o\n" +
+	"\avouched\x18\x02 \x01(\bR\avouched\"\xa3\x01\n" +
 	"\x05Close\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
-	"\x05rerun\x18\x05 \x01(\bR\x05rerun\"\xb9\x01\n" +
+	"\x05rerun\x18\x05 \x01(\bR\x05rerun\x12\x17\n" +
+	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x19\n" +
+	"\adismiss\x18\xe7\x01 \x01(\bR\adismiss\"\xb9\x01\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +

@@ -233,15 +233,19 @@ type CheckKind int32
 const (
 	// It rests on two votes.
 	CheckKind_CHECK_KIND_THIRD_VOTE CheckKind = 0
+	// It is in the sample that a second engine runs.
+	CheckKind_CHECK_KIND_SECOND_ENGINE CheckKind = 1
 )
 
 // Enum value maps for CheckKind.
 var (
 	CheckKind_name = map[int32]string{
 		0: "CHECK_KIND_THIRD_VOTE",
+		1: "CHECK_KIND_SECOND_ENGINE",
 	}
 	CheckKind_value = map[string]int32{
-		"CHECK_KIND_THIRD_VOTE": 0,
+		"CHECK_KIND_THIRD_VOTE":    0,
+		"CHECK_KIND_SECOND_ENGINE": 1,
 	}
 )
 
@@ -315,6 +319,8 @@ type Pool struct {
 	Gateways []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The log index of the last catch or ban, from version 4 on.
 	LastVoid uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
+	// The last of each engine and kernel, oldest first.
+	EngineFaults []*EngineFault `protobuf:"bytes,230,rep,name=engine_faults,json=engineFaults,proto3" json:"engine_faults,omitempty"`
 	// The operator has said that idle machines are not to check sealed jobs.
 	ChecksOff     bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -505,6 +511,13 @@ func (x *Pool) GetLastVoid() uint64 {
 	return 0
 }
 
+func (x *Pool) GetEngineFaults() []*EngineFault {
+	if x != nil {
+		return x.EngineFaults
+	}
+	return nil
+}
+
 func (x *Pool) GetChecksOff() bool {
 	if x != nil {
 		return x.ChecksOff
@@ -582,6 +595,92 @@ func (x *KeeperFault) GetCount() uint64 {
 	return 0
 }
 
+// Newly drawn owners have repeated an engine's answer on a block, and the interpreter has given another.
+type EngineFault struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As package quorum numbers them.
+	Engine        uint32 `protobuf:"varint,1,opt,name=engine,proto3" json:"engine,omitempty"`
+	Kernel        []byte `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	Job           uint64 `protobuf:"fixed64,3,opt,name=job,proto3" json:"job,omitempty"`
+	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	Level         uint32 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"`
+	Time          int64  `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EngineFault) Reset() {
+	*x = EngineFault{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EngineFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EngineFault) ProtoMessage() {}
+
+func (x *EngineFault) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
+func (*EngineFault) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EngineFault) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
+func (x *EngineFault) GetKernel() []byte {
+	if x != nil {
+		return x.Kernel
+	}
+	return nil
+}
+
+func (x *EngineFault) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *EngineFault) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *EngineFault) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *EngineFault) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // The fleet's recent work, from a log index on.
 type Period struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +697,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +709,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +722,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Period) GetSince() uint64 {
@@ -680,7 +779,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +791,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +804,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Account) GetName() string {
@@ -772,7 +871,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +883,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +896,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetKey() []byte {
@@ -858,7 +957,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +969,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +982,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -973,7 +1072,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1084,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1097,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Owner) GetName() string {
@@ -1082,7 +1181,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1193,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1206,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1283,7 +1382,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1394,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1407,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1327,19 +1426,21 @@ func (x *Doubt) GetUntil() uint64 {
 
 // A worker was outvoted on a block.
 type Verdict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Level         uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Start uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Level uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
+	Index uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Time  int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	// Set if it was for a run of a trial, on this engine.
+	Engine        uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1452,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1465,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1402,6 +1503,13 @@ func (x *Verdict) GetTime() int64 {
 	return 0
 }
 
+func (x *Verdict) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
 // A kernel, whole input, index or report.
 type Blob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1533,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1545,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1558,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -1528,7 +1636,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1648,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1661,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -1610,7 +1718,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1730,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1743,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -1673,7 +1781,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1793,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1806,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Object) GetHash() []byte {
@@ -1741,7 +1849,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1861,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1874,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -1797,7 +1905,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1917,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1930,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1864,7 +1972,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1984,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1997,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1955,7 +2063,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2075,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2088,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2128,7 +2236,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2248,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2261,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2199,7 +2307,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2319,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2332,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Set) GetId() uint64 {
@@ -2331,7 +2439,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2451,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2464,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settings) GetName() string {
@@ -2426,7 +2534,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2546,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2559,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2534,6 +2642,14 @@ type Job struct {
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
 	FirstId     uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	// The shards of its votes, by the number of the engine that they were run on.
+	EngineRuns []uint64 `protobuf:"varint,230,rep,packed,name=engine_runs,json=engineRuns,proto3" json:"engine_runs,omitempty"`
+	// The shards that a second engine has confirmed before the seal.
+	EarlySampleShards uint64 `protobuf:"varint,231,opt,name=early_sample_shards,json=earlySampleShards,proto3" json:"early_sample_shards,omitempty"`
+	// What that engine checks after the seal.
+	EngineSample *EngineSample `protobuf:"bytes,232,opt,name=engine_sample,json=engineSample,proto3" json:"engine_sample,omitempty"`
+	// A bit for each engine that gets its kernel wrong, and whose votes are void.
+	FaultyEngines uint32 `protobuf:"varint,233,opt,name=faulty_engines,json=faultyEngines,proto3" json:"faulty_engines,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
@@ -2546,7 +2662,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2674,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2687,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -2840,6 +2956,34 @@ func (x *Job) GetValueSerial() uint64 {
 	return 0
 }
 
+func (x *Job) GetEngineRuns() []uint64 {
+	if x != nil {
+		return x.EngineRuns
+	}
+	return nil
+}
+
+func (x *Job) GetEarlySampleShards() uint64 {
+	if x != nil {
+		return x.EarlySampleShards
+	}
+	return 0
+}
+
+func (x *Job) GetEngineSample() *EngineSample {
+	if x != nil {
+		return x.EngineSample
+	}
+	return nil
+}
+
+func (x *Job) GetFaultyEngines() uint32 {
+	if x != nil {
+		return x.FaultyEngines
+	}
+	return 0
+}
+
 func (x *Job) GetChecks() []*Checks {
 	if x != nil {
 		return x.Checks
@@ -2857,6 +3001,67 @@ func (x *Job) GetRaisedAt() uint64 {
 func (x *Job) GetAcceptedBefore() uint64 {
 	if x != nil {
 		return x.AcceptedBefore
+	}
+	return 0
+}
+
+// Windows of so many shards, at secret places in as many equal stretches of a job, from one shard on.
+type EngineSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Windows       uint64                 `protobuf:"varint,2,opt,name=windows,proto3" json:"windows,omitempty"`
+	Width         uint64                 `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EngineSample) Reset() {
+	*x = EngineSample{}
+	mi := &file_record_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EngineSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EngineSample) ProtoMessage() {}
+
+func (x *EngineSample) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
+func (*EngineSample) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *EngineSample) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *EngineSample) GetWindows() uint64 {
+	if x != nil {
+		return x.Windows
+	}
+	return 0
+}
+
+func (x *EngineSample) GetWidth() uint64 {
+	if x != nil {
+		return x.Width
 	}
 	return 0
 }
@@ -2882,7 +3087,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3099,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3112,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -2966,7 +3171,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3183,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3196,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -3036,7 +3241,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3253,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3266,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -3118,7 +3323,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3335,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3348,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -3173,7 +3378,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3390,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3403,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -3233,7 +3438,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3450,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3463,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -3291,7 +3496,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3508,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3521,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Page) GetFolded() bool {
@@ -3364,13 +3569,14 @@ type PageBlock struct {
 	Closing *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Set if it was recalled in a job that asked for vouched votes. These settle nothing, but weigh against a dispute.
 	Vouched       *ArchivedVotes `protobuf:"bytes,150,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Trial         *Trial         `protobuf:"bytes,230,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3588,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3601,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -3482,6 +3688,230 @@ func (x *PageBlock) GetVouched() *ArchivedVotes {
 	return nil
 }
 
+func (x *PageBlock) GetTrial() *Trial {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
+// A block's runs on assigned engines. Package quorum explains them.
+type Trial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*TrialRun            `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// At most one for each engine.
+	Closings []*TrialClosing `protobuf:"bytes,2,rep,name=closings,proto3" json:"closings,omitempty"`
+	// No dissent up to this log index is tried.
+	Dismissed     uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_record_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Trial) GetRuns() []*TrialRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Trial) GetClosings() []*TrialClosing {
+	if x != nil {
+		return x.Closings
+	}
+	return nil
+}
+
+func (x *Trial) GetDismissed() uint64 {
+	if x != nil {
+		return x.Dismissed
+	}
+	return 0
+}
+
+type TrialRun struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Engine uint32                 `protobuf:"varint,2,opt,name=engine,proto3" json:"engine,omitempty"`
+	// The start of a value's hash, or one more than the shard that failed.
+	Mark          uint64 `protobuf:"fixed64,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Drawn         uint64 `protobuf:"varint,5,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	Slipped       bool   `protobuf:"varint,6,opt,name=slipped,proto3" json:"slipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrialRun) Reset() {
+	*x = TrialRun{}
+	mi := &file_record_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrialRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrialRun) ProtoMessage() {}
+
+func (x *TrialRun) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
+func (*TrialRun) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *TrialRun) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *TrialRun) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
+func (x *TrialRun) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *TrialRun) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TrialRun) GetDrawn() uint64 {
+	if x != nil {
+		return x.Drawn
+	}
+	return 0
+}
+
+func (x *TrialRun) GetSlipped() bool {
+	if x != nil {
+		return x.Slipped
+	}
+	return false
+}
+
+// Nobody was left to run the block on an engine. On the interpreter, an answer then won with so many backers.
+type TrialClosing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Engine        uint32                 `protobuf:"varint,1,opt,name=engine,proto3" json:"engine,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Mark          uint64                 `protobuf:"fixed64,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Backers       uint32                 `protobuf:"varint,4,opt,name=backers,proto3" json:"backers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrialClosing) Reset() {
+	*x = TrialClosing{}
+	mi := &file_record_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrialClosing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrialClosing) ProtoMessage() {}
+
+func (x *TrialClosing) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
+func (*TrialClosing) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *TrialClosing) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
+func (x *TrialClosing) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TrialClosing) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *TrialClosing) GetBackers() uint32 {
+	if x != nil {
+		return x.Backers
+	}
+	return 0
+}
+
 // A block's answer won with so many backers, when no other owner could vote.
 type Closing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3498,7 +3928,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3940,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3953,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -3583,7 +4013,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +4025,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +4038,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -3691,6 +4121,7 @@ type PageVote struct {
 	Vouched       bool   `protobuf:"varint,11,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	ArbiterAtHand bool   `protobuf:"varint,12,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
 	Stake         uint32 `protobuf:"varint,13,opt,name=stake,proto3" json:"stake,omitempty"`
+	Engine        uint32 `protobuf:"varint,15,opt,name=engine,proto3" json:"engine,omitempty"`
 	// It was wrong and is void, though its worker was not caught.
 	Slipped       bool   `protobuf:"varint,40,opt,name=slipped,proto3" json:"slipped,omitempty"`
 	Doubted       bool   `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
@@ -3703,7 +4134,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +4146,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +4159,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -3822,6 +4253,13 @@ func (x *PageVote) GetStake() uint32 {
 	return 0
 }
 
+func (x *PageVote) GetEngine() uint32 {
+	if x != nil {
+		return x.Engine
+	}
+	return 0
+}
+
 func (x *PageVote) GetSlipped() bool {
 	if x != nil {
 		return x.Slipped
@@ -3868,7 +4306,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4318,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4331,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3921,7 +4359,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x8f\x06\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xd3\x06\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3950,14 +4388,22 @@ const file_record_proto_rawDesc = "" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x1c\n" +
-	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12\x1e\n" +
+	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
+	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
 	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x04R\x05count\"\x8d\x01\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\"\x8f\x01\n" +
+	"\vEngineFault\x12\x16\n" +
+	"\x06engine\x18\x01 \x01(\rR\x06engine\x12\x16\n" +
+	"\x06kernel\x18\x02 \x01(\fR\x06kernel\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\x12\x12\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time\"\x8d\x01\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
@@ -4030,13 +4476,14 @@ const file_record_proto_rawDesc = "" +
 	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x04R\x05until\"q\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"\x8a\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xf3\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x17\n" +
+	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\"\xf3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -4133,7 +4580,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xc8\v\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x88\r\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -4177,11 +4624,20 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
-	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x120\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x12 \n" +
+	"\vengine_runs\x18\xe6\x01 \x03(\x04R\n" +
+	"engineRuns\x12/\n" +
+	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +
+	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
+	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBeforeB\t\n" +
-	"\a_budget\"\x94\x01\n" +
+	"\a_budget\"R\n" +
+	"\fEngineSample\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
+	"\awindows\x18\x02 \x01(\x04R\awindows\x12\x14\n" +
+	"\x05width\x18\x03 \x01(\x04R\x05width\"\x94\x01\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -4216,7 +4672,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\xad\x03\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\xdc\x03\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -4230,7 +4686,24 @@ const file_record_proto_rawDesc = "" +
 	"\x06on_two\x18\n" +
 	" \x01(\bR\x05onTwo\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
-	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\x84\x01\n" +
+	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\x12-\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\x8f\x01\n" +
+	"\x05Trial\x12-\n" +
+	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
+	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
+	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\x94\x01\n" +
+	"\bTrialRun\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
+	"\x06engine\x18\x02 \x01(\rR\x06engine\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\x06R\x04mark\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05drawn\x18\x05 \x01(\x04R\x05drawn\x12\x18\n" +
+	"\aslipped\x18\x06 \x01(\bR\aslipped\"j\n" +
+	"\fTrialClosing\x12\x16\n" +
+	"\x06engine\x18\x01 \x01(\rR\x06engine\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\x06R\x04mark\x12\x18\n" +
+	"\abackers\x18\x04 \x01(\rR\abackers\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
@@ -4247,7 +4720,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\b \x01(\rR\x06length\x12\x1a\n" +
-	"\babridged\x18\t \x01(\bR\babridged\"\xd4\x03\n" +
+	"\babridged\x18\t \x01(\bR\babridged\"\xec\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -4262,7 +4735,8 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\bR\bdominant\x12\x18\n" +
 	"\avouched\x18\v \x01(\bR\avouched\x12&\n" +
 	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\x12\x14\n" +
-	"\x05stake\x18\r \x01(\rR\x05stake\x12\x18\n" +
+	"\x05stake\x18\r \x01(\rR\x05stake\x12\x16\n" +
+	"\x06engine\x18\x0f \x01(\rR\x06engine\x12\x18\n" +
 	"\aslipped\x18( \x01(\bR\aslipped\x12\x18\n" +
 	"\adoubted\x18) \x01(\bR\adoubted\x12\x14\n" +
 	"\x05maker\x18* \x01(\rR\x05maker\x12\x1d\n" +
@@ -4290,9 +4764,10 @@ const file_record_proto_rawDesc = "" +
 	"\rSTATE_DELETED\x10\x05*1\n" +
 	"\aSetKind\x12\x12\n" +
 	"\x0eSET_KIND_STUDY\x10\x00\x12\x12\n" +
-	"\x0eSET_KIND_SWEEP\x10\x01*&\n" +
+	"\x0eSET_KIND_SWEEP\x10\x01*D\n" +
 	"\tCheckKind\x12\x19\n" +
-	"\x15CHECK_KIND_THIRD_VOTE\x10\x00B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x15CHECK_KIND_THIRD_VOTE\x10\x00\x12\x1c\n" +
+	"\x18CHECK_KIND_SECOND_ENGINE\x10\x01B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -4307,7 +4782,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -4316,77 +4791,87 @@ var file_record_proto_goTypes = []any{
 	(CheckKind)(0),        // 4: tidepool.schema.CheckKind
 	(*Pool)(nil),          // 5: tidepool.schema.Pool
 	(*KeeperFault)(nil),   // 6: tidepool.schema.KeeperFault
-	(*Period)(nil),        // 7: tidepool.schema.Period
-	(*Account)(nil),       // 8: tidepool.schema.Account
-	(*Request)(nil),       // 9: tidepool.schema.Request
-	(*Invitation)(nil),    // 10: tidepool.schema.Invitation
-	(*Owner)(nil),         // 11: tidepool.schema.Owner
-	(*Worker)(nil),        // 12: tidepool.schema.Worker
-	(*Doubt)(nil),         // 13: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 14: tidepool.schema.Verdict
-	(*Blob)(nil),          // 15: tidepool.schema.Blob
-	(*Pack)(nil),          // 16: tidepool.schema.Pack
-	(*Extent)(nil),        // 17: tidepool.schema.Extent
-	(*Object)(nil),        // 18: tidepool.schema.Object
-	(*Batch)(nil),         // 19: tidepool.schema.Batch
-	(*Subtree)(nil),       // 20: tidepool.schema.Subtree
-	(*Upload)(nil),        // 21: tidepool.schema.Upload
-	(*Order)(nil),         // 22: tidepool.schema.Order
-	(*Reading)(nil),       // 23: tidepool.schema.Reading
-	(*Set)(nil),           // 24: tidepool.schema.Set
-	(*Settings)(nil),      // 25: tidepool.schema.Settings
-	(*Columns)(nil),       // 26: tidepool.schema.Columns
-	(*Job)(nil),           // 27: tidepool.schema.Job
-	(*Recount)(nil),       // 28: tidepool.schema.Recount
-	(*Checks)(nil),        // 29: tidepool.schema.Checks
-	(*ArchivePart)(nil),   // 30: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 31: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 32: tidepool.schema.Result
-	(*Failure)(nil),       // 33: tidepool.schema.Failure
-	(*Page)(nil),          // 34: tidepool.schema.Page
-	(*PageBlock)(nil),     // 35: tidepool.schema.PageBlock
-	(*Closing)(nil),       // 36: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 37: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 38: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 39: tidepool.schema.AuditEntry
+	(*EngineFault)(nil),   // 7: tidepool.schema.EngineFault
+	(*Period)(nil),        // 8: tidepool.schema.Period
+	(*Account)(nil),       // 9: tidepool.schema.Account
+	(*Request)(nil),       // 10: tidepool.schema.Request
+	(*Invitation)(nil),    // 11: tidepool.schema.Invitation
+	(*Owner)(nil),         // 12: tidepool.schema.Owner
+	(*Worker)(nil),        // 13: tidepool.schema.Worker
+	(*Doubt)(nil),         // 14: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 15: tidepool.schema.Verdict
+	(*Blob)(nil),          // 16: tidepool.schema.Blob
+	(*Pack)(nil),          // 17: tidepool.schema.Pack
+	(*Extent)(nil),        // 18: tidepool.schema.Extent
+	(*Object)(nil),        // 19: tidepool.schema.Object
+	(*Batch)(nil),         // 20: tidepool.schema.Batch
+	(*Subtree)(nil),       // 21: tidepool.schema.Subtree
+	(*Upload)(nil),        // 22: tidepool.schema.Upload
+	(*Order)(nil),         // 23: tidepool.schema.Order
+	(*Reading)(nil),       // 24: tidepool.schema.Reading
+	(*Set)(nil),           // 25: tidepool.schema.Set
+	(*Settings)(nil),      // 26: tidepool.schema.Settings
+	(*Columns)(nil),       // 27: tidepool.schema.Columns
+	(*Job)(nil),           // 28: tidepool.schema.Job
+	(*EngineSample)(nil),  // 29: tidepool.schema.EngineSample
+	(*Recount)(nil),       // 30: tidepool.schema.Recount
+	(*Checks)(nil),        // 31: tidepool.schema.Checks
+	(*ArchivePart)(nil),   // 32: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 33: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 34: tidepool.schema.Result
+	(*Failure)(nil),       // 35: tidepool.schema.Failure
+	(*Page)(nil),          // 36: tidepool.schema.Page
+	(*PageBlock)(nil),     // 37: tidepool.schema.PageBlock
+	(*Trial)(nil),         // 38: tidepool.schema.Trial
+	(*TrialRun)(nil),      // 39: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),  // 40: tidepool.schema.TrialClosing
+	(*Closing)(nil),       // 41: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 42: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 43: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 44: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	7,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	8,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	6,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	0,  // 2: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	14, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	13, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	17, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	18, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	18, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	18, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 9: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	23, // 10: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 11: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	25, // 12: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 13: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	26, // 14: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	22, // 15: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	25, // 16: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 17: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	32, // 18: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	33, // 19: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	14, // 20: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	28, // 21: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	29, // 22: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 23: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	35, // 24: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	37, // 25: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	38, // 26: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	36, // 27: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	31, // 28: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	33, // 29: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	18, // 30: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	7,  // 2: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	0,  // 3: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	15, // 4: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	14, // 5: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	18, // 6: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	19, // 7: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	19, // 8: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	19, // 9: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 10: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	24, // 11: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 12: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	26, // 13: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 14: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	27, // 15: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	23, // 16: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	26, // 17: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 18: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	34, // 19: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	35, // 20: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	15, // 21: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	30, // 22: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	29, // 23: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	31, // 24: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 25: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	37, // 26: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	42, // 27: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	43, // 28: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	41, // 29: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	33, // 30: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	38, // 31: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	39, // 32: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	40, // 33: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	35, // 34: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	19, // 35: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -4394,15 +4879,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[22].OneofWrappers = []any{}
-	file_record_proto_msgTypes[28].OneofWrappers = []any{}
+	file_record_proto_msgTypes[23].OneofWrappers = []any{}
+	file_record_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   35,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

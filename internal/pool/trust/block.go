@@ -17,6 +17,9 @@ type Block struct {
 	// spent adds up the prices of the candidates since its first vote. Each could have been a colluder.
 	spent draw.Spending
 
+	// engine is the one that it is being tried on, if any.
+	engine quorum.Engine
+
 	// The rest is from the ledger's last count. firstIndex is zero while no vote stands.
 	firstIndex uint64
 	// No candidate from before freshFrom will do: a new first vote or a dissent needs a fresh draw.
@@ -65,7 +68,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	if b.firstIndex == 0 && c.FirstIndex != 0 && b.job.wasDrawnFor(counted, c.FirstIndex) {
 		b.spent.LoseCount()
 	}
-	if c.FirstIndex != b.firstIndex || c.Contested() {
+	if c.FirstIndex != b.firstIndex || c.Contested() || c.Engine != b.engine {
 		b.freshFrom = b.job.referee.ledger.Pool().Applied
 	}
 	if c.FirstIndex != b.firstIndex {
@@ -74,6 +77,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
+	b.engine = c.Engine
 	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
 	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
 	if c.RerunAt > b.rerunAt {

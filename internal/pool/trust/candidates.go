@@ -186,7 +186,9 @@ func (d *Draw) isLastResort(m *Machine) bool {
 }
 
 // mayVote reports whether the machine could vote on the block, whoever else has.
-func (b *Block) mayVote(m *Machine) bool { return b.job.Admits(m) && m.MayVote() && !b.hasVoided(m.id) }
+func (b *Block) mayVote(m *Machine) bool {
+	return b.job.Admits(m) && m.MayVote() && !b.hasVoided(m.id) && b.hasEngineOf(m)
+}
 
 // mayBack reports whether the machine's owner has yet to have its say, and could help by it.
 func (d *Draw) mayBack(m *Machine) bool {
@@ -195,14 +197,15 @@ func (d *Draw) mayBack(m *Machine) bool {
 }
 
 func (b *Block) lacksOnlyVouched() bool {
-	return b.missingVouched == b.missing && b.missing > 0 && b.job.job.Order().Vouched
+	return b.missingVouched == b.missing && b.missing > 0 && (b.job.job.Order().Vouched || b.engine != quorum.NoEngine)
 }
 
 // mayBeContradicted reports whether a sealed block has lost its vouched vote, and can get no other.
 // Volunteers cannot settle it then, but a few are asked, since they may show that its answer is wrong.
 func (b *Block) mayBeContradicted() bool {
 	j := b.job
-	return j.job.Sealed() && j.job.Dispute() == nil && (b.Heard() < quorum.Full || b.witnesses < leastWitnesses || (b.contested || b.unproven) && b.witnesses < mostWitnesses) &&
+	return j.job.Sealed() && j.job.Dispute() == nil && b.engine == quorum.NoEngine &&
+		(b.Heard() < quorum.Full || b.witnesses < leastWitnesses || (b.contested || b.unproven) && b.witnesses < mostWitnesses) &&
 		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) && !j.expectsArbiter(b)
 }
 

@@ -40,6 +40,9 @@ func (j *Job) CouldRun(m *Machine) bool { return j.Suits(m) || !m.open && j.show
 // Closing returns the command that closes the block's vote or has it rerun, if nobody is left who could add to it, and otherwise nil.
 // See [quorum.Closing]. gaveUp is as in [Circumstances]. A machine that is unable to finish the block counts as absent.
 func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
+	if b.engine != quorum.NoEngine {
+		return b.closingOfTrial(unable)
+	}
 	j, r := b.job, b.job.referee
 	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) && !unable(m) }
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m.id) && !gaveUp(m) }
@@ -113,7 +116,7 @@ func (b *Block) heardEveryWorker() bool {
 // IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
 func (b *Block) IsDeadlocked() bool {
 	unheard := func(w *ledger.Worker) bool { return b.job.counts(w) && !b.hasHeardWorker(w) }
-	return b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+	return b.engine == quorum.NoEngine && b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
 // twoWillDo reports whether two backers may close the block.
@@ -182,6 +185,8 @@ func (j *Job) Lacks() string {
 func (b *Block) Lacks() string {
 	atWork := func(m *Machine) bool { return m.open && m.model.Class != b.firstModel.Class && b.job.isPresent(m) }
 	switch {
+	case b.engine != quorum.NoEngine:
+		return fmt.Sprintf("two engines disagree on %v, and it needs agents of more owners that can run it on %v", b.span, b.engine)
 	case b.contested && b.arbitrations() > 0:
 		return fmt.Sprintf("nobody agrees with a vouched machine on %v: it needs another owner or another vouched machine, or a ban of the faulty one", b.span)
 	case b.avoidsClass(nil) && !slices.ContainsFunc(b.job.fleet.machines, atWork):

@@ -1,12 +1,14 @@
 package trust
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -22,7 +24,9 @@ type Grant struct {
 func (g Grant) Machine() *Machine { return g.machine }
 
 // Counts reports whether the machine's vote would bring the block nearer to its quorum.
-func (g Grant) Counts() bool { return g.purpose.Drawn >= g.block.firstIndex }
+func (g Grant) Counts() bool {
+	return g.purpose.Drawn >= g.block.firstIndex && g.triedOn() == g.block.engine
+}
 
 // MakesPair reports whether that vote and the first would be enough.
 func (g Grant) MakesPair() bool {
@@ -32,9 +36,9 @@ func (g Grant) MakesPair() bool {
 
 func (b *Block) grantDrawn(m *Machine, spent int) Grant {
 	if b.firstIndex == 0 {
-		return Grant{machine: m, block: b}
+		return b.grant(m, draw.Purpose{})
 	}
-	return Grant{m, b, draw.ToConfirm(b.job.referee.ledger.Pool().Applied, spent)}
+	return b.grant(m, draw.ToConfirm(b.job.referee.ledger.Pool().Applied, spent))
 }
 
 // Assign grants the block to a machine of the caller's choice. Its vote may be the first, but confirms none.
@@ -43,13 +47,13 @@ func (b *Block) Assign(m *Machine) Grant {
 	if !b.job.Admits(m) {
 		panic(fmt.Sprintf("worker %d may not be given job %s", m.id, ledger.JobName(b.job.job.ID())))
 	}
-	return Grant{machine: m, block: b}
+	return b.grant(m, draw.Purpose{})
 }
 
 // Probe is like [Block.Assign], but the answer is no vote.
 func (b *Block) Probe(m *Machine) Grant {
 	g := b.Assign(m)
-	g.purpose = draw.Probe
+	g.purpose.Drawn = draw.Probe.Drawn
 	return g
 }
 
@@ -76,14 +80,14 @@ type Proof struct {
 	purpose draw.Purpose
 }
 
-// Check reports whether a ticket was issued to the machine for a block of a job.
-func (r *Referee) Check(m *Machine, job uint64, span reduce.Block, ticket []byte) (_ Proof, valid bool) {
+// Check reports whether a ticket was issued to the machine for a block of a job, and for the engine that its lease names.
+func (r *Referee) Check(m *Machine, job uint64, span reduce.Block, engine quorum.Engine, ticket []byte) (_ Proof, valid bool) {
 	purpose, valid := r.currentTickets().Open(ticket, uint32(m.id), job, span)
-	return Proof{m, job, span, purpose}, valid
+	return Proof{m, job, span, purpose}, valid && quorum.Engine(purpose.Engine) == engine
 }
 
 // IsProbe reports whether the answer is no vote.
-func (p Proof) IsProbe() bool { return p.purpose == draw.Probe }
+func (p Proof) IsProbe() bool { return p.purpose.IsProbe() }
 
 // Adopt takes over a grant of the block that an earlier leader gave, or that had expired, if its vote would count.
 func (b *Block) Adopt(p Proof) (_ Grant, counts bool) {
@@ -113,6 +117,9 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	v.Probe = p.IsProbe()
 	if !v.Probe {
 		v.Drawn, v.Spent = p.purpose.Drawn, uint32(p.purpose.Spent)
+	}
+	if r.ledger.RulesVersion() >= 5 {
+		v.Engine, v.Trial = uint32(cmp.Or(quorum.Engine(p.purpose.Engine), m.engine)), p.purpose.Trial
 	}
 	if job == nil || job.Contract() == nil {
 		return

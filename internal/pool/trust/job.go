@@ -37,6 +37,7 @@ type Job struct {
 	wasScreening bool
 
 	survey       *draw.Odds
+	engines      engineSurvey
 	surveyedAt   float64
 	offerChanges int
 	// shrunk says that the survey met only a few owners of a larger pool. Two of those must not pass for a fair draw from it.
@@ -67,9 +68,9 @@ func (j *Job) Roster() *Roster { return j.roster }
 // shows reports whether a worker may see the job at all.
 func (j *Job) shows(w *ledger.Worker) bool { return j.group == "" || j.group == w.Group() }
 
-// Suits reports whether the machine may see the job, and is large enough for it.
+// Suits reports whether the machine may see the job, is large enough for it, and has an engine that it trusts.
 func (j *Job) Suits(m *Machine) bool {
-	return j.shows(m.Worker) && m.capacity.MemoryBytes >= j.memoryBytes && m.capacity.DiskBytes >= j.diskBytes
+	return j.shows(m.Worker) && m.capacity.MemoryBytes >= j.memoryBytes && m.capacity.DiskBytes >= j.diskBytes && j.HasEngine(m)
 }
 
 // Admits reports whether the machine may be given some of the job now.
@@ -108,11 +109,13 @@ func (j *Job) odds() *draw.Odds {
 func (j *Job) surveyOf(machines []*Machine) *draw.Odds {
 	// Steps of a large prime meet every machine once, in an order that follows no pattern of the list.
 	const step = 1_000_003
+	j.engines = engineSurvey{}
 	members, met := make([]draw.Member, 0, min(len(machines), surveySample)), 0
 	for at := 0; met < len(machines) && len(members) < surveySample; met++ {
 		at = (at + step) % len(machines)
 		if j.countsForClass(machines[at]) {
 			members = append(members, machines[at].asMember())
+			j.engines.meet(machines[at])
 		}
 	}
 	return draw.Survey(members, met < len(machines), drawLoad)

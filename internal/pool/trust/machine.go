@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
 // Capacity is what an agent says that it can take. It bounds what the agent is
@@ -24,6 +25,9 @@ type Claims struct {
 	Version         string
 	// Cached says that it downloads through its office's cache.
 	Cached bool
+	// Engine is what it runs unless it is assigned one of Engines.
+	Engine  quorum.Engine
+	Engines quorum.EngineSet
 }
 
 // A Machine is a worker that has connected to this leader.
@@ -37,6 +41,8 @@ type Machine struct {
 	speed    float64
 	model    draw.Model
 	capacity Capacity
+	engine   quorum.Engine
+	engines  quorum.EngineSet
 	// slots is the last number above zero that it offered. It has had none since closedAt, unless it is open.
 	slots    int
 	closedAt float64
@@ -75,6 +81,7 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	if claims.Maker != "" {
 		m.model.Maker = 1 + numberOf(claims.Maker)%makerNumbers
 	}
+	m.engine, m.engines = claims.Engine, claims.Engines
 	r.noteVouched(m)
 	r.Offer(m, claims.Capacity)
 }

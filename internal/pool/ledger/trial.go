@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// This file keeps each block's runs on assigned engines, and acts on what they show. [quorum.Trial] has the rules.
+// They are no votes: they bring no value, so only the start of each hash is kept, and a worker that has voted may add one.
+
+// markOf stands for an answer among the runs of a trial. Of a failure only the shard is voted on.
+func markOf(hash []byte, failure *schema.Failure) uint64 {
+	switch {
+	case failure == nil:
+		return binary.BigEndian.Uint64(hash)
+	case failure.Shard == nil:
+		return 0
+	}
+	return 1 + *failure.Shard
+}
+
+func (a *Answer) mark() uint64 { return markOf(a.Hash[:], a.Failure) }
+
+// numberOf returns the place of the block's answer with a mark. One that only runs have given gets a number past those.
+func (b *block) numberOf(mark uint64) uint32 {
+	if at := slices.IndexFunc(b.Answers, func(a Answer) bool { return a.mark() == mark }); at >= 0 {
+		return uint32(at)
+	}
+	return uint32(len(b.Answers) + slices.IndexFunc(b.Trial.Runs, func(r *schema.TrialRun) bool { return r.Mark == mark }))
+}
+
+func (book *workerBook) runStands(j *Job, r *schema.TrialRun) bool {
+	return book.stands(vote{Worker: r.Worker, Index: r.Index, Slipped: r.Slipped}) && !j.Distrusts(quorum.Engine(r.Engine))
+}
+
+// recordRun adds a run to its block's trial, unless it is there. The one ticket of a draw gives one run.
+func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (isNew bool) {
+	isRepeat := func(r *schema.TrialRun) bool {
+		return r.Worker == v.Worker && r.Engine == v.Engine && r.Drawn >= v.Drawn
+	}
+	if b == nil || !w.MayVote() || slices.ContainsFunc(b.Trial.GetRuns(), isRepeat) {
+		return false
+	}
+	if b.Trial == nil {
+		b.Trial = &schema.Trial{}
+	}
+	run := &schema.TrialRun{Worker: v.Worker, Engine: v.Engine, Mark: markOf(v.Hash, v.Failure), Index: book.index, Drawn: v.Drawn}
+	if j.Open() && len(b.Trial.Runs) == 0 && b.Settled && run.Mark == winnerOf(b).mark() {
+		j.record.EarlySampleShards += spanOf(b).Size()
+	}
+	b.Trial.Runs = append(b.Trial.Runs, run)
+	return true
+}
+
+// try holds the block's trial, given its votes and their ordinary count. A lone vote that is contradicted needs none yet.
+func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.Tally) quorum.Finding {
+	if b.Trial == nil && !t.Contested() || t.Backers < quorum.Trusted || counter.RulesVersion() < 5 {
+		return quorum.Finding{}
+	}
+	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed()}
+	for i, v := range b.Votes {
+		trial.Votes[i].Worker, trial.Votes[i].Engine = v.Worker, v.Engine
+		if v.Answer == votes[t.First].Answer { // an archive does not say what its backers ran
+			trial.Votes[i].Engine = cmp.Or(v.Engine, j.UsualEngine())
+		}
+	}
+	for _, r := range b.Trial.GetRuns() {
+		w := counter.Worker(WorkerID(r.Worker))
+		trial.Runs = append(trial.Runs, quorum.Vote{
+			Answer: b.numberOf(r.Mark), Owner: w.Owner(), Worker: r.Worker, Engine: quorum.Engine(r.Engine), Void: !counter.runStands(j, r),
+			Index: r.Index, Drawn: r.Drawn, Dominant: true, Vouched: w.Vouched(),
+		})
+	}
+	// Volunteers alone must not void a vouched vote.
+	trial.Terms = quorum.Terms{Strict: j.Strict(), Vouched: t.Vouched}
+	for _, c := range b.Trial.GetClosings() {
+		if trial.Closed[c.Engine] = c.Index; quorum.Engine(c.Engine) == quorum.Interpreter {
+			trial.Terms.Closing = quorum.Closing{Answer: b.numberOf(c.Mark), Backers: int(c.Backers), Index: c.Index}
+		}
+	}
+	return trial.Try(votes[t.First].Answer)
+}
+
+func (counter *voteCounter) findingOf(j *Job, b *block) quorum.Finding {
+	if b.Trial == nil && len(b.Answers) < 2 {
+		return quorum.Finding{}
+	}
+	votes := counter.appendVotes(nil, j, b)
+	return counter.try(j, b, votes, counter.countVotesAlone(votes, j, b))
+}
+
+// countTrial returns what a block on trial needs next. Its votes wait meanwhile.
+func (counter *voteCounter) countTrial(b Block, space []Voter) (c Count, onTrial bool) {
+	f := counter.findingOf(b.job, b.record)
+	if f.Next == quorum.NoEngine {
+		return c, false
+	}
+	c = Count{Tally: f.Tally, Engine: f.Next, Voters: space[:0]}
+	for place, v := range f.Heard {
+		c.Voters = append(c.Voters, Voter{Worker: counter.Worker(WorkerID(v.Worker)), Role: f.RoleOf(place)})
+	}
+	if c.First >= 0 {
+		c.FirstIndex = f.Heard[c.First].Index
+	}
+	return c, true
+}
+
+// carryOutFinding takes away the votes that a finished trial has shown to be wrong. It catches
+// nobody: that is left to the quorum which then settles the block, and spares the votes of a faulty engine.
+func (book *voteBook) carryOutFinding(j *Job, b *block) {
+	f := book.findingOf(j, b)
+	if !f.Decided || f.Next != quorum.NoEngine {
+		return
+	}
+	for place, v := range b.Votes {
+		if v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
+			b.Votes[place].Slipped = true
+		}
+	}
+	for _, e := range quorum.Engines() {
+		if f.Faulty.Has(e) {
+			book.blameEngine(e, j, spanOf(b))
+		}
+	}
+}
+
+// judgeRuns is for a block that has a quorum. A run that differs is a lie, unless its engine is faulty or it was never tried.
+func (book *voteBook) judgeRuns(j *Job, b *block) {
+	for _, r := range b.Trial.GetRuns() {
+		switch w := book.Worker(WorkerID(r.Worker)); {
+		case r.Mark == winnerOf(b).mark():
+			book.acquitRun(w, j, spanOf(b), r)
+		case !book.runStands(j, r) || r.Index <= b.Trial.Dismissed:
+		case book.Noisy() || w.Vouched():
+			r.Slipped = true
+		default:
+			book.convict(w, j, spanOf(b), quorum.Engine(r.Engine))
+		}
+	}
+}
+
+func (book *voteBook) acquitRun(w *Worker, j *Job, span reduce.Block, r *schema.TrialRun) {
+	at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start && v.Engine == r.Engine })
+	isRivalRun := func(other *schema.TrialRun) bool { return other.Worker == r.Worker && other.Mark != r.Mark }
+	if b, _ := j.lookup(span); at >= 0 && !slices.ContainsFunc(b.Trial.Runs, isRivalRun) {
+		book.liftVerdict(w, at)
+	}
+}
+
+// closeTrial ends a step of a trial for which nobody is left, or the whole of one that the fleet cannot hold.
+func (book *voteBook) closeTrial(j *Job, span reduce.Block, request *schema.Close) error {
+	p := j.pageOf(span.Start)
+	book.thaw(p)
+	b, _ := j.lookup(span)
+	book.toReview = append(book.toReview, BlockRef{j, span}) // even if it is stale, since a catch elsewhere reviews no trial
+	f := book.findingOf(j, b)
+	isNewer := func(r *schema.TrialRun) bool { return r.Index > request.Seen }
+	if uint32(f.Next) != request.Engine || slices.ContainsFunc(b.Trial.GetRuns(), isNewer) {
+		return ErrStale
+	}
+	if b.Trial == nil {
+		b.Trial = &schema.Trial{}
+	}
+	closing := &schema.TrialClosing{Engine: request.Engine, Index: book.index}
+	switch {
+	case request.Dismiss && !f.Decided: // what the interpreter has said is never set aside
+		b.Trial.Dismissed = book.index
+		return nil
+	case f.Next != quorum.Interpreter:
+	case !f.Tally.Closable:
+		return ErrStale
+	default:
+		leading := f.Heard[f.Tally.First].Answer
+		at := slices.IndexFunc(b.Trial.Runs, func(r *schema.TrialRun) bool { return b.numberOf(r.Mark) == leading })
+		closing.Mark, closing.Backers = b.Trial.Runs[at].Mark, uint32(f.Tally.Backers)
+	}
+	b.Trial.Closings = append(slices.DeleteFunc(b.Trial.Closings, func(c *schema.TrialClosing) bool { return c.Engine == closing.Engine }), closing)
+	return nil
+}

@@ -1,0 +1,176 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+)
+
+// An Engine is a way to run a kernel. Its number is the same in the agents' protocol and in the log.
+type Engine uint8
+
+// The engines. In a vote, NoEngine says that nobody knows which ran it. In a lease it leaves the choice to the agent.
+const (
+	NoEngine Engine = iota
+	Wasmtime
+	Wazero
+	// Interpreter is wazero's. It compiles nothing, so it decides when compilers disagree.
+	Interpreter
+)
+
+var engines = [...]struct {
+	name     string
+	slowness float64
+}{NoEngine: {"an unknown engine", 1}, Wasmtime: {"wasmtime", 1}, Wazero: {"wazero", 4}, Interpreter: {"interpreter", 200}}
+
+// Engines returns all that this release knows, fastest first.
+func Engines() []Engine { return []Engine{Wasmtime, Wazero, Interpreter} }
+
+func (e Engine) String() string {
+	if int(e) >= len(engines) {
+		return fmt.Sprintf("engine %d", e)
+	}
+	return engines[e].name
+}
+
+// SlowerThan returns about how many times as long a kernel takes on the engine as on another, and at least 1.
+func (e Engine) SlowerThan(other Engine) float64 {
+	return max(1, engines[e].slowness/engines[other].slowness)
+}
+
+// An EngineSet has a bit for each engine's number.
+type EngineSet uint32
+
+// Has reports whether the engine is in the set.
+func (s EngineSet) Has(e Engine) bool { return s>>e&1 != 0 }
+
+// With returns the set with one more engine.
+func (s EngineSet) With(e Engine) EngineSet { return s | 1<<e }
+
+// Repeats is how many newly drawn owners must give one answer on an engine, for it to be that engine's.
+const Repeats = 2
+
+// A Trial finds out whether a difference between a block's answers is the fault of an engine, or of some machines.
+//
+// A miscompile makes honest machines agree on a wrong answer, and would have those caught who are right. So an
+// answer cannot win while it is contradicted on an engine that none of its backers ran. Instead:
+//
+//  1. Newly drawn owners run the block on the dissenter's engine. If they give the leading answer, the dissent is an ordinary one.
+//  2. If not, a whole fresh quorum runs it on the [Interpreter].
+//  3. Each engine on which somebody has contradicted the interpreter is asked as in step 1. If it does so again, it is faulty.
+//
+// The runs of a trial back no answer, since only some machines can be drawn for them, and colluders can claim to be
+// those. A trial only takes votes away, and an ordinary quorum must then settle the block. So whoever wins a
+// trial by lying costs the pool time, and decides no result.
+type Trial struct {
+	// Votes are the block's ordinary ones, and Runs those on assigned engines. Each list is in the order of the log.
+	Votes, Runs []Vote
+	// Dismissed is the log index up to which no dissent is tried, since the fleet lacked the means.
+	Dismissed uint64
+	// Closed has for each engine the log index at which nobody was left to run the block on it.
+	Closed [len(engines)]uint64
+	// Terms are those of the interpreter's quorum.
+	Terms Terms
+}
+
+// A Finding is how far a trial has come. The zero value says that there is nothing to try.
+type Finding struct {
+	// Next is the engine that must run the block now, unless the trial is over. Heard are the votes that count on it, and Tally their count.
+	Next  Engine
+	Heard []Vote
+	Tally Tally
+	// Decided says that the interpreter has given Answer. Faulty is complete once the trial is over.
+	Decided bool
+	Answer  uint32
+	Faulty  EngineSet
+}
+
+// Try holds the trial for the answer that leads among the ordinary votes.
+func (t *Trial) Try(leading uint32) (f Finding) {
+	contradicted := false
+	for _, e := range Engines() {
+		dissent := t.firstAgainst(leading, e, t.Dismissed)
+		if dissent == nil || t.isOrdinary(leading, e) {
+			continue
+		}
+		answer, has := t.ask(dissent, &f)
+		if f.Next != NoEngine {
+			return f
+		}
+		contradicted = contradicted || has && answer != leading
+	}
+	if !contradicted {
+		return Finding{}
+	}
+
+	f.Heard = slices.DeleteFunc(slices.Clone(t.Runs), func(v Vote) bool { return v.Engine != Interpreter })
+	if f.Tally = Count(f.Heard, t.Terms); !f.Tally.Reached() {
+		f.Next = Interpreter
+		return f
+	}
+	f.Decided, f.Answer = true, f.Heard[f.Tally.First].Answer
+	for _, e := range Engines() {
+		if wrong := t.firstAgainst(f.Answer, e, 0); wrong != nil {
+			answer, has := t.ask(wrong, &f)
+			if f.Next != NoEngine {
+				return f
+			}
+			if has && answer != f.Answer {
+				f.Faulty = f.Faulty.With(e)
+			}
+		}
+	}
+	return f
+}
+
+// firstAgainst returns a standing vote or run on a compiler, from after a log index, that differs from an answer. It may be nil.
+func (t *Trial) firstAgainst(answer uint32, e Engine, after uint64) *Vote {
+	differs := func(v Vote) bool { return !v.Void && v.Engine == e && v.Answer != answer && v.Index > after }
+	for _, list := range [][]Vote{t.Votes, t.Runs} {
+		if at := slices.IndexFunc(list, differs); at >= 0 && e != Interpreter {
+			return &list[at]
+		}
+	}
+	return nil
+}
+
+// isOrdinary reports whether only ordinary votes differ on an engine, and that engine has backed the answer too.
+func (t *Trial) isOrdinary(leading uint32, e Engine) bool {
+	return slices.ContainsFunc(t.Votes, func(v Vote) bool { return !v.Void && v.Engine == e && v.Answer == leading }) &&
+		!slices.ContainsFunc(t.Runs, func(v Vote) bool { return !v.Void && v.Engine == e && v.Answer != leading })
+}
+
+// ask returns the answer that newly drawn owners give on a suspect's engine. If more must be drawn, it says so in f.
+// Once nobody is left, one owner's word will do, if it is the suspect's answer and no more are against it.
+func (t *Trial) ask(suspect *Vote, f *Finding) (answer uint32, has bool) {
+	heard, owners, most := []Vote{*suspect}, map[uint32]int{}, 0
+	for _, v := range t.Runs {
+		if v.Engine != suspect.Engine || v.Drawn == 0 {
+			continue
+		}
+		hasSpoken := slices.ContainsFunc(heard[1:], func(earlier Vote) bool { return !earlier.Void && earlier.Owner == v.Owner })
+		if heard = append(heard, v); v.Void || hasSpoken {
+			continue
+		}
+		owners[v.Answer]++
+		if most = max(most, owners[v.Answer]); most == Repeats {
+			return v.Answer, true
+		}
+	}
+	if t.Closed[suspect.Engine] > suspect.Index {
+		return suspect.Answer, owners[suspect.Answer] > 0
+	}
+	f.Next, f.Heard = suspect.Engine, heard
+	f.Tally = Tally{Backers: 1, Dissenters: 1, Missing: Repeats - most, MissingOwners: Repeats - most}
+	return 0, false
+}
+
+// RoleOf returns the role of the vote at a place in Heard.
+func (f *Finding) RoleOf(place int) Role {
+	switch {
+	case f.Next == Interpreter:
+		return f.Tally.RoleOf(f.Heard, place)
+	case f.Heard[place].Void:
+		return Voided
+	}
+	return Counted
+}
