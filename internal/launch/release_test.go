@@ -50,6 +50,11 @@ var storedPools = []storedPool{
 		"c2c8b23293ddaf9a", "d2809d44c007512942a5b0c3c6e58a4cbaee7813f64968db5daf2b06285fcab3",
 		"2d626e7f8d303220", "a72978b252e1e0b6a907a6cc6666e98b3a5fede1908c33593261bc2213e0fc61", 47, 47,
 	},
+	{
+		"0.5.0", "ddc8c6cda53ef81b33b651c9f0440e610e13773562d33b60051dd571fb6e1d77",
+		"fce1c79736a96a38", "7de7c9a1fa6be4b9fd43e2c56917a7a8b5145ca29a695826c1050a82f92ab3c5",
+		"23ea78f63c8c9e11", "a51687bee6344e0f87f108cb44b70904ba09eea1e4e55b06851265ad1fc642e4", 73, 73,
+	},
 }
 
 var storedAgents = []string{"ann", "bob", "cy"}
@@ -153,6 +158,13 @@ func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64) {
 	}
 	if job := jobOf(t, poolDir, "status", p.sealedJob); job.State != client.Sealed || !slices.Equal(job.Labels, []string{"levee"}) {
 		t.Errorf("the sealed job is %+v", job)
+	}
+
+	if p.release == "0.5.0" { // whose sweep was only labels
+		table := pooltest.Run(t, filepath.Join(poolDir, launch.AnalystFile), "sweep", "table", "levees", "--json")
+		if table.Code != 0 || strings.Count(table.Stdout, `"sealed"`) != 2 {
+			t.Errorf("its sweep gives %.300s%s", table.Stdout, table.Stderr)
+		}
 	}
 
 	for _, w := range must(pooltest.Client(t, pool.Operator).Workers(t.Context(), client.WorkerFilter{})).Workers {
