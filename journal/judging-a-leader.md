@@ -20,6 +20,8 @@ The hard part is that a successor may fail in the same way.
 
 A first design counted any two failed puts. But puts that share a slow link all time out together, and only then get more time. So a put must fail that began after the first had failed.
 
+The rule first missed the very fault that it was made for. Its tests of the log and of puts passed, but on a real pool of five the leader stayed. It saw no room on a majority, and so refused each upload before any put could fail. That view now counts as a failure too.
+
 ## What was measured
 
 The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 11 s.

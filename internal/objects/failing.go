@@ -57,7 +57,7 @@ func wantsOnlyRoom(err error) bool {
 
 var errOutnumbered = errors.New("this coordinator reaches no majority that can store objects")
 
-// Failing says why this coordinator's puts keep failing, or for a follower why they would. It does not block.
+// Failing says why this coordinator's puts keep failing, or why they would. It does not block.
 func (s *Store) Failing() error {
 	f := &s.streak
 	f.mu.Lock()
@@ -70,16 +70,21 @@ func (s *Store) Failing() error {
 	return nil
 }
 
-// countStorers is for a follower, which may have no puts to go by. A leader has, and its reports may only be late.
+// countStorers speaks for the puts that are never tried. A follower may have none, and a leader refuses
+// work for which it sees no room. But reports that are only late do not count against a leader, who has puts to go by.
 func (s *Store) countStorers(group Group, answers []answer) {
 	const usualBytes = 8 << 20
-	storers := 0
+	storers, full := 0, 0
 	for i, a := range answers {
-		if group.Members[i].Voter && a.err == nil && (a.TotalBytes == 0 || a.Room() >= usualBytes) {
+		switch {
+		case !group.Members[i].Voter || a.err != nil:
+		case a.TotalBytes == 0 || a.Room() >= usualBytes:
 			storers++
+		default:
+			full++
 		}
 	}
 	s.streak.mu.Lock()
 	defer s.streak.mu.Unlock()
-	s.streak.outnumbered = s.Bucket == nil && !group.Leading && 2*storers <= countVoters(group.Members)
+	s.streak.outnumbered = s.Bucket == nil && 2*storers <= countVoters(group.Members) && (full > 0 || !group.Leading)
 }

@@ -42,11 +42,12 @@ func TestOnlyPutsThatKeepFailingCountAgainstALeader(t *testing.T) {
 	}
 }
 
-func TestAFollowerKnowsWhetherItReachesAMajorityWithRoom(t *testing.T) {
+func TestACoordinatorKnowsWhetherItReachesAMajorityWithRoom(t *testing.T) {
 	holders := startHolders(t, 3, nil)
-	holders[0].disk.full.Store(true)
+	leader, follower := holders[0], holders[1]
+	follower.disk.full.Store(true)
 	holders[2].down.Store(true)
-	eventually(t, "it would fail too", func() bool { return holders[1].Failing() != nil })
+	eventually(t, "both would fail", func() bool { return leader.Failing() != nil && follower.Failing() != nil })
 	holders[2].down.Store(false)
-	eventually(t, "it could store", func() bool { return holders[1].Failing() == nil })
+	eventually(t, "both could store", func() bool { return leader.Failing() == nil && follower.Failing() == nil })
 }
