@@ -149,6 +149,36 @@ func TestEachYearIsUniformOverSeeds(t *testing.T) {
 	}
 }
 
+// checkSeedsFloodApart takes a function that says how far up its distribution a year lies.
+func checkSeedsFloodApart(t *testing.T, place func(source Source) func(year uint64) float64) {
+	t.Helper()
+	const seeds, years = 8, 40_000
+	var places [seeds][years]float64
+	for seed := range places {
+		of := place(Source{uint32(seed), 9})
+		for year := range places[seed] {
+			places[seed][year] = of(uint64(year))
+		}
+	}
+	for _, bins := range []int{2, 5, 10, 50} {
+		for a := range places {
+			for b := range a {
+				counts := make([]float64, bins*bins)
+				for year := range years {
+					counts[int(places[a][year]*float64(bins))*bins+int(places[b][year]*float64(bins))]++
+				}
+				if got := chiSquare(counts, years); got > 6 {
+					t.Fatalf("in %d bins, seeds %d and %d are %.1f deviations from independent", bins, a, b, got)
+				}
+			}
+		}
+	}
+}
+
+func TestSeedsDoNotShareTheirYears(t *testing.T) {
+	checkSeedsFloodApart(t, func(source Source) func(uint64) float64 { return source.Peaks().Chance })
+}
+
 // chiSquare returns how many standard deviations counts are from being even by chance.
 func chiSquare(counts []float64, total float64) (deviations float64) {
 	bins := float64(len(counts))

@@ -55,6 +55,12 @@ func (s Source) Draw(year uint64, variable Variable, id uint64) (a, b, c, d uint
 	return uint32(c0), uint32(c1), uint32(c2), uint32(c3)
 }
 
+// keys returns a draw as two keys for hashes.
+func (s Source) keys(year uint64, variable Variable, id uint64) (first, second uint64) {
+	a, b, c, d := s.Draw(year, variable, id)
+	return uint64(a)<<32 | uint64(b), uint64(c)<<32 | uint64(d)
+}
+
 // What each round adds to the key.
 const weyl0, weyl1 = 0x9E3779B9, 0xBB67AE85
 

@@ -15,14 +15,17 @@ import "math"
 // The method is a van der Corput sequence in the bases 5 and 2 by turns, scrambled as by Owen
 // (1995). The year's last digit picks a fifth of the distribution, the digit before it a
 // half of that fifth, and so on. Each pick is shuffled by a hash of the picks before it.
+//
+// By itself that would give the worst tenth to the years that end in one digit, and two seeds would flood
+// together always or never. So the years are first put in another order, which keeps every run together.
 
 // Cycle is the longest run. Beyond it, more strata would gain nothing, and cycles are independent.
 const Cycle = 1_000_000
 
 // Peaks gives years their places. It is quickest for years of one cycle.
 type Peaks struct {
-	source     Source
-	cycle, key uint64
+	source            Source
+	cycle, key, order uint64
 }
 
 // Peaks returns the source's stratified years.
@@ -37,18 +40,31 @@ func (p *Peaks) Chance(year uint64) float64 {
 // Place returns which of Cycle equal strata holds a year's peak, from the smallest, and where in it.
 func (p *Peaks) Place(year uint64) (stratum int, within uint32) {
 	if year/Cycle != p.cycle {
-		a, b, _, _ := p.source.Draw(year/Cycle, PeakFlow, 0)
-		p.cycle, p.key = year/Cycle, uint64(a)<<32|uint64(b)
+		p.cycle = year / Cycle
+		p.key, p.order = p.source.keys(p.cycle, PeakFlow, 0)
 	}
-	return scramble(year%Cycle, p.key)
+	return scramble(reorder(year%Cycle, p.order), p.key)
 }
+
+// reorder shuffles each digit of a year's number by a hash of the digits above it, so every run has an order of its own.
+func reorder(rest, key uint64) (place uint64) {
+	for width := uint64(1); width < Cycle; width *= 10 {
+		fifth, half := rest%5, rest%10/5
+		rest /= 10
+		shuffle := splitMix(key + rest + width*Cycle)
+		place += width * (5*(half^shuffle&1) + shuffleFive(fifth, shuffle>>(1+31*half)))
+	}
+	return place
+}
+
+// shuffleFive takes the low 30 bits of a hash. x·step + start puts any two of five things on any two equally often.
+func shuffleFive(x, hash uint64) uint64 { return (x*(1+hash&3) + hash>>2&(1<<28-1)*5>>28) % 5 }
 
 func scramble(rest, shuffle uint64) (stratum int, within uint32) {
 	for width := 1; width < Cycle; width *= 10 {
 		digit := rest % 10
 		fifth, half := digit%5, digit/5
-		// x·step + start shuffles five things so that any two land on any two equally often.
-		fifth = (fifth*(1+shuffle>>8&3) + shuffle>>32*5>>32) % 5
+		fifth = shuffleFive(fifth, shuffle>>32)
 		half ^= shuffle >> fifth & 1
 		stratum, shuffle, rest = 10*stratum+int(2*fifth+half), splitMix(shuffle+digit), rest/10
 	}
