@@ -112,6 +112,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
 | | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |
+| | [flood-weighted-years](flood-weighted-years.md) | How does a study solve far fewer floods, with no bias and a true error? |
 | | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |

@@ -1,33 +1,31 @@
-# Strongly correlated peaks narrow the range
+# Strongly correlated peaks narrowed the range
 
-Partly fixed. The range is no longer far too high, but is still too narrow.
+Fixed.
 
 **Found by** the project's own earlier work as a lead, and reproduced on made-up losses whose true range is known.
 
-**How it showed.** With two gauges and a correlation of 0.9 or more, the top of the 90% range was up to 37% too low. More seeds showed that it could also be several times too high. The average loss and its standard error were right.
+**How it showed.** With two gauges and a correlation of 0.9 or more, the top of the 90% range was up to a quarter too low, however many years there were. With 100 years it could be 40% too low at any correlation. The average loss was right.
 
-**Cause.** The gauges are refitted independently, and each year is weighted by how much likelier its peaks then are. Two refits often part the peaks by more than any simulated year does, so the weights have no year to rest on, or all rest on one.
+**Cause.** The gauges are refitted independently, and each year is weighted by how much likelier its peaks then are. Two refits often part the peaks by more than any simulated year did, or make a flood common that no year met. The weights then had no year to rest on.
 
-**Fix.** Each gauge's own chances under its refit are known exactly, so the weights are raked towards those.
-The table has the ends of the average's range as shares of the true ones: the top for each of six seeds, and the bottom as their mean.
-The losses follow the river, the sum of two peaks, the greater, the lesser, or a levee that both load. The last two are left out for −0.9.
+**Fix.** [Weighted years](flood-weighted-years.md) reach far into the tail. And where a peak's correlation with those before it passes 0.71, half of the years scatter it as far as those move it: by 0.95 in place of 0.31, at a correlation of 0.95.
+A refit's factor now comes from each year's own scores, and not from the middle of its bands.
 
-| Correlation | Years | Top before | Top now | Bottom before | Bottom now |
-|---|---|---|---|---|---|
-| 0 | 10,000 | 0.80 to 1.17 | 0.80 to 1.12 | 1.02 to 1.15 | 1.03 to 1.18 |
-| 0.4 and 0.7 | 10,000 | 0.88 to 1.42 | 0.89 to 1.11 | 0.96 to 1.11 | 0.99 to 1.11 |
-| 0.95 | 1,000 | 0.67 to 2.92 | 0.75 to 1.18 | 0.48 to 0.87 | 0.89 to 1.79 |
-| 0.95 | 10,000 | 0.68 to 2.69 | 0.81 to 1.13 | 0.80 to 0.98 | 0.94 to 1.61 |
-| −0.9 | 1,000 | 0.70 to 1.10 | 0.76 to 0.86 | 1.04 | 1.16 to 1.17 |
-| −0.9 | 10,000 | 0.78 to 1.19 | 0.87 to 0.93 | 1.02 to 1.03 | 1.03 to 1.05 |
+The table has the ends of the average's range as shares of the true ones, over six seeds, or two with 8,192 years. The losses follow the river, the sea, three peaks' sum, the greater of two, or the lesser.
 
-**Still open.** No weights can stand for years whose peaks lie further apart than any that was solved. So the top is up to a quarter too low. The bottom is too high, by most where only both peaks together do damage.
-The range of the 100-year loss errs in the same ways. With only 100 years, the top can be 40% too low or more at any correlation. A sure fix would solve more years, with the peaks drawn apart.
+| Correlation | Years | Top before | Top now | Bottom now |
+|---|---|---|---|---|
+| 0.5 | 1,000 | | 0.90 to 1.03 | 0.92 to 1.16 |
+| 0.95 | 1,000 | 0.75 to 1.18 | 0.93 to 1.15 | 0.88 to 1.83 |
+| 0.95 | 10,000 before, and 8,192 now | 0.81 to 1.13 | 0.94 to 1.03 | 0.98 to 1.46 |
+| −0.9 | 1,000 | 0.76 to 0.86 | 0.86 to 1.07 | 0.76 to 1.21 |
+| −0.9 | 10,000 before, and 8,192 now | 0.87 to 0.93 | 0.94 to 1.07 | 0.99 to 1.07 |
+| any | 100 | under 0.6 at worst | 0.70 to 1.33 | 0.27 to 1.33 |
 
-**What failed.** Blending the peaks into one score helped only with many years, and made the bottom of one range 7 times too high.
-Pricing what raking cannot reach, by a fit of the loss to one rising part for each peak, brought the top within 16% for a loss that follows the river.
-But a second reader found that it made one bottom 2.4 times too high, and gave a levee that never adds to a year's loss a range that included a rise.
+What is left is noise, to either side. The worst bottoms are of a loss that needs both peaks, where the true bottom is a thirteenth of the top.
 
-**Cost.** Four more passes over the groups of years, for each refit. The ranges of studies with several peaks move. At a correlation of 0.95, a bottom that was a little low can now be too high.
+**What failed.** The release before raked the factors towards each gauge's own chances. On weighted years that narrows a range again. For a town that either peak floods, at 0.95 and with 1,000 years, the top was
+0.80 to 0.87 with raking and no wider scatter, 0.86 to 0.93 with both and a scatter of 0.7, and 0.98 to 1.16 with that scatter alone. Raking is in 1e91748, and is gone.
+Scattering every year, and not half, gave steadier bottoms, but left too few years where the loss is: one interval held in only 82% of seeds.
 
-**Test.** `TestCorrelatedPeaksKeepTheirRange` fails without the fix, and `TestAScenarioThatNeverLosesMoreCostsNoMoreUnderAnyRefit` with the fit. `TestKnownBug_correlated_peaks_narrow_the_range` has a town that either peak floods, and is expected to fail.
+**Test.** `TestCorrelatedPeaksKeepTheirRange` now has the town that either peak floods, whose test was expected to fail.

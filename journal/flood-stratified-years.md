@@ -1,5 +1,7 @@
 # Stratified years, and their errors
 
+Since changed: full mode has [weighted years](flood-weighted-years.md), and [each seed has its own order](bug-seeds-share-their-years.md).
+
 ## The problem
 
 With independent years, nearly all of the error of Muncie's average loss is which floods happened to be drawn. But a study must stay extendable, scenarios must share their draws, the ORD tables

@@ -14,7 +14,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -53,7 +52,7 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	const correlation, step = 0.5, 0.25
-	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty, f.Years = false, 15_000 })
+	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty, f.Years = false, 2048 })
 	scenario, gauges := &s.Scenarios[0], s.Gauges()
 	type sample struct{ chance, depth float64 }
 	var truth float64
@@ -97,7 +96,7 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 		}
 		for i, factor := range []float64{1, 1.5} {
 			maps := results.Scenarios[i].DepthMaps
-			if want := map[string]int{sim.Fast: 7, sim.Full: 4}[mode]; len(maps) != want {
+			if want := len(sim.MapPeriods); len(maps) != want {
 				t.Fatalf("%s mode has %d maps", mode, len(maps))
 			}
 			for _, m := range maps {
@@ -123,9 +122,9 @@ func TestReachesAddTheirLoss(t *testing.T) {
 	source, marks := chance.NewSource((&contract.Contract{Seed: s.Seed}).JobSeed()), sim.NewMarks(nil, s.Frame.Cells(), 0)
 	here := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), source, &baseline.Portfolio, marks, 1)
 	here.Simulate(0, s.Years)
-	for year, loss := range here.YearLoss {
-		if math.Abs(float64(loss)/cents-weak.yearLoss[year]) > 1+1e-3*weak.yearLoss[year] {
-			t.Errorf("year %d loses %v, but %d cents on this processor", year, weak.yearLoss[year], loss)
+	for year, row := range slices.Collect(slices.Chunk(here.YearRows, sim.WeightedYearLength)) {
+		if loss := row[sim.YearCents]; math.Abs(loss/cents-weak.yearLoss[year]) > 1+1e-3*weak.yearLoss[year] {
+			t.Errorf("year %d loses %v, but %v cents on this processor", year, weak.yearLoss[year], loss)
 		}
 	}
 	if chance := weak.WetChance[4*16+8]; chance != 1 {
@@ -147,7 +146,7 @@ func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
 	}
 	never, seldom, always := with("0"), with("0.001"), with("1")
 	added, want := seldom.AverageAnnualLoss-never.AverageAnnualLoss, 0.001*(always.AverageAnnualLoss-never.AverageAnnualLoss)
-	if seldom.Reaches[0].Chance != 0 || math.Abs(added/want-1) > 0.001 || math.Abs(seldom.Reaches[0].Loss/added-1) > 0.001 {
+	if math.Abs(seldom.Reaches[0].Chance/always.Reaches[0].Chance/0.001-1) > 0.2 || math.Abs(added/want-1) > 0.001 || math.Abs(seldom.Reaches[0].Loss/added-1) > 0.001 {
 		t.Errorf("a reach that failed in %v of the years adds %v, want about %v", seldom.Reaches[0].Chance, added, want)
 	}
 }
@@ -186,51 +185,27 @@ func TestDrawnYearsErrorsAreHonest(t *testing.T) {
 	if *drawnSeeds == 0 {
 		t.Skip("it needs -drawn-seeds")
 	}
-	const years = 1000
-	baseline := &load(t, brook.Leveed(), nil).Scenarios[0]
-	hazard, marks := sim.NewHazard(&baseline.Site, &baseline.Peaks), sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
-	var rare rareYears
-	for shard := range sim.RareShards(&baseline.Site.Draws) {
-		row := hazard.SolveRare(shard, &baseline.Portfolio)
-		rare.chances, rare.values = append(rare.chances, row[0]), append(rare.values, row[1])
-	}
-	found := make([]Scenario, *drawnSeeds)
-	var group sync.WaitGroup
-	for i := range found {
-		group.Go(func() {
-			seed, s := contract.HashOf(fmt.Append(nil, i)), &found[i]
-			solved, strata := sim.NewSolved(hazard, chance.NewSource(seed), &baseline.Portfolio, marks, 1), stratify(seed, years)
+	s := load(t, brook.Leveed().Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n"), nil)
+	solve := func(seed int, years uint64) []Scenario {
+		found := make([]Scenario, len(s.Scenarios))
+		for i := range found {
+			scenario := &s.Scenarios[i]
+			solved := sim.NewSolved(sim.NewHazard(&scenario.Site, &scenario.Peaks), chance.NewSource(contract.HashOf(fmt.Append(nil, seed))), &scenario.Portfolio, sim.NewMarks(nil, s.Frame.Cells(), 0), 1)
 			solved.Simulate(0, years)
-			for year, loss := range solved.YearLoss {
-				s.yearLoss, s.yearValue = append(s.yearLoss, float64(loss)), append(s.yearValue, float64(solved.YearDraws[sim.YearDrawsLength*year]))
-			}
-			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearValue).Mean, together(strata.standardError(s.yearValue, years), rare.unseenError(s.yearValue, years))
-			s.Ranking = ord.Rank(s.yearLoss)
-			s.Losses = []PeriodLoss{{Loss: s.Ranking.Loss(50), StandardError: strata.periodError(s.yearLoss, s.Ranking, 50)}}
-		})
+			found[i] = ofRows(slices.Collect(slices.Chunk(solved.YearRows, sim.WeightedYearLength)), slices.Collect(slices.Chunk(solved.FloodRows, sim.WeightedFloodLength)), false)
+		}
+		addDifferences(&study.Study{Years: years, Scenarios: s.Scenarios}, found)
+		return found
+	}
+	var truth []estimate
+	studies := make([][]estimate, *drawnSeeds)
+	var group sync.WaitGroup
+	group.Go(func() { truth = headlines(solve(-1, 1<<14)) })
+	for i := range studies {
+		group.Go(func() { studies[i] = headlines(solve(i, 256)) })
 	}
 	group.Wait()
-	var weighted, plain, all []float64
-	for _, s := range found {
-		all = append(all, s.yearLoss...)
-		weighted, plain = append(weighted, s.AverageAnnualLoss), append(plain, ord.MomentsOf(s.yearLoss).Mean)
-	}
-	fifty, fiftyHeld := ord.Rank(all).Loss(50), 0.0
-	for _, s := range found {
-		if math.Abs(s.Losses[0].Loss-fifty) <= z95*s.Losses[0].StandardError {
-			fiftyHeld += 1 / float64(len(found))
-		}
-	}
-	if t.Logf("the 50-year loss's interval held the truth in %.1f%% of seeds", 100*fiftyHeld); fiftyHeld < 0.92 || fiftyHeld > 0.98 {
-		t.Fail()
-	}
-	truth, unaided := ord.MomentsOf(weighted), ord.MomentsOf(plain)
-	held := slices.DeleteFunc(found, func(s Scenario) bool { return math.Abs(s.AverageAnnualLoss-truth.Mean) > z95*s.StandardError })
-	share, saving := float64(len(held))/float64(len(plain)), unaided.SD*unaided.SD/(truth.SD*truth.SD)
-	t.Logf("with failures by their chance %+v, and plain %+v: %.1f times fewer years; the 95%% interval held the truth in %.1f%% of seeds", truth, unaided, saving, 100*share)
-	if share < 0.92 || share > 0.98 || math.Abs(truth.Mean-unaided.Mean) > 3*unaided.SD/math.Sqrt(float64(len(plain))) {
-		t.Error("want 92 to 98%, and the same mean")
-	}
+	checkCoverage(t, "256 years", truth, studies)
 }
 
 // The river hardly matters beside the fixed tributary, which wets the house only under a large factor.
@@ -247,5 +222,46 @@ func TestADrawnFlowFactorMultipliesFixedFlowsToo(t *testing.T) {
 	}
 	if _, err := study.Load(with(sim.Fast).Write(t), nil); err == nil || !strings.Contains(err.Error(), `set mode = "full"`) {
 		t.Errorf("fast mode: %v", err)
+	}
+}
+
+// The house loses under a dollar, and only in years that weigh under a fiftieth.
+func TestWeightsLoseNothingToRounding(t *testing.T) {
+	t.Parallel()
+	with := func(value string) Scenario {
+		site := seldomTopped()
+		site["buildings.csv"] = inventory + "town,1050,750,HOME,0," + value + ",0\n"
+		return run(t, load(t, site, func(f *study.File) { f.Mode, f.Years, f.Uncertainty = sim.Full, 512, false }), t.TempDir(), nil).Scenarios[0]
+	}
+	if cheap, dear := with("1"), with("1000000"); dear.AverageAnnualLoss == 0 || math.Abs(1e6*cheap.AverageAnnualLoss/dear.AverageAnnualLoss-1) > 0.6 {
+		t.Errorf("a dollar loses %v a year, and a million %v", cheap.AverageAnnualLoss, dear.AverageAnnualLoss)
+	}
+}
+
+func TestMapsAreWithinTheirErrors(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	dir := t.TempDir()
+	truth := run(t, load(t, brook.Estuary(), study.WithYears(4096)), dir, nil).Scenarios[0]
+	within, cells := 0.0, 0.0
+	for seed := range int64(4) {
+		got := run(t, load(t, brook.Estuary(), func(f *study.File) { f.Years, f.Seed = 256, 10+seed }), dir, nil).Scenarios[0]
+		for i, m := range got.DepthMaps {
+			stated := got.MapErrors[1+i]
+			if stated.Map != DepthMapName(m.ReturnPeriod) || stated.Typical < 1.5*truth.MapErrors[1+i].Typical || stated.High > 0.5 {
+				t.Errorf("256 years state %+v, and 4,096 %+v", stated, truth.MapErrors[1+i])
+			}
+			for cell, depth := range truth.DepthMaps[i].Depths {
+				if depth == 0 {
+					continue
+				}
+				if cells++; math.Abs(float64(m.Depths[cell]-depth)) <= stated.High {
+					within++
+				}
+			}
+		}
+	}
+	if within < 0.9*cells {
+		t.Errorf("%v of %v cells are within their maps' errors", within, cells)
 	}
 }

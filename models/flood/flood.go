@@ -30,8 +30,6 @@ type Plan struct {
 	Scenarios []ScenarioJobs
 	// Records has a job for each gauge, or none unless the length of every record is known.
 	Records []*Job
-	// Pilots is the baseline's years jobs that fell short of the study's precision.
-	Pilots []*Job
 	// Cells is nil in a study of maps. Trials is the jobs that it and LeftOut were found from.
 	Cells  *Cells
 	Trials []*Job
@@ -47,20 +45,20 @@ type ScenarioJobs struct {
 	Flows []*Job
 	// Maps solves the reference floods.
 	Maps []*Job
-	// Rare is nil but in full mode.
-	Rare  *Job
+	// Years has the last of the years. Begun has any before those: the earlier rounds of a precision in full mode.
+	Begun []*Job
 	Years *Job
 
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
-	// shallow is the years jobs whose marks were too low, and deeper the reference that each asked for.
-	shallow []*Job
-	deeper  []sim.Map
+	// superseded is the years jobs that fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
+	superseded []*Job
+	deeper     []sim.Map
 }
 
 // Solved returns the jobs that come before the years.
 func (s ScenarioJobs) Solved() []*Job {
-	return slices.DeleteFunc(slices.Concat(s.Trials, s.Flows, s.Maps, []*Job{s.Rare}), func(job *Job) bool { return job == nil })
+	return slices.Concat(s.Trials, s.Flows, s.Maps)
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -133,9 +131,6 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 				return err
 			})
 			forMaps.Go(func() (err error) { jobs.Maps, err = references(); return err })
-			if p.study.Mode == sim.Full {
-				needed.Go(func() (err error) { jobs.Rare, err = p.solveRare(ctx, scenario); return err })
-			}
 			return needed.Wait()
 		})
 	}
@@ -148,7 +143,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			return p.measureSplit(ctx, plan)
 		})
 	}
-	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare[0]) })
+	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare) })
 	for i := range scenarios {
 		group.Go(func() (err error) {
 			jobs := &plan.Scenarios[i]
@@ -168,7 +163,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 func (p planner) planYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs, run bool) (err error) {
 	if jobs.Years == nil {
 		if jobs.Years, err = yearsJob(p.study, scenario, p.dir, "-years", jobs); err == nil && run {
-			err = p.runYears(ctx, scenario, jobs.Years)
+			err = p.runYears(ctx, scenario, jobs)
 		}
 	}
 	if err != nil || !run {
@@ -240,12 +235,12 @@ func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs
 	return jobs, cmp.Or(checkLadder(p.study, scenario, jobs), checkLaterLosses(p.study, scenario, jobs))
 }
 
-// runYears runs a years job, and checks any floods that it solved.
-func (p planner) runYears(ctx context.Context, scenario *study.Scenario, job *Job) error {
-	if err := p.run(ctx, job); err != nil || p.study.Mode != sim.Full {
+// runYears runs a scenario's last years job, and checks any floods that its years solved.
+func (p planner) runYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs) error {
+	if err := p.run(ctx, jobs.Years); err != nil || p.study.Mode != sim.Full {
 		return err
 	}
-	return checkYears(p.study, scenario, job)
+	return checkYears(p.study, scenario, jobs.allYears())
 }
 
 func (p planner) run(ctx context.Context, job *Job) error {

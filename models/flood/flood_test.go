@@ -137,11 +137,11 @@ func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
 func TestFullModeAgreesWithFastMode(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	inMode := func(mode string) *Results {
-		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
+	inMode := func(mode string, years int64) *Results {
+		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, years }), t.TempDir(), nil)
 	}
-	fast, full := inMode("fast").Scenarios[0], inMode("full").Scenarios[0]
-	if len(full.Jobs) != 5 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	fast, full := inMode("fast", 100_000).Scenarios[0], inMode("full", 1024).Scenarios[0]
+	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {
@@ -261,7 +261,7 @@ func TestTheRowsOfEveryJobAreCounted(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	for output, site := range map[string]brook.Site{
-		sim.LimitsOutput: brook.Estuary(), sim.RefitsOutput: brook.Estuary(), sim.YearDrawsOutput: brook.Estuary(), sim.RareOutput: brook.New(),
+		sim.LimitsOutput: brook.Estuary(), sim.RefitsOutput: brook.Estuary(), sim.WeightedYearsOutput: brook.Estuary(), sim.WeightedFloodsOutput: brook.Estuary(), sim.RareOutput: brook.New(),
 	} {
 		_, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Years = 100 }), t.TempDir(), noRows(output))
 		if err == nil || !strings.Contains(err.Error(), output+" has 0 rows") {

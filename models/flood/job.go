@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -35,7 +36,7 @@ type Job struct {
 	File   *jobfile.Job
 	Result client.Job // set by a Runner
 
-	drawn bool // whether its years draw more than a peak
+	tabled uint64 // the rows of its table of years, if it has one
 }
 
 // jobFile is the TOML that package jobfile reads.
@@ -52,7 +53,8 @@ type jobFile struct {
 	} `toml:"limits"`
 	Outputs map[string]output `toml:"outputs"`
 
-	site *sim.Site // the one that it floods, if any
+	site   *sim.Site // the one that it floods, if any
+	tabled uint64    // as in Job
 }
 
 type output struct {
@@ -100,16 +102,15 @@ func (p planner) runInParts(ctx context.Context, label string, whole jobFile, in
 	return jobs, group.Wait()
 }
 
-// yearsJob simulates the scenario's years, from the outputs of its earlier jobs.
+// yearsJob simulates the scenario's years, but for any that it has Begun, from the outputs of its earlier jobs.
 func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earlier *ScenarioJobs) (*Job, error) {
+	first, ranked := yearsJobs(earlier.Begun).years(), rankedYears(s)
 	file := jobFile{
-		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: s.Years / s.YearsPerShard,
+		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: (s.Years - first) / s.YearsPerShard, tabled: ranked - min(first, ranked),
 		Outputs: map[string]output{
-			sim.BuildingLossOutput:  sums(len(s.Buildings)),
-			sim.BuildingYearsOutput: sums(len(s.Buildings)),
-			sim.YearLossOutput:      {Type: contract.I64, Length: 1, Reduce: contract.Concat},
-			sim.SquaresOutput:       {Type: contract.F64, Length: 1, Reduce: contract.Sum},
-			sim.WorstYearsOutput:    {Type: contract.F64, Length: sim.WorstYearsLength, Reduce: contract.Top, Keep: sim.WorstYears},
+			sim.BuildingLossOutput: sums(len(s.Buildings)),
+			sim.SquaresOutput:      {Type: contract.F64, Length: 1, Reduce: contract.Sum},
+			sim.WorstYearsOutput:   {Type: contract.F64, Length: sim.WorstYearsLength, Reduce: contract.Top, Keep: sim.WorstYears},
 		},
 	}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
@@ -124,7 +125,8 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 		floods = mappedFloods(scenario.Maps)
 	}
 	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
-	file.Outputs[sim.RareOutput] = rareOutput
+	file.Outputs[sim.RareOutput], file.Outputs[sim.BuildingYearsOutput] = rareOutput, sums(len(s.Buildings))
+	file.Outputs[sim.YearLossOutput] = output{Type: contract.I64, Length: 1, Reduce: contract.Concat}
 	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
@@ -139,15 +141,19 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 	}
 	file.site, inputs[sim.MarksInput] = site, marks.Marks
 	perWord, reaches := sim.CountersPerWord(s.Years), max(len(site.Draws.Reaches), 1)
-	file.Args = append(file.Args, strconv.Itoa(perWord))
+	file.Args = append(file.Args, strconv.Itoa(perWord), strconv.FormatUint(yearsJobs(earlier.Begun).years(), 10))
 	maps.Copy(file.Outputs, map[string]output{
-		sim.BalanceOutput:    {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
-		sim.UnrestOutput:     {Type: contract.F64, Length: sim.UnrestLength(len(site.Draws.Reaches)), Reduce: contract.Sum},
-		sim.DepthYearsOutput: sums((len(marks.Marks)/2 + perWord - 1) / perWord),
-		sim.FloodsOutput:     sums(1),
-		sim.ReachYearsOutput: sums(reaches),
-		sim.ReachLossOutput:  sums(reaches),
-		sim.YearDrawsOutput:  {Type: contract.I64, Length: sim.YearDrawsLength, Reduce: contract.Concat},
+		sim.BalanceOutput:        {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
+		sim.UnrestOutput:         {Type: contract.F64, Length: sim.UnrestLength(len(site.Draws.Reaches)), Reduce: contract.Sum},
+		sim.DepthWeightOutput:    sums((marks.Counters() + perWord - 1) / perWord),
+		sim.SampleWeightOutput:   sums((marks.Sample().Counters() + perWord - 1) / perWord),
+		sim.FloodsOutput:         sums(1),
+		sim.WeightOutput:         sums(1),
+		sim.BuildingWeightOutput: sums(len(s.Buildings)),
+		sim.ReachWeightOutput:    sums(reaches),
+		sim.ReachLossOutput:      sums(reaches),
+		sim.WeightedYearsOutput:  {Type: contract.F64, Length: sim.WeightedYearLength, Reduce: contract.Concat},
+		sim.WeightedFloodsOutput: {Type: contract.F64, Length: sim.WeightedFloodLength, Reduce: contract.Concat},
 	})
 	return nil
 }
@@ -197,7 +203,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 			return nil, err
 		}
 	}
-	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), drawn: file.site != nil && file.site.Draws.Any()}
+	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), tabled: file.tabled}
 	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }
@@ -205,34 +211,58 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 // CheckRows refuses a result with other numbers of rows than its kernel writes, which the study could not go on from.
 func (j *Job) CheckRows() error {
 	for _, output := range j.File.Contract.Outputs {
-		if output.Reduce != contract.Concat || output.Name == sim.ReachedOutput || j.File.Contract.Args[0] == sim.Grid {
+		if output.Reduce != contract.Concat || output.Name == sim.ReachedOutput || output.Name == sim.WeightedFloodsOutput || j.File.Contract.Args[0] == sim.Grid {
 			continue
 		}
 		if rows, want := j.Result.Outputs[output.Name].Rows(), j.rowsOf(output.Name); uint64(rows) != want {
 			return fmt.Errorf("%s has %d rows, not %d", output.Name, rows, want)
 		}
 	}
+	return j.checkWeighted()
+}
+
+// checkWeighted does the same for the rows of full mode's years, which name replicates and years.
+func (j *Job) checkWeighted() error {
+	years, floods := j.Result.Outputs[sim.WeightedYearsOutput], j.Result.Outputs[sim.WeightedFloodsOutput]
+	if j.File.Contract.Args[0] != sim.Full {
+		return nil
+	}
+	if floods.Rows() < years.Rows() {
+		return fmt.Errorf("%s has %d rows, for %d years", sim.WeightedFloodsOutput, floods.Rows(), years.Rows())
+	}
+	for row := range years.Rows() {
+		if replicate := years.Float(row, sim.YearReplicate); !(replicate >= 0 && replicate < chance.Replicates) {
+			return fmt.Errorf("%s has the replicate %v", sim.WeightedYearsOutput, replicate)
+		}
+	}
+	first := float64(j.number(3))
+	for row := range floods.Rows() {
+		if year := floods.Float(row, sim.FloodYear); !(year >= first && year < first+float64(years.Rows())) || row == 0 && year != first {
+			return fmt.Errorf("%s has the year %v", sim.WeightedFloodsOutput, year)
+		}
+	}
 	return nil
 }
 
+// number returns one of the job's arguments.
+func (j *Job) number(argument int) uint64 {
+	value, _ := strconv.ParseUint(j.File.Contract.Args[argument], 10, 64) // the study wrote it
+	return value
+}
+
+// years returns how many a years job simulates.
+func (j *Job) years() uint64 { return j.File.Contract.Shards * j.number(1) }
+
 func (j *Job) rowsOf(output string) uint64 {
 	c := j.File.Contract
-	years := func() uint64 {
-		perShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
-		return c.Shards * perShard
-	}
-	switch {
-	case output == sim.YearLossOutput:
-		return min(years(), sim.TabledYears)
-	case output == sim.YearDrawsOutput && j.drawn:
-		return years()
-	case output == sim.YearDrawsOutput:
-		return 0
-	case output == sim.RareOutput && c.Args[0] == sim.Fast:
+	switch output {
+	case sim.YearLossOutput, sim.WeightedYearsOutput:
+		return j.tabled
+	case sim.RareOutput:
 		return sim.FastRareYears
-	case output == sim.LimitsOutput:
+	case sim.LimitsOutput:
 		return uint64(len(sim.LimitPeriods))
-	case output == sim.RefitsOutput:
+	case sim.RefitsOutput:
 		return 1 + sim.Refits
 	}
 	return c.Shards

@@ -9,19 +9,19 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
 	// closestMarks, in metres, is the least gap between two of a cell's marks that is worth a counter.
 	closestMarks = 0.02
-	// A map of a period past alwaysMapped is written only if so many years passed it.
-	alwaysMapped, yearsPastAMap = 100, 10
+	// A map of a period past alwaysMapped is written only if enough years passed it.
+	alwaysMapped = 100
 )
 
 // DepthMap is the depth that each of the solver's cells reaches once in a return period, in metres.
@@ -101,26 +101,26 @@ type spacedMarks struct {
 func (r references) marks(s *study.Study, cells int) (spacedMarks, error) {
 	const otherValues = 1000
 	room := (contract.MaxOutputValues - 2*len(s.Buildings) - otherValues) * sim.CountersPerWord(s.Years)
-	if cells > room/2 {
-		return spacedMarks{}, fmt.Errorf("full mode takes at most %d of the solver's cells; clip the terrain, or raise hydraulics.subgrid", room/2)
+	if cells+chance.Replicates*sim.SampledCells > room/2 {
+		return spacedMarks{}, fmt.Errorf("full mode takes at most %d of the solver's cells; clip the terrain, or raise hydraulics.subgrid", room/2-chance.Replicates*sim.SampledCells)
 	}
 	for gap := closestMarks; ; gap *= 2 {
-		if marks := sim.NewMarks(r, cells, gap); len(marks)/2 <= room {
+		if marks := sim.NewMarks(r, cells, gap); marks.Counters()+marks.Sample().Counters() <= room {
 			return spacedMarks{marks, sim.WidestStep * gap}, nil
 		}
 	}
 }
 
-// mappedPeriods returns those of sim.MapPeriods that so many years can bear.
-func mappedPeriods(years uint64) []float64 {
+// mappedPeriods returns those of sim.MapPeriods that a study's years can bear.
+func mappedPeriods(s *study.Study) []float64 {
 	return slices.DeleteFunc(slices.Clone(sim.MapPeriods), func(period float64) bool {
-		return period > alwaysMapped && period*yearsPastAMap > float64(years) || period > float64(years)
+		return period > max(min(float64(s.Years), alwaysMapped), WellMetPeriod(s))
 	})
 }
 
-// mapsOf returns the maps of so many years, given each cell's depth for each of sim.MapPeriods.
-func mapsOf(years uint64, cells int, depth func(period, cell int) float64) (maps []DepthMap) {
-	for i, period := range mappedPeriods(years) {
+// mapsOf returns a study's maps, given each cell's depth for each of sim.MapPeriods.
+func mapsOf(s *study.Study, cells int, depth func(period, cell int) float64) (maps []DepthMap) {
+	for i, period := range mappedPeriods(s) {
 		depths := make([]float32, cells)
 		for cell := range depths {
 			depths[cell] = float32(depth(i, cell))
@@ -130,30 +130,39 @@ func mapsOf(years uint64, cells int, depth func(period, cell int) float64) (maps
 	return maps
 }
 
-// exceedance is, for each of the solver's cells, in how many of full mode's years the water passed each of its marks.
+// exceedance is, for each of the solver's cells, in how many of full mode's years the water passed each of its marks, by their weights.
 type exceedance struct {
 	marks  sim.Marks
 	starts []int32   // each cell's first counter
 	years  []float32 // for each counter: those that were wet at all, and then those above each mark
 }
 
-func readExceedance(outputs reduce.Outputs, perWord int, marks sim.Marks) exceedance {
-	counters := sim.NewCounters(len(marks)/2, perWord)
-	file, _ := outputs[sim.DepthYearsOutput].File()
-	for i := range min(len(counters.Words), len(file)/contract.ValueBytes) {
-		counters.Words[i] = int64(binary.LittleEndian.Uint64(file[contract.ValueBytes*i:]))
+// readExceedance takes the counters of an output, from some number on.
+func readExceedance(jobs yearsJobs, output string, from int, marks sim.Marks) exceedance {
+	counters := make([]sim.Counters, len(jobs))
+	for i, job := range jobs {
+		counters[i] = sim.NewCounters(from+marks.Counters(), int(job.number(2)))
+		file, _ := job.Result.Outputs[output].File()
+		for word := range min(len(counters[i].Words), len(file)/contract.ValueBytes) {
+			counters[i].Words[word] = int64(binary.LittleEndian.Uint64(file[contract.ValueBytes*word:]))
+		}
 	}
-	e := exceedance{marks: marks, years: make([]float32, len(marks)/2)}
+	e := exceedance{marks: marks, years: make([]float32, marks.Counters())}
 	for first := 0; first < len(e.years); {
-		own, above := marks.Cell(first), 0.0
+		own, above := marks.Cell(first), int64(0)
 		for mark := own.Len(); mark >= 0; mark-- {
-			above += float64(counters.At(first + mark))
-			e.years[first+mark] = float32(above)
+			for _, part := range counters {
+				above += part.At(from + first + mark)
+			}
+			e.years[first+mark] = yearsOfWeight(float64(above))
 		}
 		e.starts, first = append(e.starts, int32(first)), first+1+own.Len()
 	}
 	return e
 }
+
+// yearsOfWeight returns how many ordinary years a sum of integer weights stands for.
+func yearsOfWeight(weight float64) float32 { return float32(weight / sim.WeightUnit) }
 
 // curve returns a cell's years, and a function for the depth of each.
 func (e exceedance) curve(cell int) (years []float32, depth func(mark int) float64) {

@@ -62,9 +62,6 @@ func floodsBeforeYears(s *study.Study) uint64 {
 				floods, counted[inputs] = floods+count, true
 			}
 		}
-		if s.Mode == sim.Full {
-			floods += sim.RareShards(draws) * (1 + min(len(draws.Reaches), 1))
-		}
 	}
 	return uint64(floods)
 }

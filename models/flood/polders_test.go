@@ -100,7 +100,7 @@ func TestMapsHaveTheDepthsOfTheYears(t *testing.T) {
 		got := with(buildings.String())
 		passedIn := func(years float64) (depth float64) {
 			for i, chance := range got.BuildingChance {
-				if 200*chance > years-0.5 {
+				if 200*chance >= years {
 					depth = apart * float64(i)
 				}
 			}
@@ -135,7 +135,7 @@ func TestABreachThatNoYearMeetsHasItsBuildingsAndItsRange(t *testing.T) {
 	site := polders(0)
 	site["study.toml"], _, _ = strings.Cut(site["study.toml"], "[[reach]]")
 	got := run(t, load(t, site.Append("study.toml", reach("town", 1050, 650, 100.5, 101.5, 0.0001, 60)), nil), t.TempDir(), nil).Scenarios[0]
-	if loss := got.AverageAnnualLoss; got.Reaches[0].Chance != 0 || loss == 0 || math.Abs(got.BuildingLoss[0]-loss) > 0.01 || got.Range.High < 1.5*got.Range.Low {
+	if loss := got.AverageAnnualLoss; got.Reaches[0].Chance > 0.0001 || loss == 0 || math.Abs(got.BuildingLoss[0]-loss) > 0.01 || got.Range.High < 1.5*got.Range.Low {
 		t.Errorf("the town loses %v within %+v, its house %v, and the reach is %+v", loss, got.Range, got.BuildingLoss[0], got.Reaches[0])
 	}
 }
@@ -178,8 +178,8 @@ func TestTheErrorCoversFloodsThatNoYearHasMet(t *testing.T) {
 				t.Errorf("%s mode, seed %d: %.0f ± %.0f for %.0f, and a change of %+v", mode, seed, got[0].AverageAnnualLoss, got[0].StandardError, truth[0].AverageAnnualLoss, d)
 			}
 		}
-		if missed == 0 {
-			t.Errorf("in %s mode every seed met the rare flood, or it hardly matters: %v", mode, truth[0].Losses)
+		if (missed == 0) != (mode == "full") { // whose weighted years meet it
+			t.Errorf("in %s mode %d seeds missed the rare flood, and the truth is %v", mode, missed, truth[0].Losses)
 		}
 	}
 }

@@ -3,73 +3,190 @@ package flood
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// spareYears makes it likely that a round is the last.
-const spareYears = 1.2
+// Precision is what a study asked for, and what each figure came to.
+type Precision struct {
+	Share float64 `json:"share"`
+	// Figures has the baseline's average annual loss, its 100-year loss, and each scenario's difference.
+	Figures []PreciseFigure `json:"figures"`
+}
 
-// mostGrowth bounds the next round, in times the last, while much of the error is from floods that no year has met.
-const mostGrowth = 10
+// PreciseFigure is one that a precision covers. It has reached that if its Margin, which is half of its 95% interval, is within the share of its Value.
+type PreciseFigure struct {
+	Name    string  `json:"name"`
+	Value   float64 `json:"value"`
+	Margin  float64 `json:"margin"`
+	Reached bool    `json:"reached"`
 
-// nilChance is about the least that full mode's rare years can tell from none. A loss that no year has
-// met, and that is rarer still, ends the rounds: a share of nothing is never reached.
-const nilChance = 1.0 / 50_000
+	ranked bool // whether it rests on the ranked years alone
+}
 
-// reachPrecision runs the baseline with ever more years, until the 95% interval of its average annual
-// loss is as narrow as the study asks. The last round is the baseline's years job, and sets the other scenarios' years.
-// The rounds depend only on their outputs, so a check can follow them.
-func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() error) error {
-	if p.study.Precision == 0 {
-		return nil
+// precisePeriod is the return period whose loss a precision covers.
+const precisePeriod = 100
+
+// precisionOf takes the baseline, and any scenarios with their differences.
+func precisionOf(share float64, scenarios []Scenario) *Precision {
+	p, baseline := &Precision{Share: share}, &scenarios[0]
+	add := func(name string, value, standardError float64, ranked bool) {
+		margin := z95 * standardError
+		p.Figures = append(p.Figures, PreciseFigure{name, value, margin, margin <= share*max(value, -value), ranked})
 	}
-	if err := prepare(); err != nil {
-		return err
+	add("the average annual loss", baseline.AverageAnnualLoss, baseline.StandardError, false)
+	for _, loss := range baseline.Losses {
+		if loss.ReturnPeriod == precisePeriod {
+			add(fmt.Sprintf("the %d-year loss", precisePeriod), loss.Loss, loss.StandardError, true)
+		}
 	}
-	sized := new(*p.study)
-	for {
-		job, err := yearsJob(sized, &sized.Scenarios[0], p.dir, fmt.Sprint("-years", sized.Years), &plan.Scenarios[0])
-		if err == nil {
-			err = p.runYears(ctx, &sized.Scenarios[0], job)
+	for _, s := range scenarios {
+		if s.Difference != nil {
+			add("the difference that "+s.Name+" makes", s.Difference.Mean, s.Difference.StandardError, false)
 		}
-		if err != nil {
-			return err
+	}
+	return p
+}
+
+const (
+	// spareYears makes it likely that a round of fast mode is the last.
+	spareYears = 1.2
+	// mostGrowth bounds the next round, in times the last, while much of the error is from floods that no year has met.
+	mostGrowth = 10
+	// mostSolvedGrowth bounds it always in full mode, where a round goes on from the last, and so only a long one wastes work.
+	mostSolvedGrowth = 4
+	// solvedPower is that of the error with which the solved years grow. Independent years would have 2, and smooth losses have under 1.
+	solvedPower = 1.5
+	// mostForOthers bounds the years, in times those that the average took, for the sake of any other figure.
+	// A difference may be nothing, and a 100-year loss may lie at a levee's top. No years would pin those down.
+	mostForOthers = 4
+	// nilChance ends fast mode's rounds if no year has a loss, and the rare years have one less often. A share of nothing is never reached.
+	nilChance = 1.0 / 50_000
+)
+
+// rounds decides how many years a precision takes. It goes only by the jobs' outputs, so a check can follow it.
+type rounds struct {
+	study      *study.Study // with the years of the latest round
+	forAverage uint64       // the years with which the average first reached the precision
+}
+
+// next sets the years of another round, and reports whether there is any.
+func (r *rounds) next(scenarios []Scenario) (more bool, err error) {
+	s, baseline := r.study, &scenarios[0]
+	figures := precisionOf(s.Precision, scenarios).Figures
+	if !figures[0].Reached && (baseline.AverageAnnualLoss > 0 || baseline.rare.chanceOfLoss() >= nilChance) {
+		needed := r.needed(figures[0])
+		if 2*baseline.unseenError > baseline.StandardError { // more years will meet those floods, and then the error falls far faster
+			needed = min(needed, mostGrowth*float64(s.Years))
 		}
-		found := readYears(sized, job, plan.Scenarios[0].Rare, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
-		margin, wanted := z95*found.StandardError, sized.Precision*found.AverageAnnualLoss
-		if margin <= wanted || found.AverageAnnualLoss == 0 && found.rare.chanceOfLoss() < nilChance {
-			plan.Study, plan.Scenarios[0].Years = sized, job
-			return nil
+		if s.Years = r.toward(needed); s.Years/s.YearsPerShard > contract.MaxShards || s.Mode == sim.Full && s.Years > study.MostSolvedYears {
+			return false, fmt.Errorf("a precision of %v takes about %.2g years, which are more than a job may have; raise precision, or in fast mode years_per_shard", s.Precision, needed)
 		}
-		plan.Pilots = append(plan.Pilots, job)
-		needed := spareYears * float64(sized.Years) * (margin / wanted) * (margin / wanted)
-		if 2*found.unseenError > found.StandardError { // more years will meet those floods, and then the error falls far faster
-			needed = min(needed, mostGrowth*float64(sized.Years))
+		return true, nil
+	}
+	if r.forAverage == 0 {
+		r.forAverage = s.Years
+	}
+	most := min(mostForOthers*r.forAverage, contract.MaxShards*s.YearsPerShard)
+	if s.Mode == sim.Full {
+		most = min(most, study.MostSolvedYears)
+	}
+	most, years := most/s.YearsPerShard*s.YearsPerShard, s.Years
+	for _, figure := range figures[1:] {
+		if needed := r.needed(figure); !figure.Reached && needed <= float64(most) && (!figure.ranked || rankedYears(s) == s.Years) {
+			years = max(years, min(r.toward(needed), most))
 		}
-		sized.Years = (roundYears(needed, sized.Mode) + sized.YearsPerShard - 1) / sized.YearsPerShard * sized.YearsPerShard
-		if sized.Scenarios[0].Site.Draws.Any() && sized.Years > sim.DrawnYears {
-			return fmt.Errorf("a precision of %v takes about %.2g years, and a study that solves so varied floods may have %d; raise precision", sized.Precision, needed, sim.DrawnYears)
-		}
-		if sized.Years/sized.YearsPerShard > contract.MaxShards {
-			return fmt.Errorf("a precision of %v takes about %.2g years, which are more shards than a job may have; raise precision or years_per_shard", sized.Precision, needed)
+	}
+	more, s.Years = years > s.Years, years
+	return more, nil
+}
+
+// needed returns about how many years a figure takes.
+func (r *rounds) needed(figure PreciseFigure) float64 {
+	times, years := figure.Margin/(r.study.Precision*max(figure.Value, -figure.Value)), float64(r.study.Years)
+	if r.study.Mode == sim.Full {
+		return years * portable.Pow(times, solvedPower)
+	}
+	return spareYears * years * times * times
+}
+
+// toward returns the years of the next round, in whole shards. They are of the numbers that
+// are spread most evenly: 1, 2, 5, 10, … in fast mode, and 2, 3, 4, 6, 8, 12, … in full mode.
+func (r *rounds) toward(needed float64) uint64 {
+	s, digits, base := r.study, []uint64{1, 2, 5}, uint64(10)
+	if s.Mode == sim.Full {
+		digits, base, needed = []uint64{2, 3}, 2, min(needed, mostSolvedGrowth*float64(s.Years))
+	}
+	for power := uint64(1); ; power *= base {
+		for _, digit := range digits {
+			if years := digit * power; years > s.Years && float64(years) >= min(needed, 1e18) {
+				return (years + s.YearsPerShard - 1) / s.YearsPerShard * s.YearsPerShard
+			}
 		}
 	}
 }
 
-// roundYears returns the next number in 1, 2, 5, 10, 20, …, which are stratified best. In full mode,
-// where each year costs a flood, it returns the next that has one digit before its zeros.
-func roundYears(least float64, mode string) uint64 {
-	digits := []uint64{1, 2, 5}
-	if mode == sim.Full {
-		digits = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}
+// reachPrecision runs ever more years, until the figures are as precise as the study asks or would take too many.
+// The scenarios join once the baseline's own figures are. It leaves every scenario's years run.
+func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare []func() error) error {
+	if p.study.Precision == 0 {
+		return nil
 	}
-	for power := uint64(1); ; power *= 10 {
-		for _, digit := range digits {
-			if float64(digit*power) >= min(least, 1e18) {
-				return digit * power
-			}
+	r := rounds{study: new(*p.study)}
+	for joined := 1; ; {
+		found := make([]Scenario, joined)
+		group, ctx := errgroup.WithContext(ctx)
+		for i := range found {
+			group.Go(func() (err error) {
+				if err = prepare[i](); err == nil {
+					found[i], err = planner{r.study, p.dir, p.runner}.runRound(ctx, i, &plan.Scenarios[i])
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		addDifferences(r.study, found)
+		switch more, err := r.next(found); {
+		case err != nil:
+			return err
+		case !more && joined == len(prepare):
+			plan.Study = r.study
+			return nil
+		case !more:
+			joined = len(prepare)
 		}
 	}
+}
+
+// runRound brings a scenario's years up to the study's. Full mode solves only the new ones.
+func (p planner) runRound(ctx context.Context, index int, jobs *ScenarioJobs) (_ Scenario, err error) {
+	s, suffix := p.study, "-years"
+	if index == 0 || jobs.Years != nil {
+		suffix = fmt.Sprint(suffix, s.Years)
+	}
+	if jobs.Years != nil {
+		switch done := jobs.allYears(); {
+		case done.years() == s.Years:
+			return readYears(s, done), nil
+		case s.Mode == sim.Full && sim.CountersPerWord(done.years()) == sim.CountersPerWord(s.Years): // or else the marks may differ
+			jobs.Begun = done
+		default:
+			jobs.Begun, jobs.superseded = nil, slices.Concat(jobs.superseded, done)
+		}
+	}
+	if jobs.Years, err = yearsJob(s, &s.Scenarios[index], p.dir, suffix, jobs); err == nil {
+		err = p.runYears(ctx, &s.Scenarios[index], jobs)
+	}
+	if err != nil {
+		return Scenario{}, err
+	}
+	return readYears(s, jobs.allYears()), nil
 }

@@ -2,30 +2,17 @@ package flood
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 var rareOutput = output{Type: contract.F64, Length: sim.RareLength, Reduce: contract.Concat}
 
-// solveRare runs the job that prices full mode's rare years. It draws nothing from the study's seed.
-func (p planner) solveRare(ctx context.Context, scenario *study.Scenario) (*Job, error) {
-	file := jobFile{
-		Args: []string{sim.Rare}, Seed: "none", Shards: uint64(sim.RareShards(&scenario.Site.Draws)), site: &scenario.Site,
-		Outputs: map[string]output{sim.RareOutput: rareOutput},
-	}
-	return p.writeAndRun(ctx, scenario.Name+"-rare", file, map[string][]byte{
-		sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
-	})
-}
-
-// rareYears reach further into the tail than a study's own: see [sim.RareOutput]. Each stands for a chance.
+// rareYears reach further into the tail than fast mode's own: see [sim.RareOutput]. Each stands for a chance.
 type rareYears struct{ chances, values []float64 }
 
 func readRare(table reduce.Table) (r rareYears) {

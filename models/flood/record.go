@@ -109,12 +109,22 @@ func rangeOf(values []float64) *Range {
 	return &Range{low, high}
 }
 
-// reweigh returns the average annual loss under each refit, and each of the scenario's return periods' losses.
-func (r refits) reweigh(s *Scenario) (averages []float64, periodLosses [][]float64) {
-	for _, loss := range s.Losses {
-		periodLosses = append(periodLosses, r.periodLosses(s.Ranking, float64(loss.ReturnPeriod)))
+// refitted is a scenario's average annual loss under each refit, and likewise the loss of each of its return periods.
+type refitted struct {
+	averages     []float64
+	periodLosses [][]float64
+}
+
+// reweigh returns each scenario's losses under the refits.
+func (r refits) reweigh(scenarios []Scenario) []refitted {
+	all := make([]refitted, len(scenarios))
+	for i, s := range scenarios {
+		all[i].averages = r.averages(s.Ranking)
+		for _, loss := range s.Losses {
+			all[i].periodLosses = append(all[i].periodLosses, r.periodLosses(s.Ranking, float64(loss.ReturnPeriod)))
+		}
 	}
-	return r.averages(s.Ranking), periodLosses
+	return all
 }
 
 // doubtRecords runs a job for each gauge, which says how far its record can be trusted. Its seed is fixed.
@@ -151,18 +161,17 @@ func (r *Results) addRanges(records []*Job) {
 		gauges = append(gauges, readRefits(record.Result.Outputs[sim.RefitsOutput]))
 	}
 	reweigh := gauges[0].reweigh
-	if draws := &r.Study.Scenarios[0].Site.Draws; draws.Any() {
-		reweigh = newJointRefits(gauges, draws.Companions, r.Scenarios[0].yearBands).reweigh
+	if weighted := r.Scenarios[0].weighted; weighted != nil {
+		reweigh = newJointRefits(gauges, r.Study.Scenarios[0].Site.Draws.Companions, weighted.years).reweigh
 	}
-	refitted := make([][]float64, len(r.Scenarios))
+	all := reweigh(r.Scenarios)
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
-		averages, periodLosses := reweigh(s)
-		refitted[i] = slices.Clone(averages)
+		averages, periodLosses := slices.Clone(all[i].averages), all[i].periodLosses // a range sorts them
 		if against := r.Study.Scenarios[i].Against; s.Difference != nil && (s.AverageAnnualLoss > 0 || r.Scenarios[against].AverageAnnualLoss > 0 || s.Difference.StandardError == 0) {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
-				changes[refit] = averages[refit] - refitted[against][refit]
+				changes[refit] = averages[refit] - all[against].averages[refit]
 			}
 			s.Difference.Range = rangeOf(changes)
 		}

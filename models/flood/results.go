@@ -2,7 +2,6 @@ package flood
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
@@ -36,6 +35,8 @@ type Results struct {
 	RecordYears int          `json:"record_years,omitempty"`
 	Peaks       []PeakLimits `json:"peaks,omitempty"`
 	Cells       *Cells       `json:"cells,omitempty"`
+	// Precision is nil unless the study asked for one.
+	Precision *Precision `json:"precision,omitempty"`
 	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
@@ -66,7 +67,8 @@ type Scenario struct {
 	Simulated    *Simulated `json:"simulated,omitempty"`
 	Reaches      []Reach    `json:"reaches,omitempty"`
 	// MapStep, in metres, is the most by which full mode's maps of depth can differ from its years.
-	MapStep float64 `json:"map_step_m,omitempty"`
+	MapStep   float64    `json:"map_step_m,omitempty"`
+	MapErrors []MapError `json:"map_errors,omitempty"`
 	// Subgrid is the error of the solver's larger cells on this terrain, if it is not the baseline's.
 	Subgrid *subgrid.Choice `json:"subgrid,omitempty"`
 	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
@@ -74,7 +76,8 @@ type Scenario struct {
 	Maps   []MapLoss   `json:"maps,omitempty"`
 	Jobs   []JobRecord `json:"jobs"`
 
-	Ranking        ord.Ranking `json:"-"`
+	Curve          ord.Curve   `json:"-"`
+	Ranking        ord.Ranking `json:"-"` // the Curve, in fast mode
 	BuildingLoss   []float64   `json:"-"` // average annual, over the simulated years
 	BuildingChance []float64   `json:"-"` // of any loss in a year
 	WetChance      []float64   `json:"-"` // for each of the solver's cells, in a year
@@ -86,15 +89,16 @@ type Scenario struct {
 		chance(cell int, depth float64) float64
 	} // in a year
 
-	yearLoss  []float64
-	yearValue []float64 // the loss, on average over the strengths of any reaches
-	yearBands []int64   // see sim.Band
+	yearLoss []float64
+	weighted *weightedYears // in full mode
 
+	// These are fast mode's.
+	strata      strata
 	rare        rareYears
 	unseenError float64 // their part of the StandardError
 }
 
-// YearsJob returns the job that simulated the scenario's years.
+// YearsJob returns the job that simulated the scenario's years, or the last of them.
 func (s Scenario) YearsJob() JobRecord { return s.Jobs[len(s.Jobs)-1] }
 
 // PeriodLoss is the loss that is passed once in ReturnPeriod years.
@@ -124,16 +128,31 @@ type Year struct {
 	Year uint64  `json:"year"`
 	Flow float64 `json:"flow"`
 	Loss float64 `json:"loss"`
+	// Weight is how many ordinary years it stands for, in full mode.
+	Weight float64 `json:"weight,omitempty"`
+}
+
+// Simulated is the average of a scenario's years, by their weights, if in each a reach either fails or holds.
+type Simulated struct {
+	AverageAnnualLoss float64 `json:"average_annual_loss"`
+	StandardError     float64 `json:"standard_error"`
+}
+
+// Reach is what became of a reach of levee.
+type Reach struct {
+	Name string `json:"name"`
+	// Chance is that of its failing in a year, and Loss what its failures add to the average annual loss.
+	Chance float64 `json:"annual_chance_of_failing"`
+	Loss   float64 `json:"average_annual_loss"`
 }
 
 func summarise(s *study.Study, plan *Plan) *Results {
-	r := &Results{Study: s, Method: Method, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
+	r := &Results{Study: s, Method: Method, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(rankedYears(s))}
 	r.YearsOverride, r.Cells = s.YearsOverride, plan.Cells
 	years := float64(s.Years)
-	strata := stratify(plan.Scenarios[0].Years.File.Contract.JobSeed(), r.RankedYears)
 	for i, jobs := range plan.Scenarios {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
-		scenario := readYears(s, job, jobs.Rare, strata)
+		scenario := readYears(s, jobs.allYears())
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
 		record, references, cells := job.Record(), jobs.references(), 0
 		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
@@ -148,100 +167,41 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
-			scenario.passed = newWetRungs(floodsOf(jobs.Flows), bands, years, jobs.layout.Size > 1)
-			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return references[period].At(cell).Depth() })
+			rungs := newWetRungs(floodsOf(jobs.Flows), bands, years, jobs.layout.Size > 1)
+			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return references[period].At(cell).Depth() })
+			scenario.passed, scenario.MapErrors = rungs, rungs.mapErrors(bands, cells, scenario.DepthMaps)
 			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
 			marks, _ := references.marks(s, cells) // as for the job
-			passed := readExceedance(outputs, sim.CountersPerWord(s.Years), marks.Marks)
-			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return passed.depth(cell, years/sim.MapPeriods[period]) })
-			scenario.passed, scenario.MapStep = wetYears{passed, years}, marks.step
-			scenario.Floods, scenario.FloodsSolved = balances(s, job), uint64(outputs[sim.FloodsOutput].Float(0, 0))
-			for reach, name := range s.Reaches {
-				failures, lost := outputs[sim.ReachYearsOutput].Float(0, reach), outputs[sim.ReachLossOutput].Float(0, reach)
-				scenario.Reaches = append(scenario.Reaches, Reach{name, failures / years, lost / cents / years})
-			}
+			all := jobs.allYears()
+			passed := readExceedance(all, sim.DepthWeightOutput, 0, marks.Marks)
+			weight := all.weight()
+			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return passed.depth(cell, weight/sim.MapPeriods[period]) })
+			scenario.passed, scenario.MapStep = wetYears{passed, weight}, marks.step
+			scenario.Floods, scenario.MapErrors = balances(s, all...), weightedMapErrors(all, passed, scenario.DepthMaps)
 		}
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved()) {
+		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.superseded, jobs.Begun) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
 		scenario.Floods = append(scenario.Floods, balances(s, jobs.Flows...)...)
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
-		for pilot := 0; i == 0 && pilot < len(plan.Pilots); pilot++ {
-			scenario.Jobs = append(scenario.Jobs, plan.Pilots[pilot].Record())
-		}
-		for _, shallow := range jobs.shallow {
-			scenario.Jobs = append(scenario.Jobs, shallow.Record())
-		}
 		scenario.Jobs = append(scenario.Jobs, record)
-		if i > 0 {
-			against := &r.Scenarios[s.Scenarios[i].Against]
-			scenario.Difference = difference(against, &scenario, strata, years)
-			scenario.Difference.Against, scenario.Difference.DiffersIn = against.Name, s.Scenarios[i].Differences
-		}
 		r.Scenarios = append(r.Scenarios, scenario)
+	}
+	addDifferences(s, r.Scenarios)
+	if s.Precision != 0 {
+		r.Precision = precisionOf(s.Precision, r.Scenarios)
 	}
 	if len(plan.Records) > 0 {
 		r.addRanges(plan.Records)
 	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
-}
-
-// readYears sums up a years job. Fast mode has no rare job, and prices those years with its own.
-func readYears(s *study.Study, job, rare *Job, strata strata) Scenario {
-	outputs := job.Result.Outputs
-	years, byBuilding := float64(s.Years), outputs[sim.BuildingLossOutput]
-	exact := new(big.Int)
-	for building := range byBuilding.Length() {
-		exact.Add(exact, byBuilding.Int(0, building))
-	}
-	total, _ := exact.Float64()
-	moments := ord.MomentsFromSums(years, total/cents, outputs[sim.SquaresOutput].Float(0, 0)/(cents*cents))
-	scenario := Scenario{
-		AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD,
-		BuildingLoss:   divided(byBuilding.Floats(0), cents*years),
-		BuildingChance: divided(outputs[sim.BuildingYearsOutput].Floats(0), years),
-	}
-
-	byYear, worst := outputs[sim.YearLossOutput], outputs[sim.WorstYearsOutput]
-	scenario.yearLoss = make([]float64, byYear.Rows())
-	for year := range scenario.yearLoss {
-		scenario.yearLoss[year] = byYear.Float(year, 0) / cents
-	}
-	scenario.Ranking, scenario.yearValue = ord.Rank(scenario.yearLoss), scenario.yearLoss
-	scenario.rare = readRare(cmp.Or(rare, job).Result.Outputs[sim.RareOutput])
-	if draws := outputs[sim.YearDrawsOutput]; s.Scenarios[0].Site.Draws.Any() {
-		scenario.yearValue = make([]float64, draws.Rows())
-		for year := range scenario.yearValue {
-			scenario.yearValue[year], scenario.yearBands = draws.Float(year, 0)/cents, append(scenario.yearBands, int64(draws.Float(year, 1)))
-		}
-	}
-	scenario.unseenError = scenario.rare.unseenError(scenario.yearValue, years)
-	scenario.StandardError = together(strata.standardError(scenario.yearValue, years), scenario.unseenError)
-	if len(s.Reaches) > 0 {
-		plain := ord.MomentsOf(scenario.yearLoss)
-		scenario.StandardDeviation, scenario.Simulated = plain.SD, &Simulated{plain.Mean, strata.standardError(scenario.yearLoss, years)}
-	}
-	for _, period := range headlinePeriods {
-		if period <= len(scenario.Ranking) {
-			standardError := strata.periodError(scenario.yearLoss, scenario.Ranking, float64(period))
-			if 2*period > len(scenario.Ranking) {
-				standardError = max(standardError, scenario.rare.worstYearError(float64(period)))
-			}
-			scenario.Losses = append(scenario.Losses, PeriodLoss{ReturnPeriod: period, Loss: scenario.Ranking.Loss(float64(period)), StandardError: standardError})
-		}
-	}
-	for i := range worst.Rows() {
-		row := worst.Floats(i)
-		scenario.WorstYears = append(scenario.WorstYears, Year{Year: uint64(row[1]), Flow: row[2] / s.Flow.SI, Loss: row[0] / cents})
-	}
-	return scenario
 }
 
 func divided(values []float64, by float64) []float64 {
@@ -251,19 +211,17 @@ func divided(values []float64, by float64) []float64 {
 	return values
 }
 
-// difference pairs each year with the same year of the baseline. What the two
-// share cancels, so the interval is narrower than their own errors would make it.
-func difference(baseline, scenario *Scenario, strata strata, years float64) *Difference {
-	changes := make([]float64, len(scenario.yearLoss))
-	for year, value := range scenario.yearValue {
-		changes[year] = value - baseline.yearValue[year]
+// addDifferences takes a study's first scenarios, or all.
+func addDifferences(s *study.Study, scenarios []Scenario) {
+	for i := 1; i < len(scenarios); i++ {
+		against := s.Scenarios[i].Against
+		d := difference(&scenarios[against], &scenarios[i], float64(s.Years))
+		scenarios[i].Difference, d.Against, d.DiffersIn = d, s.Scenarios[against].Name, s.Scenarios[i].Differences
 	}
-	mean := scenario.AverageAnnualLoss - baseline.AverageAnnualLoss
-	rare := rareYears{scenario.rare.chances, slices.Clone(scenario.rare.values)}
-	for i, value := range baseline.rare.values {
-		rare.values[i] -= value
-	}
-	standardError := together(strata.standardError(changes, years), rare.unseenError(changes, years))
+}
+
+func difference(baseline, scenario *Scenario, years float64) *Difference {
+	mean, standardError := scenario.AverageAnnualLoss-baseline.AverageAnnualLoss, scenario.changeError(baseline, years)
 	margin := float64(z95 * standardError)
 	return &Difference{Mean: mean, StandardError: standardError, Low: mean - margin, High: mean + margin}
 }
@@ -298,10 +256,15 @@ func newWetRungs(floods []solved, bands []float64, years float64, depths bool) w
 func (w wetRungs) chance(cell int, depth float64) float64 {
 	halves := 0.0
 	for rung := range w.floods {
-		wet := w.floods[rung].wet
-		if w.depths && sim.Map(wet).At(cell).Depth() > depth || !w.depths && wet[cell/8]>>(cell%8)&1 != 0 {
+		if w.wet(rung, cell, depth) {
 			halves += w.halves[rung]
 		}
 	}
 	return halves / (2 * w.years)
+}
+
+// wet reports whether a cell passes a depth in one of the floods.
+func (w wetRungs) wet(rung, cell int, depth float64) bool {
+	wet := w.floods[rung].wet
+	return w.depths && sim.Map(wet).At(cell).Depth() > depth || !w.depths && wet[cell/8]>>(cell%8)&1 != 0
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 )
 
-// strata is a study's tabled years, cut into evenly stratified runs. Each run lists its years by rising peak.
+// strata is fast mode's tabled years, cut into evenly stratified runs. Each run lists its years by rising peak.
 //
 // Stratified years are far more precise than their standard deviation suggests, so their error must be
 // measured another way. A run has one year in each stratum, and its error is what each year might have been

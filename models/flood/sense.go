@@ -127,9 +127,9 @@ func costlyFloods(missed float64) string {
 	return fmt.Sprintf("floods that do the damage%s, by %.0f%% or more", tooLow, math.Floor(100*missed))
 }
 
-// checkYears does the same for the floods that a years job has solved, which have all that a year draws.
-func checkYears(s *study.Study, scenario *study.Scenario, job *Job) error {
-	unrest, which := sim.ReadUnrest(job.Result.Outputs[sim.UnrestOutput].Floats(0)), anyFloods
+// checkYears does the same for the floods that years jobs have solved, which have all that a year draws.
+func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs) error {
+	unrest, which := sim.ReadUnrest(jobs.sums(sim.UnrestOutput)), anyFloods
 	missed, tooMuch := unrest.Losses.Missed(math.Sqrt(unrest.Scatter))
 	switch {
 	case unrest.Leaky > 0:
@@ -142,7 +142,8 @@ func checkYears(s *study.Study, scenario *study.Scenario, job *Job) error {
 	default:
 		return nil
 	}
-	return unsettled(s, scenario, which, readBalances(job)[0], "")
+	worst := slices.MaxFunc(readBalances(jobs...), func(a, b sizedBalance) int { return cmp.Compare(a.Unrest(), b.Unrest()) })
+	return unsettled(s, scenario, which, worst, "")
 }
 
 // unsettled tells of the flood that was furthest from having settled. The scenario's site is on the solver's cells.

@@ -73,7 +73,7 @@ func (b Basin) Run(ctx context.Context, setup Setup) (Result, error) {
 	result.note("its standard error", found.StandardError)
 	if found.Simulated != nil {
 		ratio := found.Simulated.StandardError / found.StandardError
-		result.note("times as many years for that with plain years", ratio*ratio)
+		result.note("times as many years for that if a reach either failed or held", ratio*ratio)
 	}
 	return result, nil
 }

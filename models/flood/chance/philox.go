@@ -17,13 +17,9 @@ const (
 	Building  // a building's part of its draws
 	Buildings // a year's part of every building's draws
 	Record    // the peaks of a record that might have been
-	Companion // a peak that comes with the leading one
-	Roughness
-	Length
-	Shift
-	Infiltration
-	Strength      // of a reach of levee
-	OtherStrength // that it might have had, in a year when all held
+	Sobol     // the scrambles of solved years' points
+	Rounding  // of a weighted amount
+	OwnFlood  // which of a year's floods is the one that came
 )
 
 // IDBits is the width of a building's number. The low 32 bits are the counter's

@@ -27,17 +27,14 @@ func main() {
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
 		solveReference(args[1], number(args[2]))
-	case len(args) == 1 && args[0] == sim.Rare:
-		site, peaks := read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput)
-		kernel.WriteF64(sim.RareOutput, sim.NewHazard(site, peaks).SolveRare(int(kernel.Shard()), read[damage.Portfolio](sim.BuildingsInput))...)
 	case len(args) == 1 && args[0] == sim.Record:
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
 		fastYears(number(args[1]))
-	case len(args) == 3 && args[0] == sim.Full:
-		fullYears(number(args[1]), int(number(args[2])))
+	case len(args) == 4 && args[0] == sim.Full:
+		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, grid, maps MODE FIRST, rare, record, fast YEARS, full YEARS COUNTERS")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 
@@ -105,20 +102,26 @@ func fastYears(count uint64) {
 	simulate(water, water.BandYears)
 }
 
-func fullYears(count uint64, countersPerWord int) {
+func fullYears(count uint64, countersPerWord int, first uint64) {
 	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
 	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
 	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
 	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, countersPerWord)
-	years.Simulate(kernel.Shard()*count, count)
-	writeTally(&years.Tally)
-	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
-	kernel.WriteF64(sim.UnrestOutput, years.Unrest.Row()...)
-	kernel.WriteI64(sim.DepthYearsOutput, years.DepthYears.Words...)
-	kernel.WriteI64(sim.FloodsOutput, years.Floods)
-	kernel.WriteI64(sim.ReachYearsOutput, years.ReachYears...)
+	years.Simulate(first+kernel.Shard()*count, count)
+	kernel.WriteI64(sim.BuildingLossOutput, years.BuildingLoss...)
+	kernel.WriteF64(sim.SquaresOutput, years.Squares)
+	kernel.WriteF64(sim.WorstYearsOutput, years.WorstYears...)
+	kernel.WriteF64(sim.WeightedYearsOutput, years.YearRows...)
+	kernel.WriteF64(sim.WeightedFloodsOutput, years.FloodRows...)
+	kernel.WriteI64(sim.WeightOutput, years.Weight)
+	kernel.WriteI64(sim.BuildingWeightOutput, years.BuildingWeight...)
+	kernel.WriteI64(sim.ReachWeightOutput, years.ReachWeight...)
+	kernel.WriteI64(sim.DepthWeightOutput, years.DepthWeight.Words...)
+	kernel.WriteI64(sim.SampleWeightOutput, years.SampleWeight.Words...)
 	kernel.WriteI64(sim.ReachLossOutput, years.ReachLoss...)
-	kernel.WriteI64(sim.YearDrawsOutput, years.YearDraws...)
+	kernel.WriteI64(sim.FloodsOutput, years.Floods)
+	kernel.WriteF64(sim.UnrestOutput, years.Unrest.Row()...)
+	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
 }
 
 func writeTally(tally *sim.Tally) {

@@ -95,12 +95,12 @@ func WritePALT(w io.Writer, sampling Sampling, m Moments) error {
 }
 
 // WriteEPT writes the exceedance probability table, from a ranking of each
-// year's largest event (OEP) and one of each year's total (AEP).
-func WriteEPT(w io.Writer, sampling Sampling, largest, total Ranking) error {
+// year's largest event (OEP) and one of each year's total (AEP). Those reach as far as the longest period.
+func WriteEPT(w io.Writer, sampling Sampling, largest, total Curve, longest float64) error {
 	text := []byte("SummaryId,EPCalc,EPType,ReturnPeriod,Loss\n")
 	for i, measure := range []func(float64) float64{largest.Loss, largest.TailMean, total.Loss, total.TailMean} {
 		for _, period := range ReturnPeriods {
-			if period <= len(total) {
+			if float64(period) <= longest {
 				text = fmt.Appendf(text, "1,%d,%d,%d.000000,%.6f\n", sampling, i+1, period, measure(float64(period)))
 			}
 		}

@@ -62,7 +62,7 @@ func TestTablesEqualThoseOfOasis(t *testing.T) {
 		}
 	}
 	var palt, ept bytes.Buffer
-	if ord.WritePALT(&palt, ord.FullUncertainty, ord.MomentsOf(total)) != nil || ord.WriteEPT(&ept, ord.FullUncertainty, ord.Rank(largest), ord.Rank(total)) != nil {
+	if ord.WritePALT(&palt, ord.FullUncertainty, ord.MomentsOf(total)) != nil || ord.WriteEPT(&ept, ord.FullUncertainty, ord.Rank(largest), ord.Rank(total), float64(len(total))) != nil {
 		t.Fatal("cannot write")
 	}
 	compare := func(got, want []byte, columns ...string) {
@@ -75,4 +75,13 @@ func TestTablesEqualThoseOfOasis(t *testing.T) {
 	}
 	compare(palt.Bytes(), golden("palt"), "SampleType", "SummaryId", "MeanLoss", "SDLoss")
 	compare(ept.Bytes(), golden("ept"), "EPCalc", "SummaryId", "EPType", "ReturnPeriod", "Loss")
+}
+
+func TestWeightedOutcomesGiveTheirCurve(t *testing.T) {
+	curve := ord.RankWeighted([]ord.Outcome{{Loss: 10, Chance: 0.08}, {Loss: 0, Chance: 0.89}, {Loss: 500, Chance: 0.004}, {Loss: 100, Chance: 0.016}})
+	for period, want := range map[float64][2]float64{1000: {500, 500}, 100: {100, 260}, 20: {10, 78}, 2: {0, 8.8}, 1: {0, 4.4}} {
+		if loss, tail := curve.Loss(period), curve.TailMean(period); loss != want[0] || math.Abs(tail-want[1]) > 1e-9 {
+			t.Errorf("%v years lose %v, and %v from there upward; want %v", period, loss, tail, want)
+		}
+	}
 }

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	curvePoints = 200
-	// A curve stops at the tenth worst year, beyond which it is mostly noise.
-	fewestYearsBeyond = 10
-	longestPeriod     = 10_000
+	curvePoints   = 200
+	longestPeriod = 10_000
 	// usualLabel is the length of one such as $250k. A currency with no symbol takes more.
 	usualLabel = 5
 )
@@ -37,14 +35,13 @@ type tick struct {
 type curve struct{ Name, Line string }
 
 func newChart(results *flood.Results) chart {
-	years := float64(results.RankedYears)
-	last := max(min(years/fewestYearsBeyond, longestPeriod), 2)
+	last := max(min(flood.WellMetPeriod(results.Study), longestPeriod), 2)
 	drawn := results.Scenarios[:min(len(results.Scenarios), drawnScenarios)]
 	ranged := rangedLosses(&drawn[0], last)
 
 	largest := 1.0
 	for _, s := range drawn {
-		largest = max(largest, s.Ranking.Loss(last))
+		largest = max(largest, s.Curve.Loss(last))
 	}
 	for _, loss := range ranged {
 		largest = max(largest, loss.Range.High)
@@ -74,7 +71,7 @@ func newChart(results *flood.Results) chart {
 		line := curve{Name: s.Name}
 		for point := range curvePoints + 1 {
 			period := min(portable.Pow(last, float64(point)/curvePoints), last)
-			line.Line += at(period, s.Ranking.Loss(period))
+			line.Line += at(period, s.Curve.Loss(period))
 		}
 		c.Curves = append(c.Curves, line)
 	}

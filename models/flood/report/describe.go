@@ -32,10 +32,14 @@ func Describe(s *study.Study) []Fact {
 	}
 	years := count(s.Years)
 	if s.Precision != 0 {
-		years = fmt.Sprintf("As many as put the average annual loss within %.3g%%, with 95%% confidence", 100*s.Precision)
+		years = fmt.Sprintf("As many as a precision of %.3g%% takes", 100*s.Precision)
+	}
+	drawn := "stratified"
+	if s.Mode == sim.Full {
+		drawn = "with rare ones drawn more often and weighted less"
 	}
 	facts := []Fact{
-		{"Years", fmt.Sprintf("%s, stratified, in shards of %s, from the seed %s.", years, count(s.YearsPerShard), s.Seed)},
+		{"Years", fmt.Sprintf("%s, %s, in shards of %s, from the seed %s.", years, drawn, count(s.YearsPerShard), s.Seed)},
 	}
 	if s.Scenarios[0].Maps != nil {
 		facts = append(facts, describeMaps(s)...)
@@ -91,12 +95,10 @@ func describeFloods(results *flood.Results) (facts []Fact) {
 		}
 		if plain := s.Simulated; plain != nil {
 			money := Money(results.Currency)
-			facts = append(facts, Fact{"Breaches", fmt.Sprintf("In %s, %s floods were solved, and each failure counts by its chance. The years' plain average is %s, with a standard error of %s.",
+			facts = append(facts, Fact{"Breaches", fmt.Sprintf("In %s, %s floods were solved, and each failure counts by its chance. If in each year a reach either fails or holds, the average is %s, with a standard error of %s.",
 				s.Name, count(s.FloodsSolved), money.Exact(plain.AverageAnnualLoss), money.Exact(plain.StandardError))})
 		}
-		if s.MapStep > 0 {
-			facts = append(facts, Fact{"Maps of depth", fmt.Sprintf("In %s, they are within %.0f cm of the years' own depths.", s.Name, 100*s.MapStep)})
-		}
+		facts = append(facts, describeMapErrors(results, &s)...)
 		if s.YearsExtrapolated > 0 {
 			facts = append(facts, Fact{"Extrapolated", fmt.Sprintf("In %s, years above the largest solved flood: %s.", s.Name, count(s.YearsExtrapolated))})
 		}

@@ -4,7 +4,6 @@ package report
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
 	"path"
 
@@ -48,7 +47,7 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		},
 		// A year has one flood, so its largest event is its total.
 		"ept.csv": func(w io.Writer) error {
-			return ord.WriteEPT(w, ord.SamplingOf(s.UncertaintyIncluded), scenario.Ranking, scenario.Ranking)
+			return ord.WriteEPT(w, ord.SamplingOf(s.UncertaintyIncluded), scenario.Curve, scenario.Curve, flood.LongestPeriod(s))
 		},
 		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
@@ -56,7 +55,7 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		"flood_probability.tif": func(w io.Writer) error { return chances.WriteTIFF(w, s.System) },
 	}
 	for _, depths := range scenario.DepthMaps {
-		files[fmt.Sprintf("depth_%d.tif", depths.ReturnPeriod)] = func(w io.Writer) error {
+		files[flood.DepthMapName(depths.ReturnPeriod)+".tif"] = func(w io.Writer) error {
 			return results.Depths(index, depths).WriteTIFF(w, s.System)
 		}
 	}

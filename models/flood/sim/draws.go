@@ -8,8 +8,8 @@ import (
 )
 
 // MostPeaks is how many a year can draw: the river's flow, the sea's level and the storm's depth of rain.
-// The first that it draws leads: that peak is the flood's size, and the years are stratified by it.
-const MostPeaks = 3
+// The first that it draws leads: that peak is the flood's size.
+const MostPeaks = chance.MostPeaks
 
 // Draws is all that a year's flood draws beside its leading peak.
 type Draws struct {
@@ -91,16 +91,19 @@ func (f Fragility) Strength(u float64) float64 {
 
 // The spreads of a draw.
 const (
-	ofFactor = iota // a scenario's, on the river's flow
-	ofRoughness
+	ofRoughness = iota
 	ofLength
 	ofShift
+	ofFactor // a scenario's, on the river's flow
 	ofInfiltration
 	spreads
 )
 
-// A draw places a flood among all that a scenario can have, but for its levees' strengths.
+// A draw places a flood among all that a scenario can have. Its point has a coordinate for each of MostPeaks,
+// then for each spread, and then for each reach. Those that a scenario does not use go unused, so that all meet the same floods.
 type draw struct {
+	point  chance.Point
+	weight float64
 	scores [MostPeaks]float64 // normal, of the leading peak and then of each companion
 	places [spreads]float64   // from 0 to 1, along each spread
 }
@@ -110,53 +113,55 @@ type Hazard struct {
 	site    *Site
 	peaks   *Peaks
 	fitted  chance.Frequency
+	copula  chance.Copula
 	spreads [spreads]Spread
 }
 
 // NewHazard joins a scenario's inputs.
 func NewHazard(site *Site, peaks *Peaks) *Hazard {
 	d := &site.Draws
-	return &Hazard{site, peaks, peaks.Gauge.Fitted(), [...]Spread{{Triangle: peaks.Factor}, d.Roughness, d.Length, d.Shift, d.Infiltration}}
+	return &Hazard{site, peaks, peaks.Gauge.Fitted(), d.Copula(), [...]Spread{d.Roughness, d.Length, d.Shift, {Triangle: peaks.Factor}, d.Infiltration}}
 }
 
-// draw returns a year's flood, given its leading peak's score.
-func (h *Hazard) draw(source chance.Source, year uint64, lead float64) (d draw) {
-	independent := [MostPeaks]float64{lead}
-	for i := range h.site.Draws.Companions {
-		independent[1+i] = chance.Normal(source.Uniform(year, chance.Companion, uint64(i)))
+// Copula returns that of the leading peak and its companions.
+func (d *Draws) Copula() chance.Copula {
+	weights := [][MostPeaks]float64{{1}}
+	for _, companion := range d.Companions {
+		weights = append(weights, companion.Weights)
 	}
-	d.scores = h.correlated(independent)
-	for i, variable := range [spreads]chance.Variable{chance.FlowFactor, chance.Roughness, chance.Length, chance.Shift, chance.Infiltration} {
-		if h.spreads[i].Wide() {
-			d.places[i] = h.spreads[i].place(source.Uniform(year, variable, 0))
+	return chance.NewCopula(weights...)
+}
+
+// draw returns a year's flood.
+func (h *Hazard) draw(point chance.Point) draw {
+	d := draw{point: point}
+	d.scores, d.weight = h.copula.Draw(point)
+	for i, spread := range h.spreads {
+		if spread.Wide() {
+			d.places[i] = spread.place(point.Uniform(MostPeaks + i))
 		}
 	}
 	return d
 }
 
-// correlated returns the peaks' normal scores, given independent ones.
-func (h *Hazard) correlated(independent [MostPeaks]float64) (scores [MostPeaks]float64) {
-	scores[0] = independent[0]
-	for i, companion := range h.site.Draws.Companions {
-		for j, weight := range companion.Weights {
-			scores[1+i] += weight * independent[j]
-		}
-	}
-	return scores
-}
+// strength returns the uniform draw for a reach.
+func (d *draw) strength(reach int) float64 { return d.point.Uniform(MostPeaks + spreads + reach) }
+
+// rarestScore is that of about the 100,000,000-year peak. A fitted distribution means nothing beyond it.
+const rarestScore = 5.6
 
 // event returns the flood of a draw, in which the levees hold.
 func (h *Hazard) event(d *draw) Event {
 	value := func(spread int) float64 { return h.spreads[spread].at(d.places[spread]) }
 	e := Event{
-		Size:      h.peaks.Gauge.Unit * h.fitted.OfScore(d.scores[0]) * value(ofFactor),
+		Size:      h.peaks.Gauge.Unit * h.fitted.OfScore(min(d.scores[0], rarestScore)) * value(ofFactor),
 		Roughness: value(ofRoughness), Length: value(ofLength), Shift: value(ofShift), Infiltration: value(ofInfiltration),
 	}
 	if f := h.peaks.Factor; f.Min < f.Max {
 		e.MoreFixed = 3*value(ofFactor)/(f.Min+f.Mode+f.Max) - 1
 	}
 	for i, companion := range h.site.Draws.Companions {
-		e.Companions[i] = companion.peak(d.scores[1+i])
+		e.Companions[i] = companion.peak(min(d.scores[1+i], rarestScore))
 	}
 	return e
 }

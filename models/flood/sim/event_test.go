@@ -39,11 +39,12 @@ func TestAnEventGetsThePeaksAndVolumesThatItDrew(t *testing.T) {
 func TestPeaksHaveTheirCorrelations(t *testing.T) {
 	const years = 20_000
 	site := Site{Draws: Draws{Companions: []Companion{{Weights: [3]float64{0.6, 0.8}}, {Weights: [3]float64{0, 0.6, 0.8}}}}}
-	hazard, peaks := NewHazard(&site, new(Peaks)), chance.Source{}.Peaks()
+	hazard := NewHazard(&site, new(Peaks))
 	var products [3]float64
 	for year := range uint64(years) {
-		z := hazard.draw(chance.Source{}, year, chance.Normal(peaks.Chance(year))).scores
-		products = [3]float64{products[0] + z[0]*z[1]/years, products[1] + z[0]*z[2]/years, products[2] + z[1]*z[2]/years}
+		d := hazard.draw(chance.Source{}.Point(year))
+		z, share := d.scores, d.weight/years
+		products = [3]float64{products[0] + z[0]*z[1]*share, products[1] + z[0]*z[2]*share, products[2] + z[1]*z[2]*share}
 	}
 	if !slices.EqualFunc(products[:], []float64{0.6, 0, 0.48}, func(a, b float64) bool { return math.Abs(a-b) < 0.02 }) {
 		t.Errorf("the correlations are %v", products)
@@ -69,29 +70,27 @@ func TestWaysToFailGiveEachReachItsChance(t *testing.T) {
 	random, chances := rand.New(rand.NewPCG(1, 2)), []float64{0.1, 0, 0.3, 0.0002, 0}
 	const draws, either = 200_000, 1 - 0.9*0.7*0.9998
 	failures, both := make([]float64, len(chances)), 0.0
-	uniform := func(int) float64 { return random.Float64() }
 	for range draws {
-		own, ownFails, all, owned := make([]float64, len(chances)), false, 0.0, false
-		for reach, p := range chances {
-			own[reach] = random.Float64()
-			ownFails = ownFails || own[reach] < p
+		uniforms, all := make([]float64, len(chances)), 0.0
+		for reach := range uniforms {
+			uniforms[reach] = random.Float64()
 		}
-		for _, way := range waysToFail(chances, own, uniform) {
-			u, some := way.draws, false
+		for _, way := range WaysToFail(chances, uniforms) {
+			u, some := way.Draws, false
 			for reach, p := range chances {
 				if u[reach] < p {
-					failures[reach], some = failures[reach]+way.chance/draws, true
+					failures[reach], some = failures[reach]+way.Chance/draws, true
 				}
 			}
 			if u[0] < chances[0]/2 && u[2] < chances[2] {
-				both += way.chance / draws
+				both += way.Chance / draws
 			}
-			if all, owned = all+way.chance, owned || way.own; !some {
+			if all += way.Chance; !some {
 				t.Fatalf("no reach fails with %v", u)
 			}
 		}
-		if math.Abs(all-either) > 1e-12 || owned != ownFails {
-			t.Fatalf("the ways have a chance of %v, and %v is among them: %v", all, own, owned)
+		if math.Abs(all-either) > 1e-12 {
+			t.Fatalf("the ways have a chance of %v", all)
 		}
 	}
 	for reach, p := range chances {

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -19,15 +18,13 @@ type outcome struct {
 	codes    []Code    // of the cells
 }
 
-func outcomeOf(f Flood, runOn bool) outcome {
+func outcomeOf(f Flood) outcome {
 	codes := make([]Code, len(f.site.River.Terrain.Bed))
 	for cell := range codes {
 		codes[cell] = f.code(cell)
 	}
 	o := outcome{Balance: f.Balance, size: f.Size, breaches: slices.Clone(f.Breaches), depths: f.Depths()[1:], codes: codes}
-	if runOn {
-		o.later = f.LaterDepths()
-	}
+	o.later = f.LaterDepths()
 	return o
 }
 
@@ -35,7 +32,6 @@ func outcomeOf(f Flood, runOn bool) outcome {
 type failure struct {
 	outcome
 	chance float64
-	own    bool // whether it has the year's own strengths
 }
 
 // solveYear returns a year's flood with its levees holding, and a failure for each reach that might not.
@@ -43,27 +39,24 @@ type failure struct {
 // A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
 // which the levees hold gives each reach's exact chance of failing. Each failure is drawn on condition that its reach is
 // the strongest to fail, so the mean of the losses, weighted by those chances, has no bias and little of that luck.
-func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw, runOn bool) (held outcome, failures iter.Seq[failure]) {
-	y := leveedYear{site: h.site, event: h.event(d), own: make([]float64, len(h.site.Draws.Reaches)), runOn: runOn}
-	for reach := range y.own {
-		y.own[reach] = source.Uniform(year, chance.Strength, uint64(reach))
+func (h *Hazard) solveYear(d *draw) (held outcome, failures iter.Seq[failure]) {
+	y := leveedYear{site: h.site, event: h.event(d), uniforms: make([]float64, len(h.site.Draws.Reaches))}
+	for reach := range y.uniforms {
+		y.uniforms[reach] = d.strength(reach)
 	}
-	y.other = func(reach int) float64 { return source.Uniform(year, chance.OtherStrength, uint64(reach)) }
-	held = outcomeOf(h.site.SolveEvent(y.event), runOn)
+	held = outcomeOf(h.site.SolveEvent(y.event))
 	return held, func(yield func(failure) bool) {
-		if len(y.own) > 0 {
-			y.follow(failure{held, 1, true}, slices.Repeat([]float64{undrawn}, len(y.own)), yield)
+		if len(y.uniforms) > 0 {
+			y.follow(failure{held, 1}, slices.Repeat([]float64{undrawn}, len(y.uniforms)), yield)
 		}
 	}
 }
 
-// A leveedYear is a year's flood, and its own and other uniform draws for each reach.
+// A leveedYear is a year's flood, and its uniform draw for each reach.
 type leveedYear struct {
-	site  *Site
-	event Event
-	own   []float64
-	other func(reach int) float64
-	runOn bool
+	site     *Site
+	event    Event
+	uniforms []float64
 }
 
 // follow divides a flood's chance between itself and the failures of the reaches that it is the first to load.
@@ -75,9 +68,9 @@ func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) 
 			chances[reach] = fragility.Chance(flood.breaches[reach].Load)
 		}
 	}
-	ways, share, own := waysToFail(chances, y.own, y.other), flood.chance, flood.own
+	ways, share := WaysToFail(chances, y.uniforms), flood.chance
 	for _, way := range ways {
-		flood.chance, flood.own = max(flood.chance-share*way.chance, 0), flood.own && !way.own
+		flood.chance = max(flood.chance-share*way.Chance, 0)
 	}
 	if slices.Max(drawn) != undrawn && !yield(flood) {
 		return false
@@ -86,10 +79,10 @@ func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) 
 		next := slices.Clone(drawn)
 		for reach, p := range chances {
 			if p > 0 {
-				next[reach] = way.draws[reach]
+				next[reach] = way.Draws[reach]
 			}
 		}
-		if !y.follow(failure{y.solve(next), share * way.chance, own && way.own}, next, yield) {
+		if !y.follow(failure{y.solve(next), share * way.Chance}, next, yield) {
 			return false
 		}
 	}
@@ -104,45 +97,36 @@ func (y *leveedYear) solve(drawn []float64) outcome {
 			event.Strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
 		}
 	}
-	return outcomeOf(y.site.SolveEvent(event), y.runOn)
+	return outcomeOf(y.site.SolveEvent(event))
 }
 
 // undrawn stands for the draw of a reach that no flood has loaded yet, and that holds until one does.
 const undrawn = -1
 
-// A wayToFail is a uniform draw for each reach, which fails if that is less than its chance.
-type wayToFail struct {
-	draws  []float64
-	chance float64
-	own    bool
+// A WayToFail is a uniform draw for each reach, which fails if that is less than its chance.
+type WayToFail struct {
+	Draws  []float64
+	Chance float64
 }
 
-// waysToFail divides the chance of any failure by which is the strongest reach to fail, and draws once for each part.
+// WaysToFail divides the chance of any failure by which is the strongest reach to fail, and moves the uniform draws into each part.
 // In any other order, a rare failure would lie mostly in a common one's part, where few draws meet it.
-// The own draws serve for the part that they fall in.
-func waysToFail(chances, own []float64, other func(reach int) float64) (ways []wayToFail) {
+func WaysToFail(chances, uniforms []float64) (ways []WayToFail) {
 	order := make([]int, len(chances))
 	for reach := range order {
 		order[reach] = reach
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(chances[a], chances[b]) })
-	ownPart := slices.IndexFunc(order, func(reach int) bool { return own[reach] < chances[reach] })
 	strongerHold := 1.0
 	for part, reach := range order {
-		way := wayToFail{own, strongerHold * chances[reach], part == ownPart}
-		if strongerHold *= 1 - chances[reach]; way.chance == 0 && !way.own {
+		way := WayToFail{slices.Clone(uniforms), strongerHold * chances[reach]}
+		if strongerHold *= 1 - chances[reach]; way.Chance == 0 {
 			continue
 		}
-		if !way.own {
-			way.draws = make([]float64, len(chances))
-			for each := range way.draws {
-				way.draws[each] = other(each)
-			}
-			for _, stronger := range order[:part] {
-				way.draws[stronger] = chances[stronger] + (1-chances[stronger])*way.draws[stronger]
-			}
-			way.draws[reach] *= chances[reach]
+		for _, stronger := range order[:part] {
+			way.Draws[stronger] = chances[stronger] + (1-chances[stronger])*way.Draws[stronger]
 		}
+		way.Draws[reach] *= chances[reach]
 		ways = append(ways, way)
 	}
 	return ways

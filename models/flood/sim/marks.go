@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
 )
 
 // Code is a depth in 16 bits. It goes with the root, so its step is 1 mm at a depth of 1 m, and it reaches 1,000 m.
@@ -115,7 +116,48 @@ func (m Marks) Check(cells int) error {
 // Cell returns the marks of the cell whose first counter has a number. The next cell's is Len + 1 further.
 func (m Marks) Cell(counter int) Map { return Map(m[2*counter+2:][:2*int(Map(m).At(counter))]) }
 
-// Counters is DepthYearsOutput. Sums are exact, so several counters share a word, as long as none can overflow.
+// Counters returns how many the cells have.
+func (m Marks) Counters() int { return len(m) / 2 }
+
+// SampledCells is enough to tell a map's typical error. Counting every cell by replicate would take 16 times the output.
+const SampledCells = 128
+
+// Sample is some cells, evenly spread among those that ever flood, whose years each replicate counts apart.
+type Sample struct {
+	Cells []int
+	Marks Marks
+}
+
+// Sample returns the cells'.
+func (m Marks) Sample() (s Sample) {
+	const goldenRatio = 0x9e3779b9 // over 2³², whose multiples fall in step with no grid
+	var cells, counters []int
+	for cell, counter := 0, 0; counter < m.Counters(); cell, counter = cell+1, counter+1+m.Cell(counter).Len() {
+		if m.Cell(counter).Len() > 0 {
+			cells, counters = append(cells, cell), append(counters, counter)
+		}
+	}
+	count := min(len(cells), SampledCells)
+	for i := range count {
+		from, to := i*len(cells)/count, (i+1)*len(cells)/count
+		at := from + int(uint64(uint32(i)*goldenRatio)*uint64(to-from)>>32)
+		s.Cells, s.Marks = append(s.Cells, cells[at]), append(s.Marks, m[2*counters[at]:][:2+len(m.Cell(counters[at]))]...)
+	}
+	return s
+}
+
+// Counters returns how many SampleWeightOutput has: those of the cells, for one replicate after another. An output cannot be empty.
+func (s Sample) Counters() int { return max(chance.Replicates*s.Marks.Counters(), 1) }
+
+func (s Sample) of(all []Code) []Code {
+	codes := make([]Code, len(s.Cells))
+	for i, cell := range s.Cells {
+		codes[i] = all[cell]
+	}
+	return codes
+}
+
+// Counters is DepthWeightOutput. Sums are exact, so two counters share a word, as long as neither can overflow.
 type Counters struct {
 	Words   []int64
 	perWord int
@@ -123,8 +165,11 @@ type Counters struct {
 
 // CountersPerWord returns how many share a word in a job of so many years.
 func CountersPerWord(years uint64) int {
-	const most = 3 // leaves room to extend a job to two million years
-	return min(63/bits.Len64(years), most)
+	const mostMeanWeight = 2 // it is 1, to within a percent, in nearly so many years
+	if years <= 1<<31/(mostMeanWeight*WeightUnit) {
+		return 2
+	}
+	return 1
 }
 
 // NewCounters returns so many, at zero.
@@ -139,14 +184,14 @@ func (c Counters) At(counter int) int64 {
 	return c.Words[counter/c.perWord] >> c.shift(counter) & (1<<(63/c.perWord) - 1)
 }
 
-// count adds a year.
-func (c Counters) count(codes []Code, marks Marks) {
+// count adds a flood's weight to the counters from the first on.
+func (c Counters) count(first int, codes []Code, marks Marks, weight int64) {
 	counter := 0
 	for _, code := range codes {
 		own := marks.Cell(counter)
 		if code > 0 {
-			bin := counter + sort.Search(own.Len(), func(i int) bool { return own.At(i) >= code })
-			c.Words[bin/c.perWord] += 1 << c.shift(bin)
+			bin := first + counter + sort.Search(own.Len(), func(i int) bool { return own.At(i) >= code })
+			c.Words[bin/c.perWord] += weight << c.shift(bin)
 		}
 		counter += 1 + own.Len()
 	}

@@ -5,8 +5,8 @@
 // A flows job solves one flood size in each shard. A years job simulates a run
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
-// inputs and the same seed. A maps job solves the [References], and a rare job
-// floods that its years may have missed. A probe job solves [Pilots], and a split job floods on smaller cells. A record job says how far to
+// inputs and the same seed. A maps job solves the [References].
+// A probe job solves [Pilots], and a split job floods on smaller cells. A record job says how far to
 // trust a gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
@@ -19,14 +19,13 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// The kernel's first argument. Fast and Full take the years in a shard as a second, and Full the
-// counters in a word as a third. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
+// The kernel's first argument. Fast and Full take the years in a shard as a second, and Full then the
+// counters in a word and the number of its first year. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
 	Flows  = "flows"
 	Grid   = "grid"
 	Record = "record"
 	Maps   = "maps"
-	Rare   = "rare"
 	Probe  = "probe"
 	Split  = "split"
 	Fast   = "fast"
@@ -40,7 +39,7 @@ const (
 	PilotsInput    = "pilots"    // Pilots, for Probe
 	EventInput     = "event"     // Event, for Grid
 	PeaksInput     = "peaks"     // Peaks, for all but Flows, Split and Grid
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full and Rare
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
 	MarksInput     = "marks"     // for Full: see Marks
 )
@@ -60,23 +59,30 @@ const (
 	PassageOutput = "passage" // Grid: see Flood.Passages
 
 	MapOutput  = "map"  // Maps: each cell's Code, four in a word, the first lowest
-	RareOutput = "rare" // Rare, and the first shard of Fast: the chance that a rare year stands for, and its cents
+	RareOutput = "rare" // the first shard of Fast: the chance that a rare year stands for, and its cents
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
 
-	BuildingLossOutput  = "building_loss"  // cents; with reaches, on average over their strengths
-	BuildingYearsOutput = "building_years" // years in which each building lost something
-	YearLossOutput      = "year_loss"      // cents, for each of the first TabledYears
-	SquaresOutput       = "loss_squares"   // sum of each year's cents squared
-	WorstYearsOutput    = "worst_years"    // cents, year and flow
+	BuildingLossOutput = "building_loss" // cents, whose sum over the number of years is the average
+	SquaresOutput      = "loss_squares"  // likewise, of each year's cents squared
+	WorstYearsOutput   = "worst_years"   // cents, year and flow
+
+	BuildingYearsOutput = "building_years" // Fast: years in which each building lost something
+	YearLossOutput      = "year_loss"      // Fast: cents, for each of the first TabledYears
 	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last
-	DepthYearsOutput    = "depth_years"    // Full: see Marks and Counters
-	FloodsOutput        = "floods"         // Full: how many were solved
-	ReachYearsOutput    = "reach_years"    // Full: years in which each reach failed
-	ReachLossOutput     = "reach_loss"     // Full: cents that its failures added, on average likewise
-	UnrestOutput        = "unrest"         // Full: see Unrest
-	YearDrawsOutput     = "year_draws"     // Full, if Draws.Any: each year's cents as BuildingLossOutput counts them, and a word for Band
+
+	// Full mode's years have weights, so no output of theirs has the name of one that a script might count or average.
+	WeightedYearsOutput  = "weighted_years"  // for each of the first TabledSolvedYears: see YearWeight
+	WeightedFloodsOutput = "weighted_floods" // for each of their floods: see FloodWeight
+	WeightOutput         = "weight"          // of all floods, with WeightUnit for 1
+	BuildingWeightOutput = "building_weight" // of those in which each building lost something
+	ReachWeightOutput    = "reach_weight"    // of those in which each reach failed
+	DepthWeightOutput    = "depth_weight"    // of those between each two marks: see Marks and Counters
+	SampleWeightOutput   = "sample_weight"   // the same, by replicate: see Sample
+	ReachLossOutput      = "reach_loss"      // the part of BuildingLossOutput that each reach's failures added
+	FloodsOutput         = "floods"          // how many were solved
+	UnrestOutput         = "unrest"          // see Unrest
 )
 
 // TabledYears is how many years' losses are kept one by one: as many as a

@@ -17,6 +17,9 @@ const (
 // LimitPeriods are the return periods of the rows of LimitsOutput.
 var LimitPeriods = []float64{2, 5, 10, 25, 50, 100, 200, 500, 1000}
 
+// AmongMarks returns where a normal score lies among them: at 0 for the first, and at 1 for the second.
+func AmongMarks(score float64) float64 { return float64((score - lowestMark) * marksPerScore) }
+
 // RecordYears returns how many years the gauge's distribution rests on, or 0 if that is unknown.
 func (g *Gauge) RecordYears() int { return max(len(g.Record), g.Years) }
 

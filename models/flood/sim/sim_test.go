@@ -89,7 +89,7 @@ func TestFastAndFullModesAgree(t *testing.T) {
 	marks := sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
 	solved := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), chance.Source{}, &baseline.Portfolio, marks, 1)
 	solved.Simulate(0, years)
-	full := total(solved.YearLoss)
+	full := total(solved.BuildingLoss)
 	if got := total(fast(t, s, 0, 0, years).YearLoss); full == 0 || math.Abs(got/full-1) > 0.01 {
 		t.Errorf("fast mode loses %.0f cents, and full mode %.0f", got, full)
 	}

@@ -26,7 +26,7 @@ func Excess(b hydro.Balance) float64 {
 	return max(math.Abs(b.Filling)/mostFilling, max(b.Rising, b.Opening)/mostRising)
 }
 
-// Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled.
+// Unrest is UnrestOutput, which sums up how far full mode's floods were from having settled, by their weights.
 // The floods through each breach are judged apart, since they may be few.
 type Unrest struct {
 	// Wettest is of the years in which any peak is among the WettestYears, with their levees holding.
@@ -74,23 +74,24 @@ func (w *WeightedSum) Add(flood hydro.Balance, weight float64) {
 
 func (u *Unrest) addHeld(d *draw, held outcome) {
 	if chance.NormalAbove(slices.Max(d.scores[:])) < WettestYears {
-		u.Wettest.Add(held.Balance, 1)
+		u.Wettest.Add(held.Balance, d.weight)
 	}
 	u.countLeak(held.Balance)
 }
 
-func (u *Unrest) addFailure(failed failure) {
+func (u *Unrest) addFailure(failed failure, weight float64) {
 	for reach, breach := range failed.breaches {
 		if breach.Failed {
-			u.Breached[reach].Add(failed.Balance, failed.chance)
+			u.Breached[reach].Add(failed.Balance, weight*failed.chance)
 		}
 	}
 	u.countLeak(failed.Balance)
 }
 
-func (u *Unrest) addYear(year Losses) {
-	u.Losses.Add(year, 1)
-	u.Scatter += (year.Later - year.AtEnd) * (year.Later - year.AtEnd)
+func (u *Unrest) addYear(year Losses, weight float64) {
+	added := weight * (year.Later - year.AtEnd)
+	u.Losses.Add(year, weight)
+	u.Scatter += added * added
 }
 
 func (u *Unrest) countLeak(flood hydro.Balance) {

@@ -34,11 +34,7 @@ type Tally struct {
 	BuildingYears []int64
 	YearLoss      []int64
 	Squares       float64
-	WorstYears    []float64
-}
-
-func newTally(portfolio *damage.Portfolio) Tally {
-	return Tally{BuildingLoss: make([]int64, len(portfolio.Buildings)), BuildingYears: make([]int64, len(portfolio.Buildings))}
+	WorstYears    worstYears
 }
 
 // Simulate is fast mode. It runs count years, from the year numbered first.
@@ -47,8 +43,7 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 }
 
 func simulate(source chance.Source, first, count uint64, size func(year uint64) float64, portfolio *damage.Portfolio, water Water) *Tally {
-	t := new(newTally(portfolio))
-	t.YearLoss = make([]int64, 0, count)
+	t := &Tally{BuildingLoss: make([]int64, len(portfolio.Buildings)), BuildingYears: make([]int64, len(portfolio.Buildings)), YearLoss: make([]int64, 0, count)}
 	pricer := damage.NewPricer(portfolio, source)
 	for end := first + count; first < end; first += batchYears {
 		sizes := make([]float64, min(end-first, batchYears))
@@ -120,18 +115,25 @@ func (t *Tally) addYear(year uint64, loss int64, size float64) {
 	if year < TabledYears {
 		t.YearLoss = append(t.YearLoss, loss)
 	}
+	t.Squares += float64(loss) * float64(loss)
+	t.WorstYears.add(year, loss, size)
+}
+
+// worstYears is the rows of WorstYearsOutput.
+type worstYears []float64
+
+func (w *worstYears) add(year uint64, loss int64, size float64) {
 	if loss == 0 {
 		return
 	}
-	cents := float64(loss)
-	t.Squares += cents * cents
 	const full = WorstYears * WorstYearsLength
-	at := len(t.WorstYears)
-	for at > 0 && t.WorstYears[at-WorstYearsLength] < cents {
+	rows, cents := *w, float64(loss)
+	at := len(rows)
+	for at > 0 && rows[at-WorstYearsLength] < cents {
 		at -= WorstYearsLength
 	}
 	if at < full {
-		t.WorstYears = slices.Insert(t.WorstYears, at, cents, float64(year), size)
-		t.WorstYears = t.WorstYears[:min(len(t.WorstYears), full)]
+		rows = slices.Insert(rows, at, cents, float64(year), size)
+		*w = rows[:min(len(rows), full)]
 	}
 }

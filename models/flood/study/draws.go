@@ -21,7 +21,7 @@ const (
 )
 
 // Origin is where a flood's water comes from. A year may draw a peak for each. Of those that
-// a study draws the first leads: its peak is the flood's size, and the years are stratified by it.
+// a study draws the first leads: its peak is the flood's size.
 type Origin string
 
 // The origins, in that order.

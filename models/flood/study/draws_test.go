@@ -25,7 +25,7 @@ func TestBadDrawsAndStructuresAreRefusedWithTheCause(t *testing.T) {
 		site  brook.Site
 	}{
 		{`draws the sea as well as the river, so fast mode cannot`, leveed("seed", "mode = 'fast'\nseed")},
-		{"takes at most 4000000", leveed("years = 500", "years = 5_000_000")},
+		{"takes at most 1073741824", leveed("years = 500", "years = 2_000_000_000")},
 		{"manning_n must be a number, or three", leveed(roughness, "[0.03, 0.04]")},
 		{"manning_n must be a number, or three", leveed(roughness, "'rough'")},
 		{"must be in order", leveed(roughness, "[0.04, 0.03, 0.05]")},

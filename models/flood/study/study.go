@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"path/filepath"
 	"strconv"
 
@@ -29,16 +30,21 @@ const (
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 5000
-	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same.
+	// fullYearsPerShard have peaks that are spread evenly, so shards cost much the same.
 	// But a job waits for its longest shard. So on a grid of over quickCells, a job of under manyYears has one year in each.
 	fullYearsPerShard, quickCells, manyYears = 5, 100_000, 25_000
 	// A study that asks for a precision starts with enough years to trust their standard error.
-	firstFastYears, firstFullYears, firstDrawnYears = 10_000, 200, 1000
+	firstFastYears, firstFullYears, firstDrawnYears = 10_000, 256, 512
 	// coarsestPrecision refuses a share that was meant as a percentage.
 	coarsestPrecision = 0.2
 	// maxShardCents keeps a shard's sums within an i64, with room for uncertain values.
 	maxShardCents = 1 << 59
+	// usualMostWeight is the most that one of full mode's years weighs, unless its peaks are strongly correlated.
+	usualMostWeight = 4
 )
+
+// MostSolvedYears is as many as full mode takes.
+const MostSolvedYears = 1 << 30
 
 // Study is a checked study.
 type Study struct {
@@ -179,7 +185,9 @@ func (l *loader) settings() error {
 		} else if l.Mode == sim.Full {
 			f.Years = firstFullYears
 		}
-		if shard := f.YearsPerShard; shard > 0 && shard <= maxYearsPerShard {
+		if shard := f.YearsPerShard; shard > 0 && shard <= maxYearsPerShard && l.Mode == sim.Full {
+			f.YearsPerShard = min(int64(1)<<(bits.Len64(uint64(shard))-1), firstFullYears/2) // which divides every round, and so changes none
+		} else if shard > 0 && shard <= maxYearsPerShard {
 			f.Years = (f.Years + shard - 1) / shard * shard
 		}
 	}
@@ -214,6 +222,9 @@ func (l *loader) fitsLimits() error {
 	for _, b := range l.baseline.Portfolio.Buildings {
 		cents += b.Structure + b.Contents
 	}
+	if l.Mode == sim.Full {
+		cents *= usualMostWeight
+	}
 	for size := l.usualShard(); l.file.YearsPerShard == 0 && size > l.YearsPerShard; size-- {
 		if l.Years%size == 0 && cents*float64(size) <= maxShardCents {
 			l.YearsPerShard = size
@@ -225,10 +236,10 @@ func (l *loader) fitsLimits() error {
 	if cents*float64(l.YearsPerShard) > maxShardCents {
 		return errors.New("the buildings are worth too much to sum exactly over a shard; lower years_per_shard, or give values in thousands")
 	}
-	if l.baseline.Site.Draws.Any() && l.Years > sim.DrawnYears {
-		return fmt.Errorf("years is %d, but a study that solves so varied floods takes at most %d", l.Years, sim.DrawnYears)
-	}
 	if l.Mode == sim.Full {
+		if l.Years > MostSolvedYears {
+			return fmt.Errorf("years is %d, but a study that solves each takes at most %d", l.Years, MostSolvedYears)
+		}
 		if most := contract.MaxOutputValues / 4; len(l.Buildings) > most {
 			return fmt.Errorf("full mode takes at most %d buildings; use fast mode", most)
 		}

@@ -1,0 +1,116 @@
+package flood
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+// refittedYears is enough for a range. Each refit weighs every one, so more would only keep the analyst waiting.
+const refittedYears = 1 << 14
+
+// jointRefits is [refits] for full mode, whose loss need not follow one peak. Each year's weight is multiplied by how much likelier
+// its peaks are under a refit of every gauge. That never depends on the losses, so a scenario that loses no more in any year
+// loses no more under any refit. The factors' own noise can only widen a range.
+type jointRefits struct {
+	gauges     []refits // the leading one first
+	companions []sim.Companion
+
+	years  []weightedYear
+	bands  [][sim.MostPeaks]uint8 // how many marks each of a year's peaks has passed
+	fitted []float64              // the logarithm of the copula's density at each year
+	// top is each peak's last band, which takes in all that are too rare to have years of their own.
+	top [sim.MostPeaks]int
+}
+
+func newJointRefits(gauges []refits, companions []sim.Companion, years []weightedYear) *jointRefits {
+	const fewestYears = 3
+	years = years[:min(len(years), refittedYears)]
+	j := &jointRefits{gauges: gauges, companions: companions, years: years, bands: make([][sim.MostPeaks]uint8, len(years))}
+	for peak := range gauges {
+		bands := make([]int, len(years))
+		for i, year := range years {
+			bands[i] = int(min(max(math.Floor(sim.AmongMarks(year.scores[peak]))+1, 0), sim.RecordMarks))
+		}
+		j.top[peak] = max(slices.Sorted(slices.Values(bands))[max(len(bands)-fewestYears, 0)], 1)
+		for i, band := range bands {
+			j.bands[i][peak] = uint8(min(band, j.top[peak]))
+		}
+	}
+	for _, year := range years {
+		j.fitted = append(j.fitted, j.logCopula(year.scores))
+	}
+	return j
+}
+
+// logCopula returns the logarithm of the copula's density at some normal scores, but for a constant.
+func (j *jointRefits) logCopula(scores [sim.MostPeaks]float64) (squares float64) {
+	independent := [sim.MostPeaks]float64{scores[0]}
+	for c, companion := range j.companions {
+		score, weights := scores[1+c], companion.Weights
+		own := (score - float64(weights[0]*independent[0]) - float64(weights[1]*independent[1])) / weights[1+c]
+		independent[1+c], squares = own, squares+float64(score*score)-float64(own*own)
+	}
+	return squares / 2
+}
+
+// factorsUnder returns what a refit multiplies each year's weight by. It gives each band of each peak another
+// chance. And it leaves the correlations as they are, but gives each peak another normal score.
+func (j *jointRefits) factorsUnder(refit int) []float64 {
+	var likelier, moved [sim.MostPeaks][sim.RecordMarks + 1]float64
+	for peak, gauge := range j.gauges {
+		chances, marks := gauge.chances[refit][:j.top[peak]], gauge.marks[:j.top[peak]]
+		for band := range j.top[peak] + 1 {
+			from, to := stretch(chances, band)
+			fittedFrom, fittedTo := stretch(marks, band)
+			mark := min(band, len(marks)-1)
+			likelier[peak][band], moved[peak][band] = (to-from)/(fittedTo-fittedFrom), portable.Normal(marks[mark])-portable.Normal(chances[mark])
+		}
+	}
+	factors := make([]float64, len(j.years))
+	for i, bands := range j.bands {
+		scores, factor := j.years[i].scores, 1.0
+		for peak := range j.gauges {
+			band := int(bands[peak])
+			below, along := moved[peak][max(band-1, 0)], sim.AmongMarks(scores[peak])-float64(band-1)
+			scores[peak] += below + float64(along*(moved[peak][band]-below))
+			factor *= likelier[peak][band]
+		}
+		if factors[i] = factor; len(j.companions) > 0 {
+			factors[i] *= portable.Exp(j.logCopula(scores) - j.fitted[i])
+		}
+	}
+	return factors
+}
+
+// reweigh returns each scenario's losses under the refits.
+func (j *jointRefits) reweigh(scenarios []Scenario) []refitted {
+	all, byLoss := make([]refitted, len(scenarios)), make([][]weightedFlood, len(scenarios))
+	for i := range scenarios {
+		all[i].periodLosses = make([][]float64, len(scenarios[i].Losses))
+		byLoss[i] = slices.DeleteFunc(slices.Clone(scenarios[i].weighted.floods), func(flood weightedFlood) bool { return flood.year >= len(j.years) })
+		slices.SortStableFunc(byLoss[i], func(a, b weightedFlood) int { return cmp.Compare(b.loss, a.loss) })
+	}
+	years := float64(len(j.years))
+	for refit := range j.gauges[0].chances {
+		factors := j.factorsUnder(refit)
+		for i := range scenarios {
+			floods, loss := byLoss[i], 0.0
+			for year, factor := range factors {
+				loss += float64(factor * scenarios[i].weighted.years[year].value)
+			}
+			all[i].averages = append(all[i].averages, loss/years)
+			rank, passed := 0, 0.0
+			for row, period := range slices.Backward(scenarios[i].Losses) {
+				for ; rank < len(floods) && passed < years/float64(period.ReturnPeriod); rank++ {
+					passed += float64(factors[floods[rank].year] * floods[rank].weight)
+				}
+				all[i].periodLosses[row] = append(all[i].periodLosses[row], floods[rank-1].loss)
+			}
+		}
+	}
+	return all
+}

@@ -1,0 +1,151 @@
+package flood
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// weightedYears is full mode's tabled years: see [chance.Copula] for their weights, and [chance.Point] for their replicates.
+type weightedYears struct {
+	years   []weightedYear
+	floods  []weightedFlood
+	ranking ord.WeightedRanking
+	all     float64 // the study's years, tabled or not
+	// strata is nil unless a flood depends on one peak alone. The years are then far better together than any replicate is, and neighbours show how good.
+	strata strata
+}
+
+type weightedYear struct {
+	replicate int
+	weight    float64
+	loss      float64 // of the flood that came
+	value     float64 // its weight, times the mean loss of all its floods
+	scores    [sim.MostPeaks]float64
+}
+
+// A weightedFlood is one in which a year's levees hold, or some fail.
+type weightedFlood struct {
+	year         int
+	weight, loss float64
+}
+
+func newWeightedYears(years, floods [][]float64, all float64) *weightedYears {
+	w := &weightedYears{all: all}
+	for _, row := range years {
+		w.years = append(w.years, weightedYear{
+			int(row[sim.YearReplicate]), row[sim.YearWeight], row[sim.YearCents] / cents, row[sim.YearWeightedMean] / cents, [sim.MostPeaks]float64(row[sim.YearScores:]),
+		})
+	}
+	outcomes := make([]ord.Outcome, len(floods))
+	for i, row := range floods {
+		flood := weightedFlood{int(row[sim.FloodYear]), row[sim.FloodWeight], row[sim.FloodCents] / cents}
+		w.floods, outcomes[i] = append(w.floods, flood), ord.Outcome{Loss: flood.loss, Chance: flood.weight / float64(len(years))}
+	}
+	w.ranking = ord.RankWeighted(outcomes)
+	return w
+}
+
+// stratify cuts the years into runs of 2ᵏ, each of which has one peak in each of so many strata.
+func (w *weightedYears) stratify() {
+	for first := 0; first < len(w.years); {
+		run := make([]int32, 1<<(bits.Len(uint(len(w.years)-first))-1))
+		for i := range run {
+			run[i] = int32(first + i)
+		}
+		slices.SortStableFunc(run, func(a, b int32) int { return cmp.Compare(w.years[a].scores[0], w.years[b].scores[0]) })
+		w.strata, first = append(w.strata, run), first+len(run)
+	}
+}
+
+// byReplicate has a sum over the years of each.
+type byReplicate [chance.Replicates]float64
+
+// studentOverNormal widens an error that rests on so few replicates, so that z95 of it is still a 95% interval: Student's t is 2.13145.
+const studentOverNormal = 2.13145 / z95
+
+// errorOfTotal returns the standard error of all the sums together, given what one of the years that matter adds to them.
+//
+// Where a loss jumps, as at a levee's top, all replicates may have as many years beyond the jump, and then agree however wrong
+// they are. And where a few years make most of a total, too few of them give both a low total and a low scatter. Edgeworth's
+// expansion of Student's t puts the second at twice the square of one such year, which covers the first too.
+func (sums *byReplicate) errorOfTotal(oneYear float64) float64 {
+	mean, squares := float64(total(sums[:])/chance.Replicates), 0.0
+	for _, sum := range sums {
+		squares += float64((sum - mean) * (sum - mean))
+	}
+	square := float64(oneYear * oneYear)
+	return studentOverNormal * math.Sqrt(squares*chance.Replicates/(chance.Replicates-1)+square+square)
+}
+
+// mean takes a value of each year that has been weighted.
+func (w *weightedYears) mean(value func(year int) float64) (mean float64) {
+	for year := range w.years {
+		mean += value(year)
+	}
+	return mean / float64(len(w.years))
+}
+
+// standardError returns that of such a mean over all the study's years.
+func (w *weightedYears) standardError(value func(year int) float64) float64 {
+	if w.strata != nil {
+		values := make([]float64, len(w.years))
+		for year := range values {
+			values[year] = value(year)
+		}
+		return studentOverNormal * w.strata.standardError(values, w.all)
+	}
+	var sums byReplicate
+	var squares, cubes float64
+	for i, year := range w.years {
+		v := value(i)
+		sums[year.replicate] += v
+		squares, cubes = squares+float64(v*v), cubes+float64(v*v*math.Abs(v))
+	}
+	if squares == 0 {
+		return 0
+	}
+	return sums.errorOfTotal(cubes/squares) / math.Sqrt(float64(len(w.years))*w.all)
+}
+
+// periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the chance of passing
+// the loss, and read the ranking so far to each side. The further side counts, since the curve may jump on one of them.
+func (w *weightedYears) periodError(period float64) float64 {
+	years, at, passed := float64(len(w.years)), w.ranking.At(1/period), make([]float64, len(w.years))
+	for _, flood := range w.floods {
+		if flood.loss >= at.Loss && flood.loss > 0 {
+			passed[flood.year] += flood.weight
+		}
+	}
+	var sums byReplicate
+	for year, weight := range passed {
+		sums[w.years[year].replicate] += weight
+	}
+	margin := float64(z95*sums.errorOfTotal(at.Chance*years)) / years
+	if w.strata != nil {
+		margin = float64(z95 * together(w.strata.standardError(passed, years), at.Chance))
+	}
+	return max(w.ranking.At(1/period-margin).Loss-at.Loss, at.Loss-w.ranking.At(1/period+margin).Loss) / z95
+}
+
+// yearsPastAPeriod is how many must pass a return period for its loss or its map to be more than noise.
+const yearsPastAPeriod = 10
+
+// WellMetPeriod returns the longest that enough of a study's ranked years pass.
+func WellMetPeriod(s *study.Study) float64 {
+	years := float64(rankedYears(s))
+	if s.Mode != sim.Full {
+		return years / yearsPastAPeriod
+	}
+	tilted := years / float64(len(s.Origins)) // for each peak
+	return max(years/yearsPastAPeriod, 1/chance.TiltedChance(min(yearsPastAPeriod/tilted, 1)))
+}
+
+// LongestPeriod returns the longest whose loss a study gives.
+func LongestPeriod(s *study.Study) float64 { return max(float64(rankedYears(s)), WellMetPeriod(s)) }

@@ -1,0 +1,165 @@
+package flood
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// yearsJobs have a scenario's years between them, in order. There are several only if a precision went on in full mode.
+type yearsJobs []*Job
+
+func (s *ScenarioJobs) allYears() yearsJobs { return append(slices.Clone(s.Begun), s.Years) }
+
+func (jobs yearsJobs) years() (years uint64) {
+	for _, job := range jobs {
+		years += job.years()
+	}
+	return years
+}
+
+// weight returns how many ordinary years full mode's stand for. It is their number, but for the error of sampling.
+func (jobs yearsJobs) weight() float64 {
+	return float64(yearsOfWeight(max(jobs.sums(sim.WeightOutput)[0], 1)))
+}
+
+// sums returns an output that is a sum, over all the jobs.
+func (jobs yearsJobs) sums(output string) []float64 {
+	sums := jobs[0].Result.Outputs[output].Floats(0)
+	for _, job := range jobs[1:] {
+		for i, value := range job.Result.Outputs[output].Floats(0) {
+			sums[i] += value
+		}
+	}
+	return sums
+}
+
+// rows returns those of an output, from one job after another.
+func (jobs yearsJobs) rows(output string) (rows [][]float64) {
+	for _, job := range jobs {
+		table := job.Result.Outputs[output]
+		for row := range table.Rows() {
+			rows = append(rows, table.Floats(row))
+		}
+	}
+	return rows
+}
+
+// cents returns the exact total of the buildings' losses, rounded once.
+func (jobs yearsJobs) cents() float64 {
+	exact := new(big.Int)
+	for _, job := range jobs {
+		byBuilding := job.Result.Outputs[sim.BuildingLossOutput]
+		for building := range byBuilding.Length() {
+			exact.Add(exact, byBuilding.Int(0, building))
+		}
+	}
+	total, _ := exact.Float64()
+	return total
+}
+
+// readYears sums up a scenario's years, but for its maps.
+func readYears(s *study.Study, jobs yearsJobs) Scenario {
+	years := float64(s.Years)
+	moments := ord.MomentsFromSums(years, jobs.cents()/cents, jobs.sums(sim.SquaresOutput)[0]/(cents*cents))
+	scenario := Scenario{AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD, BuildingLoss: divided(jobs.sums(sim.BuildingLossOutput), cents*years)}
+	worst := jobs.rows(sim.WorstYearsOutput)
+	slices.SortStableFunc(worst, func(a, b []float64) int { return cmp.Compare(b[0], a[0]) })
+	for _, row := range worst[:min(len(worst), sim.WorstYears)] {
+		scenario.WorstYears = append(scenario.WorstYears, Year{Year: uint64(row[1]), Flow: row[2] / s.Flow.SI, Loss: row[0] / cents})
+	}
+	if s.Mode == sim.Full {
+		scenario.readWeighted(s, jobs)
+	} else {
+		scenario.readStratified(s, jobs[0])
+	}
+	return scenario
+}
+
+// readStratified adds the figures of fast mode's years.
+func (s *Scenario) readStratified(of *study.Study, job *Job) {
+	outputs, years := job.Result.Outputs, float64(of.Years)
+	s.BuildingChance = divided(outputs[sim.BuildingYearsOutput].Floats(0), years)
+	byYear := outputs[sim.YearLossOutput]
+	s.yearLoss = make([]float64, byYear.Rows())
+	for year := range s.yearLoss {
+		s.yearLoss[year] = byYear.Float(year, 0) / cents
+	}
+	s.Ranking, s.rare, s.strata = ord.Rank(s.yearLoss), readRare(outputs[sim.RareOutput]), stratify(job.File.Contract.JobSeed(), len(s.yearLoss))
+	s.Curve, s.unseenError = s.Ranking, s.rare.unseenError(s.yearLoss, years)
+	s.StandardError = together(s.strata.standardError(s.yearLoss, years), s.unseenError)
+	for _, period := range headlinePeriods {
+		if period <= len(s.Ranking) {
+			standardError := s.strata.periodError(s.yearLoss, s.Ranking, float64(period))
+			if 2*period > len(s.Ranking) {
+				standardError = max(standardError, s.rare.worstYearError(float64(period)))
+			}
+			s.Losses = append(s.Losses, PeriodLoss{ReturnPeriod: period, Loss: s.Ranking.Loss(float64(period)), StandardError: standardError})
+		}
+	}
+}
+
+// readWeighted adds those of full mode's. A chance is a share of all the weights, so that what always happens has a chance of 1.
+func (s *Scenario) readWeighted(of *study.Study, jobs yearsJobs) {
+	years, weight := float64(of.Years), max(jobs.sums(sim.WeightOutput)[0], 1)
+	w := newWeightedYears(jobs.rows(sim.WeightedYearsOutput), jobs.rows(sim.WeightedFloodsOutput), years)
+	if !of.Scenarios[0].Site.Draws.Any() {
+		w.stratify()
+	}
+	s.setWeighted(w, LongestPeriod(of))
+	s.BuildingChance, s.FloodsSolved = divided(jobs.sums(sim.BuildingWeightOutput), weight), uint64(jobs.sums(sim.FloodsOutput)[0])
+	failures, lost := jobs.sums(sim.ReachWeightOutput), jobs.sums(sim.ReachLossOutput)
+	for reach, name := range of.Reaches {
+		s.Reaches = append(s.Reaches, Reach{name, failures[reach] / weight, lost[reach] / cents / years})
+	}
+	if len(of.Reaches) > 0 {
+		own := func(year int) float64 { return float64(w.years[year].weight * s.yearLoss[year]) }
+		s.Simulated = &Simulated{w.mean(own), w.standardError(own)}
+	}
+	for i, worst := range s.WorstYears {
+		if worst.Year < uint64(len(w.years)) {
+			s.WorstYears[i].Weight = w.years[worst.Year].weight
+		}
+	}
+}
+
+// setWeighted adds the errors, and the losses of the periods up to the longest.
+func (s *Scenario) setWeighted(w *weightedYears, longest float64) {
+	s.weighted, s.Curve, s.StandardError = w, w.ranking, w.standardError(func(year int) float64 { return w.years[year].value })
+	for _, year := range w.years {
+		s.yearLoss = append(s.yearLoss, year.loss)
+	}
+	for _, period := range headlinePeriods {
+		if float64(period) <= longest {
+			s.Losses = append(s.Losses, PeriodLoss{ReturnPeriod: period, Loss: w.ranking.Loss(float64(period)), StandardError: w.periodError(float64(period))})
+		}
+	}
+}
+
+// changeError returns the standard error of a scenario's average less another's. It pairs each year with
+// the same year of the other. What the two share cancels, so it is smaller than their own errors would make it.
+func (s *Scenario) changeError(from *Scenario, years float64) float64 {
+	if w := s.weighted; w != nil {
+		return w.standardError(func(year int) float64 { return w.years[year].value - from.weighted.years[year].value })
+	}
+	changes, rare := slices.Clone(s.yearLoss), rareYears{s.rare.chances, slices.Clone(s.rare.values)}
+	for year, loss := range from.yearLoss {
+		changes[year] -= loss
+	}
+	for i, value := range from.rare.values {
+		rare.values[i] -= value
+	}
+	return together(s.strata.standardError(changes, years), rare.unseenError(changes, years))
+}
+
+// rankedYears returns how many of a study's first years have rows of their own.
+func rankedYears(s *study.Study) uint64 {
+	if s.Mode == sim.Full {
+		return min(s.Years, sim.TabledSolvedYears(len(s.Reaches)))
+	}
+	return min(s.Years, sim.TabledYears)
+}
