@@ -17,8 +17,8 @@ const module = "github.com/tidepool-compute/tidepool/"
 // deciding is all that a replay needs.
 var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "bundle", "jobfile", "replay"}
 
-// plumbing knows nothing of Tidepool, so any package may import it.
-var plumbing = []string{"internal/atomicfile", "internal/heap", "internal/loopback", "internal/peer", "internal/prefetch", "internal/priority", "internal/race", "internal/tier", "internal/tomltext", "internal/wait", "internal/ziplayout"}
+// plumbing imports nothing else of Tidepool, so any package may import it.
+var plumbing = []string{"internal/atomicfile", "internal/heap", "internal/loopback", "internal/peer", "internal/prefetch", "internal/priority", "internal/race", "internal/tier", "internal/timeline", "internal/tomltext", "internal/wait", "internal/ziplayout"}
 
 func TestImportsPointOneWay(t *testing.T) {
 	may := map[string][]string{
@@ -128,7 +128,7 @@ func checkPurity(t *testing.T, rules *packages.Package) {
 		"time":         {"Unix"},
 	}
 	for path := range rules.Imports {
-		if !within(path, "contract", "reduce", "internal/pool", "internal/prefetch") && !slices.Contains(pure, path) {
+		if !within(path, "contract", "reduce", "internal/pool", "internal/prefetch", "internal/timeline") && !slices.Contains(pure, path) {
 			t.Errorf("the rules import %s", path)
 		}
 	}

@@ -50,6 +50,7 @@ class Pool:
 
     def boot(self, agents=0, shard_time="1ms"):
         self.start(*self.port)
+        any("error" not in self.cli("pool", "status") for _ in range(15))  # the operator's first command founds the pool
         self.tokens["ann"] = self.must("operator", "POST", "/accounts", {"name": "ann", "role": "analyst"})["token"]
         (self.dir / "ann.toml").write_text((self.dir / "keys/operator.toml").read_text().replace(self.tokens["operator"], self.tokens["ann"]))
         if agents:

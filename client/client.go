@@ -35,6 +35,7 @@ type Client struct {
 	gateway atomic.Int64
 
 	receipts receipts
+	permit   permit
 }
 
 // New returns a client. It does not connect yet.
@@ -54,6 +55,7 @@ func New(config Config) (*Client, error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	c.receipts.load(config.ReceiptPath)
+	c.permit.load(config.PermitPath)
 	return c, nil
 }
 

@@ -30,6 +30,10 @@ type Config struct {
 	// empty. [LoadConfig] puts it beside the config file.
 	ReceiptPath string `toml:"-" json:"-"`
 
+	// PermitPath is a file whose presence lets the next request found the pool, if no server knows of one.
+	// It is deleted once the pool exists. `tidepool init` leaves it where [LoadConfig] looks, beside the config file.
+	PermitPath string `toml:"-" json:"-"`
+
 	// path is the file that it came from, if any.
 	path string
 }
@@ -50,7 +54,7 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	config.path, config.ReceiptPath = path, path+".receipt"
+	config.path, config.ReceiptPath, config.PermitPath = path, path+".receipt", path+".permit"
 	return config, nil
 }
 

@@ -11,7 +11,7 @@ import (
 
 // Pool is the state of the pool's own machines.
 type Pool struct {
-	// Epoch rises with each restore. Receipts from earlier epochs bind the pool no more.
+	// Epoch names the pool's timeline, and rises with each restore. Receipts from earlier epochs bind the pool no more.
 	Epoch uint64 `json:"epoch"`
 	// Halted says why the pool has stopped, if it has.
 	Halted           string  `json:"halted,omitempty"`

@@ -83,6 +83,11 @@ type outcome struct {
 
 // attempt sends the effort's request to one gateway.
 func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
+	if c.permit.unspent.Load() {
+		if got := c.offerPermit(ctx, gateway, e.silence()); !got.final {
+			return got
+		}
+	}
 	if e.lively {
 		return c.exchange(ctx, gateway, e.request, livelySilence)
 	}

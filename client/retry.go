@@ -52,6 +52,9 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return c.do(ctx, r) // no earlier try has had or can have an effect
 		}
 		if got.final {
+			if got.err == nil {
+				c.permit.spend()
+			}
 			return e.settle(got.err)
 		}
 		e.record(c.config.Gateways[gateway], got)

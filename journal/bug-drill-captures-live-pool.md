@@ -1,5 +1,7 @@
 # A restore drill took a seat in the real pool, and then its gateways
 
+[One timeline](timeline.md) has since replaced this fix.
+
 **Found by** a tester of the operator's tools, a model. The guards against [a second founding](bug-first-coordinator-founds-again.md) caused it.
 
 **How it showed.** The operator copied three folders for a drill, and gave them other addresses. The real c2 was down. The drill's empty c2 joined the real pool, and voted there. When the drill was repeated on that host, the gateway took it for a restore, and a sealed job was gone.

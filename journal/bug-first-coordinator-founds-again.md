@@ -12,7 +12,7 @@ Clearing `founder` in `add-host` was rejected: a pool that gets a host before it
 
 One case passes all three: the founder and one gateway are set up afresh, from a copy of the folder that is older than `add-host`, while the later coordinators are down. The other gateways refused that second pool, but it went on confirming writes through the fresh one. Now [gateways and keepers keep a receipt](bug-rollback-undoes-revocation.md), and show it also to a leader that they refuse. So any one of them halts the second pool, as a client's receipt does.
 
-**What stays, and why the program cannot mend it.** If none of them is up, compare two runs.
+**What stayed in release 0.5.0.** If none of them is up, compare two runs.
 
 1. The founder and a gateway are set up from the `pool` folder, for the first time.
 2. They are set up from the same folder again, while all that has met the first pool is down.
@@ -25,8 +25,10 @@ Both start from the same bytes, and hear only each other. The guide promises a p
 | A mark in the `pool` folder | `add-host` writes one. This run uses a copy from before that. |
 | A command that founds | The operator who repeats the set-up repeats that command too, and every set-up by the released guide would stop. |
 
-The second pool is empty, so it knows no analyst's token, and gives no wrong answer about a job. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on this case.
+The second pool is empty, so it knows no analyst's token, and gives no wrong answer about a job.
+
+**The fix for that.** The table missed a fourth source: a permit for one use, which `init` leaves beside the operator's config, and which the operator's first command spends. A host that is set up afresh does not have it, and neither does a copy of the `pool` folder from after that command. An even older copy has it, and founds a pool only if its own config is used while no server that is up knows of one, which is a first set-up in every way. See [timeline.md](timeline.md).
 
 **Cost.** A pool whose data folders are all emptied now waits, and says which file to delete. A coordinator that is planned before the first start must be up for it. The ledger has one new field.
 
-**Test.** `TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack`, `TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins` and `TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored`, in `internal/node`.
+**Test.** `TestAFounderThatIsSetUpAfreshFoundsNoSecondPool`, `TestAPermitFoundsNothingIfAnyNodeKnowsOfAPool`, `TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack`, `TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins` and `TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored`, in `internal/node`.

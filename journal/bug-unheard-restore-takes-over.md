@@ -1,6 +1,6 @@
 # A restore that has heard nobody takes the pool over
 
-**Open.** Found by a tester of the operator's tools, a model, in trying [the fix for unused restores](bug-unused-restore-takes-over.md).
+Found by a tester of the operator's tools, a model, in trying [the fix for unused restores](bug-unused-restore-takes-over.md).
 
 **How it shows.** c1 loses its disk. The operator restores a backup there, and does not start it. c2 and c3 seal a job. Later c3's disk is replaced, and c1 and c3 start while c2 is down. They serve the backup without a halt, and the job is gone. c2 keeps its folder, and the pool can be restored from it.
 
@@ -10,6 +10,6 @@
 
 **Not tried.** Each node could note when it last saw the pool work, and shun a restore from before then. That compares the clocks of different hosts, and a slow one would stop a restore that is meant.
 
-**What was done.** `doctor` said only to move the survivor's folder away. It now says to keep it, and to restore from it if work is missing.
+**Fix.** A restore admits nobody until the operator runs `tidepool recover`, which refuses while a coordinator is silent or has data, unless that is named as lost. See [timeline.md](timeline.md).
 
-**Test.** `bugs/unheard-restore-takes-over.py` fails, and passes with `--control`.
+**Test.** `bugs/fixed/unheard-restore-takes-over.py`, and `TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne` in `internal/node`.

@@ -1,5 +1,7 @@
 # An unused restore took the pool over when one disk was replaced
 
+[One timeline](timeline.md) has since replaced this fix.
+
 **Found by** a tester of the operator's tools, a model, on this release's code.
 
 **How it showed.** One coordinator ran on a restore that had never served: the operator had restored onto one new disk, or on two hosts, or had given the restore up when the others came back. The pool worked without it. Then another coordinator's disk was emptied. It joined the restore, which made a majority, and all since the backup was gone without a halt. `doctor` had only said that the leader did not hear from a node that ran.

@@ -1,5 +1,7 @@
 # Receipts: noticing a rollback that no coordinator can see
 
+Epochs were dates when this was written. [timeline.md](timeline.md) has what replaced that.
+
 ## The problem
 
 Coordinators find an old disk by comparing notes. That fails when a majority goes back in time together, as when

@@ -209,4 +209,5 @@ restored = call("restore", "pool.backup", "--config", etc("c1"), "--data", data(
 if restored["exit"]:
     verdict(False, f"on an empty disk of the same size: {restored.get('error')}")
 start(*ALL)
+must("recover", "--config", etc("c1"))
 verdict(all_up(3, 40), "the restored pool has all three coordinators")

@@ -290,12 +290,13 @@ def restore(seconds_ahead):
     done = subprocess.run([WORK / "skew", str(seconds_ahead), TIDEPOOL, "restore", WORK / "pool.backup", "--config", POOL / "c1", "--data", data("c1")], capture_output=True)
     need(done.returncode == 0, f"restore: {done}")
     start(*ALL)
+    must("recover", "--config", POOL / "c1")
     return all_up(3, 15)
 
 
 need(restore(0 if CONTROL else 10 * 3600), "the first restore does not serve")
 must("submit", job("b", seed=2), "--wait", who="analyst")
-print("after the first restore, the epoch is ahead by", must("pool", "status")["epoch"] - int(time.time()), "s. doctor:", ills())
+print("after the first restore, the epoch is", must("pool", "status")["epoch"], "and doctor says", ills())
 time.sleep(2)
 if not restore(0):
     print("after the second, on a right clock:", call("pool", "status").get("error"))

@@ -182,6 +182,7 @@ for host in [] if CONTROL else OLD:
     stop(host)
 must("restore", "pool.backup", "--replace-pool", "--config", etc("c4"), "--data", data("c4"))
 start(*NEW)
+must("recover", "--config", etc("c4"))
 need(until(40, lambda: all(readyz(host)[0] == 200 for host in NEW)), f"the restored pool did not start: {[readyz(host) for host in NEW]}")
 if not all_up(3, 20):
     stop("g1")

@@ -165,12 +165,13 @@ def list_coordinators(host: str, addresses: dict[str, str]) -> None:
 
 
 def drill(restorer: str, *others: str) -> None:
-    """Tries the restore as it is, and if that is refused, does as the refusal says."""
-    restore = ["restore", "pool.backup", "--config", etc(restorer), "--data", data(restorer)]
-    if "drill = true" in call(*restore).get("error", ""):
-        for host in restorer, *others:
-            (etc(host) / "node.toml").write_text("drill = true\n" + (etc(host) / "node.toml").read_text())
-        must(*restore)
+    """Gives the drill's hosts keys of their own, and restores the backup."""
+    must("init", WORK / "drill", "--coordinator", "c1=127.0.0.1:1", "--gateway", "g1=127.0.0.1:2")
+    for host in restorer, *others:
+        for keys in (WORK / "drill" / "c1").iterdir():
+            if keys.name != "node.toml":
+                shutil.copy(keys, etc(host))
+    must("restore", "pool.backup", "--replace-pool", "--config", etc(restorer), "--data", data(restorer))
 
 
 FIRST, SPARES = ["c1", "c2", "c3"], [f"g{i}" for i in range(2, 10)]  # which leader each hears first is a race
@@ -209,6 +210,7 @@ list_coordinators("c3-drill", {"c3": address("c3")})
 (etc("c3-drill") / "added.toml").unlink()
 drill("c3-drill")
 start("c3-drill")
+must("recover", "--config", etc("c3-drill"))
 need(until(20, lambda: readyz("c3")[0] == 200), "the drill did not start")
 time.sleep(3)
 need(must("pool", "status")["epoch"] == epoch, "the running gateway took the drill")

@@ -56,10 +56,11 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Long = "Rebuild a lost pool from backups and surviving data folders. Name all that you have:\n" +
 		"it takes the newest ledger among them, and each file and result from any that has it.\n" +
 		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
+		"Then start them all, and run `tidepool recover` on the same host.\n" +
 		"It refuses, and names the jobs, if some of their files or results are in none.\n" +
 		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
-		"To try a backup beside a running pool, first set `drill = true` in the copies' node.toml."
-	replaces := cmd.Flags().Bool("replace-pool", false, "take the pool's place, though node.toml leaves out coordinators that it had")
+		"To try a backup beside a running pool, restore it under new keys from `tidepool init`."
+	replaces := cmd.Flags().Bool("replace-pool", false, "the coordinators that node.toml leaves out are gone, so recover need not hear them")
 	acceptsLoss := cmd.Flags().Bool("accept-loss", false, "go on though the jobs that it names lack files or results")
 	addsOperator := cmd.Flags().Bool("add-operator", false, "add an operator and print its token, if you have none from that time")
 	loadConfig := nodeFlags(cmd)
@@ -84,7 +85,7 @@ func newRestoreCommand() *cobra.Command {
 		members := slices.Sorted(maps.Keys(config.Coordinators))
 		answer["coordinators"] = members
 		return cli.Printf(cmd, answer,
-			"%sRestored %s into %s. Now start %s: the empty ones catch up from %s.\n"+
+			"%sRestored %s into %s. Now start %s, and then run `tidepool recover` on %s.\n"+
 				"Tokens are as they were then: one that was replaced or revoked since works again, and a newer one does not. "+
 				"So repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
 			caveats, restored.From, config.Data, strings.Join(members, ", "), config.Name, advice)

@@ -29,7 +29,7 @@ func newInitCommand() *cobra.Command {
 			"    --coordinator c1=10.0.0.1:7401,c2=10.0.0.2:7401,c3=10.0.0.3:7401",
 	}, func(dir string, coordinators, gateways []node.Host) (*node.Plan, string, error) {
 		plan, err := node.NewPlan(dir, coordinators, gateways)
-		next := fmt.Sprintf("Manage the pool with TIDEPOOL_CONFIG=%s.\nKeep %s safe and secret: it has the pool's keys, and a restore needs it.",
+		next := fmt.Sprintf("Start the nodes. The first command with TIDEPOOL_CONFIG=%s, such as `tidepool pool status`, then founds the pool.\nKeep %s safe and secret: it has the pool's keys, and a restore needs it.",
 			filepath.Join(dir, node.OperatorFile), dir)
 		return plan, next, err
 	})

@@ -34,7 +34,7 @@ func newRoot() *cobra.Command {
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
 	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newKeeperCommand(),
-		newRestoreCommand(), newReplaceKeysCommand())
+		newRestoreCommand(), newRecoverCommand(), newReplaceKeysCommand())
 
 	addGroup(root, "Managing one", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
 		newPoolCommand(), newBackupCommand(), newAuditLogCommand())

@@ -51,6 +51,7 @@ func newPoolCommand() *cobra.Command {
 				}
 				return show(cmd, writePool)(pool.SetOldestAgent(cmd.Context(), version))
 			}),
+		poolCommand("found", "Start a new pool whose permit from `tidepool init` is missing", "tidepool pool found", ask((*client.Client).Found, writePool)),
 		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch", ask((*client.Client).NewEpoch, writePool)),
 	)
 }

@@ -47,7 +47,7 @@ func newCrowd(t testing.TB, enrolled, attached, jobs int) crowd {
 	var running sync.WaitGroup
 	running.Go(func() { _ = node.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	for node.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil }) != nil {
+	for node.Replica().Found() != nil || node.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil }) != nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 

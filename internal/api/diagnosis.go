@@ -53,9 +53,6 @@ func (s *server) checkHalt(l *ledger.Ledger) client.Finding {
 	if halted := l.Pool().Halted; halted != "" {
 		return finding(client.Problem, "ledger", "the pool has halted: %s", halted)
 	}
-	if s.Drill {
-		return finding(client.Warning, "ledger", "this is a drill, and not the pool: what is done here stays here")
-	}
 	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
 }
 

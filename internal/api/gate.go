@@ -62,16 +62,17 @@ func (s *server) admit(c *call) error {
 
 	var halted, lost string
 	var epoch uint64
+	var retiredKeys uint32
 	var shown []shownPromise
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		halted, epoch = l.Pool().Halted, l.Pool().Epoch
+		halted, epoch, retiredKeys = l.Pool().Halted, l.Pool().Epoch, l.Pool().RetiredKeys
 		account = c.credentials.account(l).CloneVT()
 		return nil
 	})
 	// Receipts come first: a rollback may have taken their holder's account too.
 	if err == nil && halted == "" {
-		shown = promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys())
+		shown = promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys(), retiredKeys)
 		lost, err = s.findLost(shown, account != nil)
 	}
 	if err == nil && lost != "" {

@@ -85,7 +85,14 @@ func (s *server) setOldestAgent(c *call, change client.PoolChange) (any, error) 
 func (s *server) raiseEpoch(c *call) (any, error) {
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
-	return s.commandPool(c, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}})
+	command := &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}}
+	forks, err := read(s, func(l *ledger.Ledger) (bool, error) { return l.TakesForks(), nil })
+	if err != nil {
+		return nil, err
+	} else if forks {
+		command.Fork = &schema.Fork{RetiredKeys: s.Keys.Retired()}
+	}
+	return s.commandPool(c, command)
 }
 
 func addDisks(coordinators []client.Coordinator, reports []objects.Report) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 // maxReceipts bounds the signatures that one request can have checked. A client keeps three.
@@ -62,13 +63,7 @@ func receiptFor(l *ledger.Ledger, j *ledger.Job) receipt {
 	return receipt{l.Pool().Epoch, j.ID(), j.Accepted(), j.Screened(), j.State() == schema.State_STATE_SEALED}
 }
 
-// sign returns "" in a drill.
-func (o Options) sign(p promise) string {
-	if o.Drill {
-		return ""
-	}
-	return signPromise(o.SigningKey, p)
-}
+func (o Options) sign(p promise) string { return signPromise(o.SigningKey, p) }
 
 func signPromise(key ed25519.PrivateKey, p promise) string {
 	message, _ := binary.Append([]byte(p.context()), binary.BigEndian, p) // it fails only for a type without a fixed size
@@ -96,19 +91,19 @@ type shownPromise struct {
 	retired bool
 }
 
-// promisesIn returns the pool's own among the values of [client.ReceiptHeader], and ignores the rest.
-func promisesIn(values []string, keys pki.History) (shown []shownPromise) {
+// promisesIn returns the pool's own among the values of [client.ReceiptHeader], and ignores the rest. So it does those of
+// the oldest keys, which were retired before the pool's epoch began: one new epoch voids all that their thief can forge.
+func promisesIn(values []string, keys pki.History, retiredBefore uint32) (shown []shownPromise) {
 	texts := strings.Split(strings.Join(values, ","), ",") // a proxy may have joined them
 	for _, text := range texts[:min(len(texts), maxReceipts)] {
-		for _, period := range slices.Backward(keys) {
+		for i, period := range slices.Backward(keys) {
 			key, _ := hex.DecodeString(period.Key)
 			var p promise
 			var ok bool
 			if p, ok = parsePromise[receipt](key, strings.TrimSpace(text)); !ok {
 				p, ok = parsePromise[changeReceipt](key, strings.TrimSpace(text))
 			}
-			// An epoch is a date. So one new epoch voids all that a thief of a retired key can forge.
-			if retired := !period.Until.IsZero(); ok && (!retired || p.epoch() <= uint64(period.Until.Unix())) {
+			if retired := !period.Until.IsZero(); ok && (!retired || i >= int(retiredBefore)) {
 				shown = append(shown, shownPromise{p, retired})
 				break
 			}
@@ -119,9 +114,6 @@ func promisesIn(values []string, keys pki.History) (shown []shownPromise) {
 
 // signingKeys are all that have signed the pool's receipts, oldest first.
 func (o Options) signingKeys() pki.History {
-	if o.Drill {
-		return nil
-	}
 	current := pki.Period{Key: hex.EncodeToString(o.SigningKey.Public().(ed25519.PublicKey))}
 	return append(slices.DeleteFunc(slices.Clone(o.Keys), func(p pki.Period) bool { return p.Key == current.Key }), current)
 }
@@ -178,13 +170,15 @@ func (s *server) giveChangeReceipt(c *call) {
 
 // lostEpoch decides on a promise of another epoch than the pool's.
 func lostEpoch(epoch uint64, l *ledger.Ledger) (lost string, decided bool) {
-	switch pool := l.Pool(); {
-	case epoch > pool.Epoch:
-		return fmt.Sprintf("epoch %d, but the pool is in epoch %d", epoch, pool.Epoch), true
-	case epoch < pool.Epoch && pool.Epoch == pool.FirstEpoch:
-		return "a pool with these keys from before this one was founded", true
+	switch own := l.Timeline(); {
+	case epoch == own.Epoch:
+		return "", false
+	case own.Supersedes(epoch):
+		return "", true // an operator has answered for what was lost
+	case own.Epoch == own.First && timeline.Generation(epoch) == 0:
+		return fmt.Sprintf("epoch %d of a pool with these keys, but this one was founded in epoch %d", epoch, own.Epoch), true
 	default:
-		return "", epoch < pool.Epoch // an operator has answered for what was lost before this epoch
+		return fmt.Sprintf("epoch %d, but the pool is in epoch %d", epoch, own.Epoch), true
 	}
 }
 
@@ -218,7 +212,7 @@ func (s *server) haltForRollback(ctx context.Context, holder, lost string, shown
 	return reason, err
 }
 
-// haltCommand names the latest epoch that was shown. It may come from a clock that was ahead, and the next must pass it to void its receipts.
+// haltCommand names the latest epoch that was shown. The next must pass it to void its receipts.
 func haltCommand(l *ledger.Ledger, reason string, shown []shownPromise) *schema.Command {
 	halt := &schema.Command{Actor: "(receipt)", Op: &schema.Command_Halt{Halt: reason}}
 	for _, p := range shown {

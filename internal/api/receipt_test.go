@@ -112,13 +112,20 @@ func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	}
 }
 
-func TestARetiredKeysReceiptsCountOnlyForEpochsBeforeItsEnd(t *testing.T) {
+// The key's end is a date, and here a clock that was ahead has made the epoch.
+func TestARetiredKeysReceiptsCountUntilTheNextEpoch(t *testing.T) {
 	_, newKey, _ := ed25519.GenerateKey(nil)
-	keys := Options{SigningKey: newKey, Keys: pki.History{{Key: fmt.Sprintf("%x", testKey.Public()), Until: time.Unix(2000, 0)}}}.signingKeys()
-	old, forged, change := receipt{Epoch: 1000}, receipt{Epoch: 2001}, changeReceipt{Epoch: 3000}
-	got := promisesIn([]string{signPromise(testKey, old) + ", " + signPromise(testKey, forged), signPromise(newKey, change), "junk"}, keys)
-	if !slices.Equal(got, []shownPromise{{old, true}, {change, false}}) {
+	keys := Options{SigningKey: newKey, Keys: pki.History{{Key: fmt.Sprintf("%x", testKey.Public()), Until: time.Unix(500, 0)}}}.signingKeys()
+	l := ledgerWithJob(t)
+	old, change := receipt{Epoch: 1000}, changeReceipt{Epoch: 3000}
+	if got := promisesIn([]string{signPromise(testKey, old) + ", " + signPromise(newKey, change), "junk"}, keys, l.Pool().RetiredKeys); !slices.Equal(got, []shownPromise{{old, true}, {change, false}}) {
 		t.Errorf("got %+v", got)
+	}
+	l.Apply(4, &schema.Command{Fork: &schema.Fork{RetiredKeys: keys.Retired()}, Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, ledger.SecretBytes)}}, nowhere{})
+	for _, forged := range []uint64{1000, l.Pool().Epoch, l.Pool().Epoch + 1} {
+		if got := promisesIn([]string{signPromise(testKey, receipt{Epoch: forged}), signPromise(newKey, change)}, keys, l.Pool().RetiredKeys); !slices.Equal(got, []shownPromise{{change, false}}) {
+			t.Errorf("with a forgery for epoch %d: got %+v", forged, got)
+		}
 	}
 }
 
@@ -136,7 +143,7 @@ func FuzzCredentials(f *testing.F) {
 		if got, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); ok && got != issued {
 			t.Errorf("accepted %+v", got)
 		}
-		for _, got := range promisesIn([]string{text}, Options{SigningKey: testKey}.signingKeys()) {
+		for _, got := range promisesIn([]string{text}, Options{SigningKey: testKey}.signingKeys(), 0) {
 			if got.promise != issued {
 				t.Errorf("accepted %+v", got)
 			}

@@ -28,8 +28,6 @@ type Options struct {
 	// SigningKey is the pool's own, and the same on every coordinator. It signs receipts.
 	SigningKey ed25519.PrivateKey
 	Keys       pki.History
-	// Drill says that this is a copy beside the pool. It gives and heeds no receipts, or each would halt the other.
-	Drill bool
 	// Authority is the certificate of the key that signs the nodes' certificates, as DER.
 	Authority []byte
 	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.

@@ -77,8 +77,7 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 	if err != nil {
 		return "", err
 	}
-	// A later epoch may be that of a drill. Whether to follow the earlier one is for the witness to say.
-	shown := slices.DeleteFunc(promisesIn(testimony.Receipts, s.signingKeys()), func(p shownPromise) bool { return p.epoch() > own.Epoch })
+	shown := promisesIn(testimony.Receipts, s.signingKeys(), s.Keys.Retired())
 	var lost string
 	for _, p := range shown {
 		lacking, err := s.findLost([]shownPromise{p}, false)

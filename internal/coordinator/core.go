@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 // FirstOperator is the account that a pool is founded with.
@@ -86,14 +87,14 @@ type Core struct {
 	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
-	presumed bool   // as in [replica.Roster]
 	why      string // it waits, as gateways were last told
 	ticks    int
 	// sweptAt is the tick of the last sweep, whoever led then.
 	sweptAt int
 
-	// halted is the ledger's, for any goroutine to read.
-	halted atomic.Bool
+	// halted and timeline are the ledger's, for any goroutine to read.
+	halted   atomic.Bool
+	timeline atomic.Pointer[timeline.Timeline]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -116,6 +117,7 @@ func NewCore(config CoreConfig) *Core {
 	config.Uptime = withoutLeaps(config.Uptime)
 	c := &Core{config: config}
 	c.setLedger(ledger.New(config.Rules))
+	c.publish()
 	return c
 }
 
@@ -153,6 +155,16 @@ func (c *Core) Leader() (*ledger.Ledger, *dispatch.Dispatcher, error) {
 // Ledger returns this coordinator's copy of the ledger, which may be behind.
 func (c *Core) Ledger() *ledger.Ledger { return c.ledger }
 
+// Timeline returns that ledger's. Unlike the other methods, any goroutine may call it.
+func (c *Core) Timeline() timeline.Timeline { return *c.timeline.Load() }
+
+func (c *Core) publish() {
+	c.halted.Store(c.ledger.Pool().Halted != "")
+	if published := c.timeline.Load(); published == nil || *published != c.ledger.Timeline() {
+		c.timeline.Store(new(c.ledger.Timeline()))
+	}
+}
+
 // Load implements [replica.Machine].
 func (c *Core) Load(store replica.Reader) error {
 	l, err := ledger.Load(c.config.Rules, store)
@@ -185,7 +197,7 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 	if command.GetSweep() {
 		c.sweptAt = c.ticks
 	}
-	c.halted.Store(c.ledger.Pool().Halted != "")
+	c.publish()
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)
 	}
@@ -249,7 +261,7 @@ func (c *Core) beginReign() {
 	}
 	c.reign = newReign(c)
 	c.lastTerm = c.reign.term
-	c.members, c.presumed = memberAddresses(c.log.Status()), c.log.Status().Presumed
+	c.members = memberAddresses(c.log.Status())
 	// Before any machine joins, since a later state may have given out the next ids.
 	if c.log.Status().FromCopies && !c.ledger.Pool().ForgotWorkers {
 		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
@@ -263,7 +275,7 @@ func (c *Core) Tick() {
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
 		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
-			c.members, c.presumed, c.why = members, status.Presumed, status.Why
+			c.members, c.why = members, status.Why
 			for _, l := range c.links {
 				l.frame().Leadership = c.leadership()
 			}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -51,13 +50,15 @@ func decodeCommand(entry []byte) (*schema.Command, error) {
 	return command, nil
 }
 
-// RestoreEntries returns the first entries of a restored pool. They raise the epoch, and add the account unless it is nil.
-func RestoreEntries(added *schema.Account, date time.Time) [][]byte {
-	secret := make([]byte, ledger.SecretBytes)
-	rand.Read(secret)
-	entries := [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, date)}
-	if added != nil {
-		entries = append(entries, encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, date))
+// RestoreEntries returns the first entries of a restored pool. They add the account unless it is nil.
+func RestoreEntries(added *schema.Account) [][]byte {
+	if added == nil {
+		return nil
 	}
-	return entries
+	return [][]byte{encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_PutAccount{PutAccount: added}}, time.Now())}
+}
+
+// ForkEntry returns the entry with which a restored pool begins its own timeline.
+func ForkEntry(fork *schema.Fork, secret [ledger.SecretBytes]byte, date time.Time) []byte {
+	return encodeCommand(&schema.Command{Actor: "restore", Fork: fork, Op: &schema.Command_NewEpoch{NewEpoch: secret[:]}}, date)
 }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -78,16 +77,11 @@ func (c *Core) leadership() *wire.Leadership {
 	if c.reign == nil {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
-	origin := originOf(c.ledger, c.presumed)
+	line := c.ledger.Timeline()
 	return &wire.Leadership{
 		Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true,
-		Founded: origin.Founded, Epoch: origin.Epoch, Presumed: origin.Presumed,
+		Founded: line.First, Epoch: line.Epoch,
 	}
-}
-
-func originOf(l *ledger.Ledger, presumed bool) peer.Origin {
-	pool := l.Pool()
-	return peer.Origin{Founded: pool.FirstEpoch, Epoch: pool.Epoch, Presumed: presumed}
 }
 
 func (c *Core) announceLeadership() {

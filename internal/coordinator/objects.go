@@ -29,7 +29,7 @@ func objectOf(name objects.Name) *schema.Object {
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {
 	c.setLedger(l)
-	c.halted.Store(l.Pool().Halted != "")
+	c.publish()
 	if c.config.Inventory == nil {
 		return
 	}

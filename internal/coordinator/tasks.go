@@ -53,7 +53,7 @@ func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster
 	roster.Addresses = memberAddresses(status)
 	// Until it serves, a leader may not know which pool it leads.
 	notServing := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		roster.Origin = originOf(l, status.Presumed)
+		roster.Origin = keeper.Origin{Founded: l.Pool().FirstEpoch, Epoch: l.Pool().Epoch}
 		return nil
 	})
 	roster.Group.Leading = notServing == nil

@@ -59,7 +59,7 @@ func (g *Gateway) whyNoLeader() string {
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
 	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
-		if refusal := g.pool.Check(l.coordinators, l.origin); l.leading && refusal != nil {
+		if refusal := g.pool.Check(l.timeline); l.leading && refusal != nil {
 			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
 		} else if l.why != "" {
 			why = append(why, l.name+" says: "+l.why)
@@ -114,8 +114,10 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	defer g.removeLink(key)
 
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
+	header := padding()
+	maps.Copy(header, g.pool.Header())
 	//nolint:bodyclose // Dial owns the body
-	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: padding()})
+	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header})
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func New(config Config) (*Gateway, error) {
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
-	g.pool = peer.OpenDirectory(config.Identity.PoolName(), config.Coordinators, g.log, config.Dir, config.SettingsDir)
+	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
 	if err != nil {
@@ -132,6 +133,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux.HandleFunc("GET "+wire.AgentBlobPath+"{hash}", g.serveBlob)
 	mux.HandleFunc("GET "+wire.CachePath+"{name}", g.serveCached)
 	mux.Handle("/agent/", http.NotFoundHandler())
+	mux.HandleFunc("POST "+timeline.FoundPath, g.serveFounding)
 	mux.HandleFunc("/", g.serveAPI)
 	return mux
 }

@@ -41,7 +41,7 @@ type leader struct {
 func (g *Gateway) chooseLeader() {
 	var best *link
 	for _, l := range g.links {
-		if l.leading && l.ctx.Err() == nil && g.pool.Check(l.coordinators, l.origin) == nil && (best == nil || l.term > best.term) {
+		if l.leading && l.ctx.Err() == nil && g.pool.Check(l.timeline) == nil && (best == nil || l.term > best.term) {
 			best = l
 		}
 	}

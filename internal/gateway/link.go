@@ -11,7 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -41,7 +41,7 @@ type link struct {
 	// What the coordinator last said of itself. Guarded by Gateway.mu.
 	leading, takesParcels bool
 	term                  uint64
-	origin                peer.Origin
+	timeline              timeline.Timeline
 	coordinators          []string
 	why                   string
 	// unheardTerm is the last in which it led, and was not listened to. A leader tells of each job once on a link.
@@ -114,19 +114,19 @@ func (g *Gateway) readLink(l *link) error {
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
-	origin := peer.Origin{Founded: news.Founded, Epoch: news.Epoch, Presumed: news.Presumed}
+	line := timeline.Timeline{Epoch: news.Epoch, First: news.Founded}
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
-	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(origin, news.Term) {
+	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(line, news.Term) {
 		g.pool.HearFollower(news.Coordinators)
-	} else if err := g.pool.HearLeader(news.Coordinators, origin); err != nil {
+	} else if err := g.pool.HearLeader(news.Coordinators, line); err != nil {
 		g.log.Error("refusing a leader", "address", l.address, "error", err)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.leading, l.takesParcels, l.term, l.origin, l.why = news.Leading, news.TakesParcels, news.Term, origin, news.Why
+	l.leading, l.takesParcels, l.term, l.timeline, l.why = news.Leading, news.TakesParcels, news.Term, line, news.Why
 	l.coordinators = news.Coordinators
 	g.chooseLeader()
 	g.dialAll()
@@ -135,22 +135,22 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 // confirmLeader tells the directory that the pool is still led, or by whom it is now that a refusal has lapsed.
 func (g *Gateway) confirmLeader() {
 	var coordinators []string
-	var origin peer.Origin
+	var line timeline.Timeline
 	g.mu.Lock()
 	if g.chooseLeader(); g.leader != nil {
-		coordinators, origin = g.leader.link.coordinators, g.leader.link.origin
+		coordinators, line = g.leader.link.coordinators, g.leader.link.timeline
 	}
 	g.mu.Unlock()
 	if len(coordinators) > 0 {
-		_ = g.pool.HearLeader(coordinators, origin) // the next choice heeds a refusal
+		_ = g.pool.HearLeader(coordinators, line) // the next choice heeds a refusal
 	}
 }
 
-// followsLaterTerm compares only within one pool.
-func (g *Gateway) followsLaterTerm(origin peer.Origin, term uint64) bool {
+// followsLaterTerm compares only within one timeline.
+func (g *Gateway) followsLaterTerm(line timeline.Timeline, term uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.leader != nil && g.leader.term > term && g.leader.link.origin.Epoch == origin.Epoch && g.leader.link.origin.Founded == origin.Founded
+	return g.leader != nil && g.leader.term > term && g.leader.link.timeline == line
 }
 
 // hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -43,10 +44,13 @@ type Roster struct {
 	// Disks is what the tasks of a leader with this roster have.
 	Disks []uint64
 	// Origin is set by a leader.
-	Origin peer.Origin
+	Origin Origin
 	// Addresses has those of seats without a disk too.
 	Addresses []string
 }
+
+// An Origin is the leader's [timeline.Timeline], under the names that gob knows it by.
+type Origin struct{ Founded, Epoch uint64 }
 
 // Check refuses a task that would have a keeper count its majority among other disks than the leader does.
 func (r Roster) Check(task *Task) error {
@@ -86,6 +90,7 @@ type Added struct {
 // NewAdded returns a keeper that gets tasks once it is [Added.Run].
 func NewAdded(config AddedConfig) *Added {
 	a := &Added{config: config, client: peer.NewClient(config.TLS), pool: peer.OpenDirectory(config.Keys, config.Coordinators, config.Logger, config.Dirs...)}
+	a.client = a.client.Telling(a.pool)
 	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
 	return a
 }
@@ -126,7 +131,7 @@ func (a *Added) greet(ctx context.Context, address string) error {
 		a.pool.HearFollower(addresses)
 		return nil
 	}
-	if err := a.pool.HearLeader(addresses, roster.Origin); err != nil {
+	if err := a.pool.HearLeader(addresses, timeline.Timeline{Epoch: roster.Origin.Epoch, First: roster.Origin.Founded}); err != nil {
 		a.pool.Show(ctx, a.client, address)
 		return err
 	}

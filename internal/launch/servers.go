@@ -3,16 +3,19 @@ package launch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/recovery"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -69,10 +72,29 @@ func (p *Pool) startServers(ctx context.Context, plan *node.Plan, isNew bool) er
 			}
 		}
 	}
+	defer p.doOperatorsSteps(ctx, plan)()
 	if isNew {
 		return p.awaitServers(ctx, 0) // founding takes every coordinator
 	}
 	return p.awaitServers(ctx, len(plan.Coordinators)/2)
+}
+
+// doOperatorsSteps founds a new pool, and confirms a restore whose other coordinators are all empty.
+// It reports no failure, since a server that still waits says why.
+func (p *Pool) doOperatorsSteps(ctx context.Context, plan *node.Plan) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var steps sync.WaitGroup
+	steps.Go(func() { _ = plan.Found(ctx) })
+	for _, host := range plan.Coordinators {
+		steps.Go(func() {
+			for config, err := node.LoadConfig(plan.Folder(host.Name)); err == nil; {
+				if _, err := node.Recover(ctx, config, nil); err == nil || errors.Is(err, recovery.ErrNoRestore) || !wait.For(ctx, time.Second) {
+					return
+				}
+			}
+		})
+	}
+	return func() { cancel(); steps.Wait() }
 }
 
 // awaitServers waits for every gateway and coordinator. A pool is still worth

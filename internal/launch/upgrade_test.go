@@ -137,6 +137,7 @@ func (p *rolling) restore(backup, program string) {
 	for _, name := range names {
 		p.restart(name, program)
 	}
+	p.insist(new(any), launch.OperatorFile, "recover", "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
 	p.awaitCoordinators()
 }
 

@@ -2,22 +2,27 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// callers notes which keys other nodes show to a coordinator. It is safe for concurrent use.
+// callers notes which keys other nodes show to a coordinator, and what they know of their pool. It is safe for concurrent use.
 type callers struct {
 	own client.NodeKeys
 
 	mu    sync.Mutex
 	heard map[[2]string]*caller // by name and role
+	// memories are the last that each gateway and keeper has told of, by name.
+	memories map[string]peer.Memory
 }
 
 // A caller counts while it has a request open, as a link is, and for a moment after one, as between a keeper's greetings.
@@ -28,13 +33,17 @@ type caller struct {
 }
 
 func newCallers(name string, authority *pki.Authority) *callers {
-	return &callers{own: client.NodeKeys{Name: name, Role: string(pki.Coordinator), Keys: authority.KeysID()}, heard: map[[2]string]*caller{}}
+	return &callers{own: client.NodeKeys{Name: name, Role: string(pki.Coordinator), Keys: authority.KeysID()}, heard: map[[2]string]*caller{}, memories: map[string]peer.Memory{}}
 }
 
 func (c *callers) watch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		peer := pki.PeerOf(r)
-		who := [2]string{peer.Name, string(peer.Role)}
+		from := pki.PeerOf(r)
+		// A gateway passes a stranger's headers on.
+		if memory, told := peer.MemoryIn(r); told && r.Header.Get(gateway.PublicHeader) == "" {
+			c.remember(from.Name, memory)
+		}
+		who := [2]string{from.Name, string(from.Role)}
 		c.count(who, pki.KeysIDOf(r.TLS), +1)
 		defer c.count(who, "", -1)
 		next.ServeHTTP(w, r)
@@ -47,6 +56,18 @@ func (c *callers) count(who [2]string, keys string, change int) {
 	was := cmp.Or(c.heard[who], new(caller))
 	c.heard[who] = was
 	*was = caller{cmp.Or(keys, was.keys), was.open + change, time.Now()}
+}
+
+func (c *callers) remember(name string, memory peer.Memory) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.memories[name] = memory
+}
+
+func (c *callers) remembered() map[string]peer.Memory {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.memories)
 }
 
 func (c *callers) list() []client.NodeKeys {

@@ -32,7 +32,7 @@ type Config struct {
 	Name    string `toml:"name"`
 	Data    string `toml:"data" comment:"The data folder. A relative path starts from this file."`
 	Monitor string `toml:"monitor" comment:"Serves /metrics, /healthz and /readyz in plain HTTP, to anyone. Empty turns it off."`
-	// Drill sets the node apart from the pool whose keys it has. See [pki.Identity.JoinDrill].
+	// Drill is refused. In release 0.5.0 it set a copy apart from the pool whose keys it had.
 	Drill bool `toml:"drill,omitempty"`
 
 	Coordinators map[string]string  `toml:"coordinators" comment:"Where to look for the pool. It tells of later changes by itself."`
@@ -47,7 +47,7 @@ type Config struct {
 // CoordinatorConfig is the part of a [Config] that only coordinators have.
 type CoordinatorConfig struct {
 	Listen            string        `toml:"listen"`
-	Founder           bool          `toml:"founder" comment:"Founders start the pool, once, if all disks are empty. Others only ever join it."`
+	Founder           bool          `toml:"founder" comment:"Founders start the pool, at the operator's first command. Others only ever join it."`
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
 	// LogMiB is how much applied log it keeps, so that a short absence needs no snapshot. Zero is 128.
 	LogMiB int `toml:"log_mib,omitempty"`
@@ -93,6 +93,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.Format != fileFormat:
 		return fmt.Errorf("format is %d, and this program reads %d", c.Format, fileFormat)
+	case c.Drill:
+		return errors.New("`drill = true` no longer sets a copy apart from its pool. Delete this folder and its data, and restore the backup under new keys from `tidepool init`")
 	case c.Data == "":
 		return errors.New("data is missing")
 	case len(c.Coordinators) == 0:

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/api"
@@ -18,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -26,8 +29,9 @@ func (s *server) startCoordinator() error {
 	if err != nil {
 		return err
 	}
-	identity, err := s.config.coordinatorIdentity(authority)
-	if err = cmp.Or(err, s.config.markDrill()); err != nil {
+	// A coordinator holds the authority's key, so it needs no certificate on disk.
+	identity, err := authority.NewIdentity(pki.Coordinator, s.config.Name)
+	if err = cmp.Or(err, s.config.checkNoDrill()); err != nil {
 		return err
 	}
 	member := s.config.replica(s.log)
@@ -35,7 +39,7 @@ func (s *server) startCoordinator() error {
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
 		member.Sizes = replica.SizesKeeping(mib << 20)
 	}
-	s.config.remember(&member, identity.PoolName(), s.log)
+	s.config.remember(&member, string(identity.FirstPin()), s.log)
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
@@ -65,12 +69,21 @@ func (s *server) startCoordinator() error {
 	callers := newCallers(s.config.Name, authority)
 	public, witnesses := api.New(s.ctx, c, api.Options{
 		SigningKey: authority.SigningKey, Keys: authority.History, Authority: authority.Certificate().Raw,
-		Drill: s.config.Drill, NodeKeys: callers.list, Logger: s.log,
+		NodeKeys: callers.list, Logger: s.log,
 	})
-	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public), witnesses))
+	starter := &starter{host: c.Replica(), callers: callers, keys: authority.History, permit: timeline.Permit(s.config.Coordinator.OperatorTokenHash), began: time.Now()}
+	routes := callers.watch(coordinatorRoutes(c, authority, starter, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
 	s.parts.Go(func() error { defer tally.Close(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
+}
+
+// checkNoDrill keeps the data of a drill of release 0.5.0 from passing for the pool's.
+func (c *Config) checkNoDrill() error {
+	if _, err := os.Stat(filepath.Join(c.Data, "DRILL")); err == nil {
+		return fmt.Errorf("%s holds a drill's data: move it away", c.Data)
+	}
+	return nil
 }
 
 func (c *Config) replica(logger *slog.Logger) replica.Config {
@@ -85,7 +98,7 @@ func isReady(status replica.Status) error {
 }
 
 // coordinatorRoutes gives each path to the one role that needs it.
-func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public, witnesses http.Handler) http.Handler {
+func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, starter *starter, public, witnesses http.Handler) http.Handler {
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
@@ -97,7 +110,10 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	nodes.Handle("POST "+coordinator.RevokedPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerRevoked)))
 	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(c.ServeLink)))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(c, files.Store{Node: c}))
-	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))
+	nodes.Handle("POST "+renewPath, renewalHandler(c, authority, starter.awaitsFounding))
+	nodes.Handle("POST "+timeline.FoundPath, forGateways(c, http.HandlerFunc(starter.found)))
+	nodes.Handle("POST "+holdingPath, pki.Only(pki.Coordinator, peer.Handler(starter.holding)))
+	nodes.Handle("POST "+confirmPath, pki.Only(pki.Coordinator, peer.Handler(starter.confirm)))
 	nodes.HandleFunc("POST "+peer.WitnessPath, func(w http.ResponseWriter, r *http.Request) {
 		if pki.PeerOf(r).Role == pki.Keeper {
 			forKeepers(c, witnesses).ServeHTTP(w, r)

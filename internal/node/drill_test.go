@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,12 +33,6 @@ func (p *pool) list(name string, coordinators ...node.Host) {
 			}
 		}
 	})
-}
-
-func (p *pool) setDrill(drill bool, names ...string) {
-	for _, name := range names {
-		p.edit(name, func(config *node.Config) { config.Drill = drill })
-	}
 }
 
 func (p *pool) empty(names ...string) {
@@ -80,50 +75,72 @@ func TestAnEmptyCoordinatorOfADrillTakesNoSeatInTheRealPool(t *testing.T) {
 	p.awaitReady("c1")
 }
 
+// drillOf restores a backup under new keys, on the given coordinators or a new one.
+func (p *pool) drillOf(backup string, coordinators ...node.Host) *pool {
+	p.t.Helper()
+	if coordinators == nil {
+		coordinators = must(launch.LoopbackHosts("c1"))
+	}
+	drill := planPool(p.t, append(coordinators, must(launch.LoopbackHosts("g1"))...), len(coordinators))
+	drill.token = p.token
+	drill.check(drill.replaceWith("c1", backup))
+	drill.start("c1", "g1")
+	var absent []string
+	for _, host := range coordinators[1:] {
+		if host.Name == "c3" {
+			drill.start(host.Name)
+		} else {
+			absent = append(absent, host.Name)
+		}
+	}
+	drill.check(drill.recover("c1", absent...))
+	drill.awaitReady("c1", "g1")
+	return drill
+}
+
 // The drill runs on a retired host while the pool is down. g2 was off when that host left, and g3 is new.
 func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
-	p := newPool(t, 1, "c1", "g1", "g2", "g3", "drill")
-	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1", "drill-keeper"))))
+	p := newPool(t, 1, "c1", "g1", "g2", "g3")
+	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
 	live := []string{"g1", "g2", "k1"}
 	p.start("c1", "g1", "g2", "k1")
 	p.awaitReady(live...)
 	p.stop("g2")
 	p.grow("c2")
 	p.remove("c1")
-	backup, epoch := p.backUp(), must(p.operator(0).Pool(t.Context())).Epoch
+	backup, epoch := p.backUp(), p.epoch()
 	p.stop("c2", "g1", "k1")
 
 	p.empty("c1")
-	if err := p.restore("c1", backup); err == nil || !strings.Contains(err.Error(), "c2 at") {
-		t.Fatalf("a restore that says neither drill nor pool: %v", err)
-	}
-	p.setDrill(true, "c1", "drill", "drill-keeper")
 	p.check(p.restore("c1", backup))
 	p.start("c1")
-	p.awaitReady("c1")
+	if err := p.recover("c1"); err == nil || !strings.Contains(err.Error(), "c2 at") {
+		t.Fatalf("a restore under the pool's keys that leaves out c2: %v", err)
+	}
+	p.stop("c1")
+	drill := p.drillOf(backup, p.Coordinators[0])
 	live = append(live, "g3")
 	p.start(live...)
-	p.start("drill", "drill-keeper")
-	p.awaitReady("drill", "drill-keeper")
-	config := p.ClientConfig(p.token)
-	config.Gateways = []string{p.Gateways[3].Address, p.Gateways[0].Address}
-	both := pooltest.Client(t, config)
-	must(both.AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	// One client's receipts go to both.
+	receipts := filepath.Join(p.dir, "receipts")
+	clientOf := func(at *pool) *client.Client {
+		config := at.ClientConfig(p.token)
+		config.Gateways, config.ReceiptPath = config.Gateways[:1], receipts
+		return pooltest.Client(t, config)
+	}
+	must(clientOf(drill).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	time.Sleep(time.Second)
 	for _, name := range live {
 		if p.isReady(name) {
 			t.Errorf("%s follows the drill", name)
 		}
 	}
 
-	p.stop("drill", "c1")
+	drill.stop("g1", "c1")
 	p.start("c2")
 	p.awaitReady("g1")
-	if pool := must(both.Pool(t.Context())); pool.Epoch != epoch || pool.Halted != "" {
+	if pool := must(clientOf(p).Pool(t.Context())); pool.Epoch != epoch || pool.Halted != "" {
 		t.Errorf("after the drill, its client finds %+v", pool)
-	}
-	p.setDrill(false, "c1")
-	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "a drill's data") {
-		t.Errorf("the drill's data with the pool's settings: %v", err)
 	}
 }
 
@@ -133,15 +150,22 @@ func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
 	p.awaitReady("c1", "c2", "c3", "g1")
 	backup := p.backUp()
 	p.stop("c1", "c2", "c3")
-	p.setDrill(true, "c1", "c3")
-	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "the pool's data") {
-		t.Errorf("the pool's data with a drill's settings: %v", err)
-	}
-	p.empty("c1", "c2", "c3")
-	p.check(p.restore("c1", backup))
-	p.start("c2", "c1", "c3")
-	p.awaitReady("c1", "c3")
+	p.empty("c2")
+	p.start("c2")
+	p.drillOf(backup, slices.Clone(p.Coordinators)...).awaitReady("c3")
 	p.says("c2", "c1 is silent, c3 is silent")
+}
+
+func TestTheSettingsAndTheDataOfAnOldDrillAreRefused(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.check(errors.Join(os.MkdirAll(p.config("c1").Data, 0o700), os.WriteFile(filepath.Join(p.config("c1").Data, "DRILL"), nil, 0o600)))
+	if err := p.tryFirst(); err == nil || !strings.Contains(err.Error(), "a drill's data") {
+		t.Errorf("the drill's data with the pool's settings: %v", err)
+	}
+	p.edit("g1", func(config *node.Config) { config.Drill = true })
+	if _, err := node.LoadConfig(p.Folder("g1")); err == nil || !strings.Contains(err.Error(), "new keys") {
+		t.Errorf("the drill's settings: %v", err)
+	}
 }
 
 func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testing.T) {
@@ -159,11 +183,12 @@ func TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan(t *testin
 	p.stop("c1")
 	p.check(p.replaceWith("c2", backup))
 	p.start("c2")
+	p.check(p.recover("c2"))
 	p.eventually("the gateway follows c2", func() bool { return p.coordinator("c2").Role == "leader" })
 }
 
-// Both the backup and the host are from before the pool grew, so the restore takes itself for the pool's own.
-func TestNodesThatKnowOfLaterCoordinatorsShunARestoreWithoutThem(t *testing.T) {
+// Both the backup and the host are from before the pool grew, so only the other nodes know of c4.
+func TestNodesThatKnowOfLaterCoordinatorsHoldBackARestoreWithoutThem(t *testing.T) {
 	tier.Long(t)
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
@@ -185,13 +210,11 @@ func TestNodesThatKnowOfLaterCoordinatorsShunARestoreWithoutThem(t *testing.T) {
 	p.empty("c1", "c2", "c3")
 	p.check(p.restore("c1", backup))
 	p.start("c1", "c2", "c3")
-	p.says("c2", "restored copy without c4")
-	p.gatewaySays("leaves out coordinators")
-
-	p.stop("c1", "c2", "c3")
-	p.empty("c1", "c2", "c3")
-	p.check(p.replaceWith("c1", backup))
-	p.start("c1", "c2", "c3")
+	p.isHeldBackBy("c4 at " + p.Coordinators[3].Address)
+	p.setUpAfresh("c2")
+	p.start("c2")
+	p.isHeldBackBy("--lost " + p.Coordinators[3].Address) // as the gateway knows it
+	p.check(p.recover("c1", p.Coordinators[3].Address))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
@@ -204,6 +227,11 @@ func TestAnEmptiedCoordinatorDoesNotJoinThePoolThatARestoreReplaced(t *testing.T
 	p.empty("c3")
 	p.list("c3", p.Coordinators[2])
 	p.check(p.replaceWith("c3", backup))
+	p.stop("g1")
+	p.start("c3")
+	p.check(p.recover("c3"))
+	p.awaitReady("c3")
+	p.stop("c3")
 	p.empty("c3")
 	p.start("c1", "c2", "c3")
 	p.awaitReady("c1", "c2")
@@ -224,5 +252,6 @@ func TestARestoredPoolDoesNotWaitForFormerCoordinators(t *testing.T) {
 	// The guide's chown makes copies of the files too.
 	p.check(errors.Join(os.Rename(data, restored), os.CopyFS(data, os.DirFS(restored))))
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1")
 }

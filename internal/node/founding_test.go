@@ -5,11 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -141,10 +143,14 @@ func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
 	p.stop("c1", "g1", "k1")
 	survivor := filepath.Join(p.dir, "survivor")
 	p.check(errors.Join(os.Rename(p.config("c1").Data, survivor), os.RemoveAll(filepath.Join(p.Folder("c1"), "members.toml"))))
-	time.Sleep(time.Second) // so that the two are not founded at the same date
+	goBack := p.snapshot("g1")
+	p.check(errors.Join(os.RemoveAll(p.config("g1").Data), os.Remove(filepath.Join(p.Folder("g1"), "founded.v1"))))
+	p.start("c1", "g1")
+	p.eventually("the operator has founded a second pool", func() bool { _, err := p.operator(0).Found(t.Context()); return err == nil })
+	p.stop("g1")
+	goBack("g1")
 
-	p.start("c1", "g1", "k1")
-	p.awaitReady("c1")
+	p.start("g1", "k1")
 	p.eventually("the gateway gives its reason", func() bool {
 		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "second, empty pool")
 	})
@@ -156,7 +162,88 @@ func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
 	p.check(os.RemoveAll(p.config("c1").Data))
 	p.check(p.restore("c1", survivor))
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1", "k1")
+}
+
+// setUpAfresh stops a pool, and returns its hosts to how `init` left them.
+func (p *pool) setUpAfresh(names ...string) {
+	for _, name := range names {
+		p.stop(name)
+		p.empty(name)
+		for _, note := range []string{"members.toml", "added.toml", "tally.v1", "founded.v1", "coordinators.v1"} {
+			p.check(os.RemoveAll(filepath.Join(p.Folder(name), note)))
+		}
+	}
+}
+
+// command makes a request as the program does, with the files beside the operator's config.
+func (p *pool) command() error {
+	config := must(client.LoadConfig(filepath.Join(p.dir, node.OperatorFile)))
+	_, err := pooltest.Client(p.t, config).Pool(p.t.Context())
+	return err
+}
+
+func TestAFounderThatIsSetUpAfreshFoundsNoSecondPool(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.grow("c2", "c3")
+	must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	p.stop("c2", "c3")
+	p.setUpAfresh("c1", "g1")
+	p.start("c1", "g1")
+	if err := p.command(); !errors.Is(err, client.ErrUnavailable) || p.isReady("c1") {
+		t.Fatalf("the operator's command gives %v", err)
+	}
+	p.start("c2", "c3")
+	p.awaitReady("c1", "g1")
+	if accounts := must(p.operator(0).Accounts(t.Context())).Accounts; len(accounts) != 2 {
+		t.Errorf("the accounts are %v", accounts)
+	}
+}
+
+// The permit comes from a copy of the operator's folder, and g1 passes it on.
+func TestAPermitFoundsNothingIfAnyNodeKnowsOfAPool(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, knowing := range []string{"c1", "g1", "g2", "k1"} {
+		t.Run(knowing, func(t *testing.T) {
+			all := []string{"c1", "g1", "g2", "k1"}
+			p := newPool(t, 1, all[:3]...)
+			p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
+			p.start(all...)
+			p.awaitReady(all...)
+			permit := filepath.Join(p.dir, node.OperatorFile+".permit")
+			isSpent := func() bool { _, err := os.Stat(permit); return errors.Is(err, os.ErrNotExist) }
+			p.eventually("the permit is spent", isSpent)
+			p.stop(all...)
+			p.setUpAfresh(slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == knowing })...)
+			p.empty(knowing)
+			p.check(os.WriteFile(permit, []byte("a copy"), 0o600))
+			p.start(all...)
+			time.Sleep(2 * time.Second) // for all to have called c1
+			if err := p.command(); err == nil || p.isReady("c1") || !isSpent() {
+				t.Errorf("the command gives %v, and the permit is spent: %v", err, isSpent())
+			}
+		})
+	}
+}
+
+func TestOnlyTheFirstOperatorFoundsThePool(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).Me(t.Context()))
+	p.eventually("the permit is spent", func() bool { _, err := os.Stat(filepath.Join(p.dir, node.OperatorFile+".permit")); return err != nil })
+	p.setUpAfresh("c1", "g1")
+	p.start("c1", "g1")
+	p.says("c1", "tidepool pool found")
+	if _, err := pooltest.Client(t, p.ClientConfig("a-guess")).Found(t.Context()); err == nil || p.isReady("c1") {
+		t.Fatalf("a stranger gets %v", err)
+	}
+	p.eventually("the operator has founded it", func() bool { _, err := p.operator(0).Found(t.Context()); return err == nil })
 }
 
 func TestNoCoordinatorStartsWhereItCanKeepNoNotes(t *testing.T) {
@@ -197,6 +284,7 @@ func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
 	p.start("c3")
 	p.says("c3", "restored from a backup")
 	p.start("c1", "c2")
+	p.check(p.recover("c3"))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
@@ -211,6 +299,7 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.check(os.Rename(data, old))
 	p.check(p.restore("c1", old))
 	p.start("c1", "g1", "k1")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1", "k1")
 
 	p.stop("c1", "g1", "k1")
@@ -228,6 +317,7 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.check(os.Rename(data, old))
 	p.check(p.restore("c1", old))
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1", "k1")
 }
 
@@ -240,10 +330,10 @@ func TestNewKeysFromInitStartANewPoolBesideTheOldNotes(t *testing.T) {
 		return err == nil
 	})
 	p.stop("c1", "g1")
-	time.Sleep(time.Second) // so that the two are not founded at the same date
 
 	old := p.Plan
 	p.Plan = must(node.NewPlan(filepath.Join(t.TempDir(), "plan"), old.Coordinators, old.Gateways))
+	p.foundSoon()
 	for host, note := range map[string]string{"c1": "members.toml", "g1": "founded.v1"} {
 		p.check(errors.Join(os.RemoveAll(p.config(host).Data), os.Rename(filepath.Join(old.Folder(host), note), filepath.Join(p.Folder(host), note))))
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 func (s *server) startGateway() error {
-	identity, err := s.config.loadIdentity()
+	identity, err := pki.LoadIdentity(s.config.dir)
 	if err != nil {
 		return err
 	}

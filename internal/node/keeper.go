@@ -11,7 +11,7 @@ import (
 )
 
 func (s *server) startKeeper() error {
-	identity, err := s.config.loadIdentity()
+	identity, err := pki.LoadIdentity(s.config.dir)
 	if err != nil {
 		return err
 	}
@@ -20,7 +20,7 @@ func (s *server) startKeeper() error {
 	}
 	k := keeper.NewAdded(keeper.AddedConfig{
 		Address: s.config.Keeper.Address, Coordinators: s.config.addresses(), Dirs: []string{s.config.Data, s.config.dir},
-		Keys: identity.PoolName(), TLS: identity.DialTLS(), Logger: s.log,
+		Keys: string(identity.FirstPin()), TLS: identity.DialTLS(), Logger: s.log,
 	})
 	s.checks = append(s.checks, k.Ready)
 

@@ -13,9 +13,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
-// A coordinator with an empty data folder cannot tell a new pool from one whose disks are away, and node.toml
-// is the same for both. So two more files lie beside it. They are two, since the operator's copy of a folder
-// may be put over the host's again.
+// Two files beside node.toml keep what a coordinator must know even if its data folder is empty or old.
+// They are two, since the operator's copy of a folder may be put over the host's again.
 const (
 	// membersFile is the coordinator's own note of its pool. While it exists, the coordinator founds none.
 	membersFile = "members.toml"
@@ -26,7 +25,8 @@ const (
 type memberList struct {
 	Pool         string            `toml:"pool" comment:"A pool with other keys ignores this file."`
 	Group        int64             `toml:"group,omitempty"` // TOML has no unsigned numbers
-	RestoredAt   int64             `toml:"restored_at,omitempty" comment:"It joins no pool from before this restore."`
+	Epoch        int64             `toml:"epoch,omitempty" comment:"It joins no other pool, unless that was restored since."`
+	RestoredAt   int64             `toml:"restored_at,omitempty"` // in place of that, from release 0.5.0
 	Coordinators map[string]string `toml:"coordinators" comment:"Written by tidepool. It keeps an emptied coordinator from founding a second pool."`
 }
 
@@ -36,11 +36,11 @@ func (c *Config) readMembers(file, pool string) (replica.Note, error) {
 	if err == nil && list.Pool != "" && list.Pool != pool {
 		return replica.Note{}, os.ErrNotExist
 	}
-	return replica.Note{Group: uint64(list.Group), Members: list.Coordinators, RestoredAt: list.RestoredAt}, err
+	return replica.Note{Group: uint64(list.Group), Members: list.Coordinators, Epoch: uint64(max(list.Epoch, list.RestoredAt))}, err
 }
 
 func writeMembers(path, pool string, note replica.Note) error {
-	return tomltext.WriteFile(path, memberList{pool, int64(note.Group), note.RestoredAt, note.Members}, 0o644)
+	return tomltext.WriteFile(path, memberList{Pool: pool, Group: int64(note.Group), Epoch: int64(note.Epoch), Coordinators: note.Members}, 0o644)
 }
 
 // addresses returns where a gateway or a keeper first looks for the pool. Only node.toml counts, so that editing it sets a copy apart.
@@ -69,14 +69,9 @@ func (c *Config) remember(member *replica.Config, pool string, logger *slog.Logg
 		member.Founded = fmt.Sprintf("%s shows that there is one", path)
 	}
 	member.OnNote = func(note replica.Note) {
-		if maps.Equal(note.Members, noted.Members) && note.Group == noted.Group && note.RestoredAt == noted.RestoredAt {
-			return
-		}
 		if err := writeMembers(path, pool, note); err != nil {
 			logger.Warn("cannot note the pool's members: let the coordinator write to its settings' folder", "error", err)
-			return
 		}
-		noted = note
 	}
 }
 

@@ -48,12 +48,26 @@ type pool struct {
 // newPool plans hosts, of which the first few are coordinators.
 func newPool(t *testing.T, coordinators int, names ...string) *pool {
 	t.Parallel()
-	hosts, dir := must(launch.LoopbackHosts(names...)), filepath.Join(t.TempDir(), "plan")
+	p := planPool(t, must(launch.LoopbackHosts(names...)), coordinators)
+	p.foundSoon()
+	return p
+}
+
+func planPool(t *testing.T, hosts []node.Host, coordinators int) *pool {
+	dir := filepath.Join(t.TempDir(), "plan")
 	return &pool{
 		Plan: must(node.NewPlan(dir, hosts[:coordinators], hosts[coordinators:])), t: t, dir: dir,
 		authority: must(pki.LoadAuthority(dir)), stops: map[string]func(){}, log: newLog(t),
 		token: must(client.LoadConfig(filepath.Join(dir, node.OperatorFile))).Token,
 	}
+}
+
+// foundSoon has the operator make a first request, until that is answered.
+func (p *pool) foundSoon() {
+	var founding sync.WaitGroup
+	plan := p.Plan
+	founding.Go(func() { _ = plan.Found(p.t.Context()) })
+	p.t.Cleanup(founding.Wait)
 }
 
 // newLog is shown if the test fails. It is a file, since a request may outlive its node, and nothing may write to a test that has ended.
@@ -255,6 +269,7 @@ func TestALostPoolIsRestored(t *testing.T) {
 			t.Fatal(err)
 		}
 		p.start(coordinators...)
+		p.check(p.recover("c2"))
 		p.awaitReady("c1", "c2", "c3", "g1")
 		var names []string
 		for _, account := range must(operator.Accounts(ctx)).Accounts {
@@ -292,6 +307,7 @@ func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
 	}
 	must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true}))
 	p.start("c1", "c2")
+	p.check(p.recover("c1", "c3"))
 	p.awaitReady("c1", "c2", "g1")
 	if _, err := analyst.Status(ctx, job.ID); err != nil {
 		t.Error(err)

@@ -119,7 +119,7 @@ func NewPlan(dir string, coordinators, gateways []Host) (*Plan, error) {
 	if err := p.add(coordinators, gateways, true); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(p.authority.Save(draft), p.ClientConfig(token).Save(filepath.Join(draft, OperatorFile))); err != nil {
+	if err := errors.Join(p.authority.Save(draft), p.ClientConfig(token).Save(filepath.Join(draft, OperatorFile)), leavePermit(draft)); err != nil {
 		return nil, err
 	}
 	_ = os.Remove(dir) // if it is there, it is empty

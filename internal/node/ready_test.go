@@ -20,5 +20,6 @@ func TestARestoredCoordinatorIsNotReadyUntilItServes(t *testing.T) {
 	p.start("c1")
 	p.says("c1", "restored from a backup")
 	p.start("c2", "c3")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }

@@ -67,7 +67,8 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 // renewalHandler gives a gateway or a keeper a new certificate, even for an expired one: a
 // gateway that was switched off for long comes back by itself. A stolen key is
 // stopped by revoking it, so only a leader that is sure of its ledger renews.
-func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.Handler {
+// So does a founder before there is any ledger, since the permit must come through a gateway.
+func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority, awaitsFounding func() bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		notLeading := c.Read(r.Context(), func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })
 		if peer := pki.PeerOf(r); peer.Role != pki.Gateway && peer.Role != pki.Keeper || c.GatewayRevoked(peer.Name) {
@@ -84,7 +85,7 @@ func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.H
 			http.Redirect(w, r, "https://"+status.LeaderAddress+renewPath, http.StatusTemporaryRedirect)
 			return
 		}
-		if notLeading != nil {
+		if notLeading != nil && !awaitsFounding() {
 			http.Error(w, notLeading.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -1,25 +1,22 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // RestoreOptions are what only the operator knows.
 type RestoreOptions struct {
-	// ReplacePool lets the settings leave out coordinators that the pool had.
+	// ReplacePool gives up the coordinators that the settings leave out, so that [Recover] goes on if they are silent.
 	ReplacePool bool
 	// AcceptLoss lets the restore go on without some objects or changes that the pool had.
 	AcceptLoss bool
@@ -28,36 +25,20 @@ type RestoreOptions struct {
 }
 
 // Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
-// The other coordinators that its settings list must start empty.
+// The other coordinators that its settings list must start empty, and the pool then waits for [Recover].
 func Restore(config *Config, from []string, options RestoreOptions) (restored backup.Restored, err error) {
-	if config.Drill && options.ReplacePool {
-		return restored, fmt.Errorf("a drill replaces no pool, and %s has `drill = true`", ConfigFile)
-	}
 	if config.Coordinator == nil {
 		return restored, fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
 	member := config.replica(nil)
-	member.RestFolder = objects.FolderName
+	member.RestFolder, member.Replaces = objects.FolderName, options.ReplacePool
 	if err := replica.BeginRestore(member); err != nil {
 		return restored, err
 	}
-	authority, err := pki.LoadAuthority(config.dir)
-	if err != nil {
-		return restored, err
-	}
-	identity, err := config.coordinatorIdentity(authority)
-	if err = cmp.Or(err, config.markDrill()); err != nil {
-		return restored, err
-	}
-	config.remember(&member, identity.PoolName(), slog.Default())
-	member.Replaces = options.ReplacePool || config.Drill
 	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from,
 		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss})
 	if errors.Is(err, backup.ErrNotWhole) {
 		return restored, fmt.Errorf("%w Name the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
-	}
-	if errors.Is(err, replica.ErrLeavesOut) {
-		return restored, fmt.Errorf("%w: to put it in the pool's place, add --replace-pool. To try the backup beside the pool, set `drill = true` at the top of %s on each of the drill's nodes", err, ConfigFile)
 	}
 	return restored, err
 }

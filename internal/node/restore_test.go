@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -27,6 +28,11 @@ func (p *pool) replaceWith(name, from string) error {
 	return err
 }
 
+func (p *pool) recover(name string, lost ...string) error {
+	_, err := node.Recover(p.t.Context(), p.config(name), lost)
+	return err
+}
+
 func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
@@ -37,6 +43,7 @@ func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 	p.token = "a-new-token"
 	must(node.Restore(p.config("c1"), []string{backup}, node.RestoreOptions{OperatorToken: p.token}))
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1")
 	p.eventually("the new operator has revoked the old one", func() bool {
 		_, err := p.operator(0).RevokeToken(t.Context(), "operator")
@@ -54,13 +61,14 @@ func TestAnEmptiedCoordinatorRejoinsARestoredPoolInWhichAPeerHasMoved(t *testing
 	p.empty(all...)
 	p.check(p.restore("c1", backup))
 	p.start(all...)
+	p.check(p.recover("c1"))
 	p.eventually("all three vote, and c3 has noted the restore", func() bool {
 		noted, _ := os.ReadFile(filepath.Join(p.Folder("c3"), "members.toml"))
 		votes := func(name string) bool {
 			role := p.coordinator(name).Role
 			return role == "leader" || role == "follower"
 		}
-		return strings.Contains(string(noted), "restored_at") && votes("c2") && votes("c3") && p.isReady("c1") && p.isReady("c2") && p.isReady("c3")
+		return strings.Contains(string(noted), fmt.Sprint(p.epoch())) && votes("c2") && votes("c3") && p.isReady("c1") && p.isReady("c2") && p.isReady("c3")
 	})
 	p.stop("c3", "c2")
 	p.empty("c3")
@@ -130,48 +138,68 @@ func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 	}
 }
 
-// Gateways follow the latest epoch, which is a date.
-func TestARestoreIsLaterThanTheLastThoughItsHostsClockIsBehind(t *testing.T) {
+func (p *pool) epoch() uint64 {
+	pool, _ := p.operator(0).Pool(p.t.Context())
+	return pool.Epoch
+}
+
+// restoreAlone puts a backup in the place of a pool of one coordinator, whose host has lost its note too.
+func (p *pool) restoreAlone(backup, note string) {
+	p.t.Helper()
+	p.stop("c1")
+	p.empty("c1")
+	p.check(os.WriteFile(filepath.Join(p.Folder("c1"), "members.toml"), []byte(note), 0o600))
+	p.check(p.restore("c1", backup))
+	p.start("c1")
+	p.check(p.recover("c1"))
+	p.awaitReady("c1")
+}
+
+func TestARestoreSupersedesWhatAnyNodeHasSeen(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 	backup := p.backUp()
-	p.stop("c1")
-	p.empty("c1")
-	last := time.Now().Add(time.Hour).Unix()
-	must(0, os.WriteFile(filepath.Join(p.Folder("c1"), "members.toml"), fmt.Appendf(nil, "restored_at = %d\n", last), 0o600))
-	must(0, p.restore("c1", backup))
-	p.start("c1")
-	p.awaitReady("c1", "g1")
-	if epoch := must(p.operator(0).Pool(t.Context())).Epoch; epoch <= uint64(last) {
-		t.Errorf("the epoch is %d, and the last restore's was %d", epoch, last)
+	for _, known := range []struct {
+		note       string
+		generation uint64
+	}{
+		{fmt.Sprintf("restored_at = %d\n", time.Now().Add(time.Hour).Unix()), 1}, // from release 0.5.0, whose clock was ahead
+		{fmt.Sprintf("epoch = %d\n", 5<<32), 6},
+		{"", 7}, // only the gateway knows
+	} {
+		p.restoreAlone(backup, known.note)
+		p.awaitReady("g1")
+		if pool := must(p.operator(0).Pool(t.Context())); timeline.Generation(pool.Epoch) != known.generation || pool.Halted != "" {
+			t.Fatalf("with the note %q, the pool is %+v", known.note, pool)
+		}
 	}
 }
 
-func TestANewEpochVoidsTheReceiptsOfARestoreWhoseClockWasAhead(t *testing.T) {
+func TestANewEpochVoidsTheReceiptsOfARestoreThatNoServerRemembers(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 	backup := p.backUp()
-	restoreAfter := func(last int64) {
-		p.stop("c1", "g1")
-		p.empty("c1")
+	restoreAfter := func(last uint64) {
+		p.stop("g1")
 		p.empty("g1")
-		must(0, os.Remove(filepath.Join(p.Folder("g1"), "founded.v1")))
-		must(0, os.WriteFile(filepath.Join(p.Folder("c1"), "members.toml"), fmt.Appendf(nil, "restored_at = %d\n", last), 0o600))
-		must(0, p.restore("c1", backup))
-		p.start("c1", "g1")
-		p.awaitReady("c1", "g1")
+		p.check(os.Remove(filepath.Join(p.Folder("g1"), "founded.v1")))
+		p.restoreAlone(backup, fmt.Sprintf("epoch = %d\n", last))
+		p.start("g1")
+		p.awaitReady("g1")
 	}
-	restoreAfter(time.Now().Add(10 * time.Hour).Unix())
-	holder := p.operator(0)
-	must(holder.SetHeartbeat(t.Context(), time.Second))
-	restoreAfter(0)
-	if must(holder.Pool(t.Context())).Halted == "" {
-		t.Fatal("the receipt has not halted the pool")
-	}
-	must(p.operator(0).NewEpoch(t.Context()))
-	if halted := must(holder.Pool(t.Context())).Halted; halted != "" {
-		t.Errorf("after a new epoch: %s", halted)
+	for _, last := range []uint64{0, 9 << 32} { // of the same generation as the next restore, and of a later one
+		restoreAfter(last)
+		holder := p.operator(0)
+		must(holder.SetHeartbeat(t.Context(), time.Second))
+		restoreAfter(0)
+		if must(holder.Pool(t.Context())).Halted == "" {
+			t.Fatal("the receipt has not halted the pool")
+		}
+		must(p.operator(0).NewEpoch(t.Context()))
+		if halted := must(holder.Pool(t.Context())).Halted; halted != "" {
+			t.Errorf("after a new epoch: %s", halted)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -30,9 +31,56 @@ func (p *pool) thirdStaysOutside() {
 	const name = "c3"
 	p.t.Helper()
 	p.says(name, "its disk is empty")
-	time.Sleep(5 * time.Second) // a restore first waits 3 s for silent peers
+	time.Sleep(5 * time.Second)
 	if _, why := call(nil, "GET http://"+p.config(name).Monitor+node.ReadyPath); !strings.Contains(why, "its disk is empty") {
 		p.t.Fatalf("%s has joined the restore, and says %q", name, why)
+	}
+}
+
+func (p *pool) isHeldBackBy(words string) {
+	p.t.Helper()
+	if err := p.recover("c1"); err == nil || !strings.Contains(err.Error(), words) {
+		p.t.Fatalf("recover gives %v, and should say %q", err, words)
+	}
+}
+
+func (p *pool) hasTheLaterAccount() {
+	p.t.Helper()
+	if accounts := must(p.operator(0).Accounts(p.t.Context())).Accounts; len(accounts) != 2 {
+		p.t.Errorf("the accounts are %v", accounts)
+	}
+}
+
+// c2 has the pool's data, and is down. In the second case the restore has heard c3 before that was emptied.
+func TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, third := range []string{"empty", "damaged"} {
+		t.Run(third, func(t *testing.T) {
+			p, _ := restoreBesideThePool(t)
+			p.stop("c2", "c3")
+			p.start("c1")
+			if third == "damaged" {
+				p.check(os.RemoveAll(filepath.Join(p.config("c3").Data, "log")))
+				p.start("c3")
+				p.isHeldBackBy("damaged")
+				p.stop("c3")
+			}
+			p.empty("c3")
+			p.start("c3")
+			p.thirdStaysOutside()
+			p.isHeldBackBy("--lost c2")
+
+			p.stop("c1")
+			p.empty("c1")
+			survivor := p.config("c2").Data + ".aside"
+			p.check(os.Rename(p.config("c2").Data, survivor))
+			p.check(p.restore("c1", survivor))
+			p.start("c1", "c2")
+			p.check(p.recover("c1"))
+			p.awaitReady("c1", "c2", "c3", "g1")
+			p.hasTheLaterAccount()
+		})
 	}
 }
 
@@ -40,7 +88,11 @@ func TestARestoreThatSawThePoolWorkTakesNoDisk(t *testing.T) {
 	tier.Long(t)
 	p, _ := restoreBesideThePool(t)
 	p.start("c1")
-	p.says("c1", "the pool has worked without it")
+	p.says("c1", "If the pool has gone on without this restore")
+	p.awaitReady("g1")
+	if err := p.recover("c1", "c2", "c3"); err == nil || !strings.Contains(err.Error(), "at work") {
+		t.Fatalf("beside a pool that works: %v", err)
+	}
 	p.eventually("doctor names it", func() bool {
 		diagnosis, err := p.operator(0).Diagnose(t.Context())
 		return err == nil && strings.Contains(fmt.Sprint(diagnosis.Findings), "c1 is up, but")
@@ -56,9 +108,7 @@ func TestARestoreThatSawThePoolWorkTakesNoDisk(t *testing.T) {
 	p.check(os.Rename(aside, p.config("c3").Data))
 	p.start("c1", "c2", "c3")
 	p.awaitReady("c1", "c2", "c3", "g1")
-	if accounts := must(p.operator(0).Accounts(t.Context())).Accounts; len(accounts) != 2 {
-		t.Errorf("the accounts are %v", accounts)
-	}
+	p.hasTheLaterAccount()
 }
 
 func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
@@ -67,14 +117,16 @@ func TestARestoreWaitsWhileACoordinatorRunsOnOtherData(t *testing.T) {
 	p.stop("c2", "c3")
 	p.empty("c3")
 	p.start("c2", "c1")
-	p.says("c1", "c2 has run on other data")
+	p.says("c1", "c2 has other data")
 	p.start("c3")
 	p.thirdStaysOutside()
+	p.isHeldBackBy("holds a pool's data")
 	p.stop("c1", "c2")
 	p.start("c1")
 	p.thirdStaysOutside()
 	p.empty("c2")
 	p.start("c2")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
@@ -85,9 +137,10 @@ func TestARestoreWaitsForARivalThatHasMoved(t *testing.T) {
 	p.empty("c3")
 	p.list("c2", p.Coordinators[0], must(launch.LoopbackHosts("c2"))[0], p.Coordinators[2])
 	p.start("c2", "c1")
-	p.says("c1", "c2 has run on other data")
+	p.says("c1", "c2 has other data")
 	p.start("c3")
 	p.thirdStaysOutside()
+	p.isHeldBackBy("c2 at")
 }
 
 func TestARestoreWaitsForTheSilentPeerOfARival(t *testing.T) {
@@ -95,14 +148,15 @@ func TestARestoreWaitsForTheSilentPeerOfARival(t *testing.T) {
 	p, _ := restoreBesideThePool(t)
 	p.stop("c2", "c3")
 	p.start("c3", "c1")
-	p.says("c1", "c3 has run on other data")
+	p.says("c1", "c3 has other data")
 	p.stop("c3")
 	p.empty("c3")
 	p.start("c3")
 	p.thirdStaysOutside()
-	p.says("c1", "c2 has run on other data")
+	p.isHeldBackBy("--lost c2")
 	p.empty("c2")
 	p.start("c2")
+	p.check(p.recover("c1"))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
@@ -116,7 +170,7 @@ func TestAnEmptiedCoordinatorRejoinsThePoolBesideAnUnusedRestore(t *testing.T) {
 	p.empty("c1")
 	p.check(p.restore("c1", backup))
 	p.start("c1")
-	p.says("c1", "the pool has worked without it")
+	p.says("c1", "If the pool has gone on without this restore")
 	p.stop("c5")
 	p.empty("c5")
 	p.start("c5")
@@ -130,13 +184,15 @@ func TestTwoRestoresWaitUntilOneIsGivenUp(t *testing.T) {
 	p.empty("c2", "c3")
 	p.check(p.restore("c2", backup))
 	p.start("c1", "c2")
-	p.says("c1", "c2 runs on another restore")
-	p.says("c2", "c1 runs on another restore")
+	p.says("c1", "c2 holds an unconfirmed restore")
+	p.says("c2", "c1 holds an unconfirmed restore")
 	p.start("c3")
 	p.thirdStaysOutside()
+	p.isHeldBackBy("holds a restore")
 	p.stop("c1")
 	p.empty("c1")
 	p.start("c1")
+	p.check(p.recover("c2"))
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
 
@@ -147,7 +203,7 @@ func TestARestoreGoesOnWaitingWhenItsRivalIsRestored(t *testing.T) {
 	p.stop("c2", "c3")
 	p.empty("c3")
 	p.start("c2", "c1")
-	p.says("c1", "c2 has run on other data")
+	p.says("c1", "c2 has other data")
 	p.start("c3")
 	p.stop("c2")
 	p.empty("c2")
@@ -157,8 +213,7 @@ func TestARestoreGoesOnWaitingWhenItsRivalIsRestored(t *testing.T) {
 	p.stop("c1")
 	p.empty("c1")
 	p.start("c1")
+	p.check(p.recover("c2"))
 	p.awaitReady("c1", "c2", "c3", "g1")
-	if accounts := must(p.operator(0).Accounts(t.Context())).Accounts; len(accounts) != 2 {
-		t.Errorf("the accounts are %v", accounts)
-	}
+	p.hasTheLaterAccount()
 }

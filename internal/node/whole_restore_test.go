@@ -63,5 +63,6 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 		}
 	}
 	p.start("c1")
+	p.check(p.recover("c1"))
 	p.eventually("the job is back", func() bool { _, err := analyst.Status(t.Context(), job.ID); return err == nil })
 }

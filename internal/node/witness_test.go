@@ -156,7 +156,11 @@ func TestAWitnessHaltsTheFirstHostOfAGrownPoolThatIsPutBack(t *testing.T) {
 				})
 				p.stop("c1", "c2", "g1", witness)
 				goBack("c1", "g1")
-				p.start("c1", "g1", witness)
+				p.start("c1", "g1")
+				if when == "before its first start" { // only the operator can found it again
+					p.eventually("it is founded", func() bool { _, err := p.operator(0).Found(t.Context()); return err == nil })
+				}
+				p.start(witness)
 				p.awaitHalt("A gateway or keeper holds its receipt")
 
 				if halted := must(p.operator(0).NewEpoch(t.Context())).Halted; halted != "" {
@@ -209,15 +213,9 @@ func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
 		return strings.Fields(p.noteOf("g1"))[4]
 	}
 	genuine := receipt(func(operator *client.Client) { must(operator.SetHeartbeat(t.Context(), time.Minute)) })
-	p.stop("c1", "g1")
-	goBack := p.snapshot("c1", "g1")
-	p.start("c1", "g1")
-	p.awaitReady("c1", "g1")
-	drill := receipt(func(operator *client.Client) { must(operator.NewEpoch(t.Context())) })
-	p.stop("c1", "g1")
-	goBack("c1", "g1")
-	p.start("c1", "g1")
-	p.awaitReady("c1", "g1")
+	copied := p.drillOf(p.backUp())
+	copied.witnessed("g1", func(operator *client.Client) { must(operator.NewEpoch(t.Context())) })
+	drill := strings.Fields(copied.noteOf("g1"))[4]
 
 	thief := peer.NewClient(p.identity(pki.Gateway, "g1", 0).DialTLS())
 	defer thief.CloseIdleConnections()

@@ -230,29 +230,6 @@ func (b *Bucket) folders(ctx context.Context) ([]string, error) {
 	return slices.DeleteFunc(keys, func(key string) bool { return !strings.HasSuffix(key, "/") }), err
 }
 
-// FirstUnusedEpoch returns least, or if a pool has used the folder of that epoch or a later one, the epoch after the last of those.
-func (b *Bucket) FirstUnusedEpoch(ctx context.Context, least int64) (int64, error) {
-	folders, err := b.folders(ctx)
-	if err != nil {
-		return least, err
-	}
-	for _, folder := range folders {
-		epoch, err := strconv.ParseInt(path.Base(folder), 10, 64)
-		if err != nil || epoch < least {
-			continue
-		}
-		keys, err := b.keys(ctx, folder)
-		if err != nil {
-			return least, err
-		}
-		// Any other may be somebody's prefix, with a number for its name.
-		if len(namesAmong(keys)) > 0 || len(marksAmong(keys).floors) > 0 {
-			least = epoch + 1
-		}
-	}
-	return least, nil
-}
-
 // InAnyFolder returns the objects of all epochs.
 func (b *Bucket) InAnyFolder(ctx context.Context) (names []Name, err error) {
 	folders, err := b.folders(ctx)

@@ -1,10 +1,15 @@
 package peer
 
 import (
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
@@ -12,7 +17,7 @@ func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
 	open := func() *Directory { return OpenDirectory("keys", []string{"c1"}, slog.New(slog.DiscardHandler), dir) }
 	d := open()
 	for _, addresses := range [][]string{{"c1", "c2"}, {"c4", "c5"}} {
-		if err := d.HearLeader(addresses, Origin{}); err != nil {
+		if err := d.HearLeader(addresses, timeline.Timeline{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -24,49 +29,43 @@ func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
 }
 
 func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
+	const generation = 1 << 32
 	dir := t.TempDir()
 	for _, step := range []struct {
-		origin  Origin
-		refused bool
+		first, epoch uint64
+		want         error
 	}{
-		{Origin{Founded: 20, Epoch: 20}, false},
-		{Origin{Founded: 30, Epoch: 30}, true},
-		{Origin{Founded: 10, Epoch: 10}, false}, // the first was the second pool
-		{Origin{Founded: 20, Epoch: 20}, true},
-		{Origin{Founded: 10, Epoch: 35}, false},
-		{Origin{Founded: 10, Epoch: 10}, true}, // its hosts were down during that restore
-		{Origin{Founded: 40, Epoch: 45}, false},
-		{Origin{Founded: 10, Epoch: 35}, true},
-		{Origin{Founded: 0, Epoch: 50}, false},
-		{Origin{}, false}, // a leader that has yet to be upgraded
-		{Origin{Founded: 0, Epoch: 45}, true},
-		{Origin{Founded: 60, Epoch: 60}, true},
+		{20, 20, nil},
+		{30, 30, errSecondPool},
+		{10, 10, errSecondPool},
+		{20, 35, nil},             // release 0.5.0 has restored it
+		{20, 20, errReplacedPool}, // its hosts were down during that restore
+		{40, 45, nil},
+		{20, 35, errReplacedPool},
+		{0, 50, nil},
+		{0, 45, errReplacedPool},
+		{60, 60, errSecondPool},
+		{0, generation + 7, nil},
+		{0, 70, errReplacedPool},
+		{0, generation + 8, errReplacedPool}, // another restore of the same backup
+		{0, generation + 7, nil},
+		{0, 2*generation + 1, nil},
 	} {
-		if err := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler), dir).HearLeader([]string{"c1"}, step.origin); (err != nil) != step.refused {
-			t.Fatalf("%+v: %v", step.origin, err)
+		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler), dir)
+		if err := d.HearLeader([]string{"c1"}, timeline.Timeline{First: step.first, Epoch: step.epoch}); !errors.Is(err, step.want) {
+			t.Fatalf("%+v: %v", step, err)
 		}
 	}
 }
 
-func TestAPresumedRestoreCountsOnlyIfItLeavesOutNoKnownCoordinator(t *testing.T) {
-	dir := t.TempDir()
-	open := func() *Directory {
-		return OpenDirectory("keys", []string{"c1", "c3"}, slog.New(slog.DiscardHandler), dir)
-	}
-	if err := open().HearLeader([]string{"c1", "c2"}, Origin{Founded: 10, Epoch: 10}); err != nil {
-		t.Fatal(err)
-	}
-	for _, c := range []struct {
-		coordinators      []string
-		presumed, refused bool
-	}{
-		{[]string{"c3"}, true, true},
-		{[]string{"c1", "c3"}, true, true},
-		{[]string{"c1", "c2", "c3"}, true, false},
-		{[]string{"c3"}, false, false},
-	} {
-		if err := open().Check(c.coordinators, Origin{Founded: 10, Epoch: 20, Presumed: c.presumed}); (err != nil) != c.refused {
-			t.Errorf("%+v: %v", c, err)
+func TestTheNoteOfRelease050NamesTheTimeline(t *testing.T) {
+	for note, want := range map[string]uint64{"keys 20 0 0badf00d": 20, "keys 20 35 0badf00d a-receipt": 35, "others 20 35 0badf00d": 0} {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "founded.v1"), []byte(note), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler), dir).Memory().Epoch; got != want {
+			t.Errorf("%q gives epoch %d", note, got)
 		}
 	}
 }
@@ -76,7 +75,7 @@ func TestNotedAddressesCountOnlyForTheSamePoolAndUnlessTheSettingsNameOthers(t *
 	open := func(keys string, configured ...string) *Directory {
 		return OpenDirectory(keys, configured, slog.New(slog.DiscardHandler), dir)
 	}
-	if err := open("keys", "c1").HearLeader([]string{"c2", "c3"}, Origin{Founded: 10, Epoch: 10}); err != nil {
+	if err := open("keys", "c1").HearLeader([]string{"c2", "c3"}, timeline.Timeline{First: 10, Epoch: 10}); err != nil {
 		t.Fatal(err)
 	}
 	for want, d := range map[string]*Directory{"c1 c2 c3": open("keys", "c1"), "c2 c3": open("keys", "c2"), "drill": open("keys", "drill"), "c1": open("others", "c1")} {
@@ -84,11 +83,7 @@ func TestNotedAddressesCountOnlyForTheSamePoolAndUnlessTheSettingsNameOthers(t *
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
-	restored := Origin{Founded: 10, Epoch: 20, Presumed: true}
-	if err := open("others", "c1").Check([]string{"c1"}, restored); err != nil {
-		t.Errorf("by the note of another pool: %v", err)
-	}
-	if open("keys", "drill").Check([]string{"drill"}, restored) == nil {
-		t.Error("it has forgotten whom a restore leaves out")
+	if got := open("keys", "drill").Memory(); !slices.Equal(got.Coordinators, []string{"c2", "c3"}) {
+		t.Errorf("it has forgotten whom a restore leaves out: %+v", got)
 	}
 }

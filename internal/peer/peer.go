@@ -18,12 +18,19 @@ type Client struct {
 	*http.Client
 	scheme string
 	name   string // of the server that must answer, if any
+	tells  *Directory
 }
 
 // To returns a client that takes answers only from the server with that name. Otherwise one that has
 // come to have another's address would be counted twice, as two copies of an object or two words on a value.
 func (c Client) To(name string) Client {
 	c.name = name
+	return c
+}
+
+// Telling returns a client whose requests carry the directory's [Memory].
+func (c Client) Telling(d *Directory) Client {
+	c.tells = d
 	return c
 }
 
@@ -38,7 +45,7 @@ func NewClient(config *tls.Config) Client {
 	return Client{&http.Client{Transport: &http.Transport{
 		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, TLSHandshakeTimeout: dialPatience,
 		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute / 2, WriteBufferSize: bufferBytes, DisableCompression: true,
-	}}, scheme, ""}
+	}}, scheme, "", nil}
 }
 
 // A Refusal is an answer with another status than 200.
@@ -54,6 +61,9 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 	request, err := http.NewRequestWithContext(ctx, method, c.scheme+target, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	if c.tells != nil {
+		request.Header = c.tells.Header()
 	}
 	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
 	response, err := c.Do(request)

@@ -57,8 +57,8 @@ func (d *Directory) Witness(ctx context.Context, client Client, followed func() 
 	}
 	d.saving.Lock()
 	defer d.saving.Unlock()
-	if d.saved[originFile] != nil {
-		d.saveOrigin()
+	if d.saved[timelineFile] != nil {
+		d.saveTimeline()
 	}
 }
 

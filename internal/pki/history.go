@@ -34,6 +34,16 @@ func ReadHistory(path string) (History, error) {
 	return file.Keys, err
 }
 
+// Retired counts the keys that no longer sign, which are the oldest.
+func (h History) Retired() (count uint32) {
+	for _, period := range h {
+		if !period.Until.IsZero() {
+			count++
+		}
+	}
+	return count
+}
+
 // Check returns why a key did not sign for the pool at a time, or nil.
 func (h History) Check(key []byte, at time.Time) error {
 	for _, period := range h {

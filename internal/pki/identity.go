@@ -28,7 +28,6 @@ type Identity struct {
 	authority *x509.Certificate
 	chain     []*x509.Certificate
 	key       *ecdsa.PrivateKey
-	drill     bool
 	current   atomic.Pointer[tls.Certificate]
 }
 
@@ -79,10 +78,8 @@ func (id *Identity) MutualTLS() *tls.Config {
 	config, pin := id.PublicTLS(), id.Pin()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if _, err := pin.verify(state.PeerCertificates); err != nil {
-			return err
-		}
-		return id.checkDrill(state.PeerCertificates[0])
+		_, err := pin.verify(state.PeerCertificates)
+		return err
 	}
 	return config
 }
@@ -95,13 +92,6 @@ func (id *Identity) DialKeeperTLS() *tls.Config { return id.dialTLS(Coordinator,
 
 func (id *Identity) dialTLS(roles ...Role) *tls.Config {
 	config := Follow(id.Pin(), nil).dialTLS(roles...)
-	verify := config.VerifyConnection
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := verify(state); err != nil {
-			return err
-		}
-		return id.checkDrill(state.PeerCertificates[0])
-	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
 	return config
 }

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -89,15 +88,12 @@ type Peer struct {
 	Name    string
 	Role    Role
 	Expires time.Time
-	// Drill is set for a coordinator from [Authority.NewDrillCoordinator].
-	Drill bool
 }
 
 func peerOf(leaf *x509.Certificate) Peer {
 	peer := Peer{Name: leaf.Subject.CommonName, Expires: leaf.NotAfter}
 	if units := leaf.Subject.OrganizationalUnit; len(units) == 1 {
-		role, drill := strings.CutPrefix(units[0], drillPrefix)
-		peer.Role, peer.Drill = Role(role), drill
+		peer.Role = Role(units[0])
 	}
 	return peer
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 // Config describes one coordinator. The same Config starts it whether its folder
@@ -19,7 +21,7 @@ type Config struct {
 	// Address is where peers reach this coordinator. The default is Peers[Name].
 	Address string
 	// Peers maps names to addresses. If it includes Name, and all of them are
-	// empty, they found a group. Otherwise it only says whom to ask first.
+	// empty, [Node.Found] makes them a group. Otherwise it only says whom to ask first.
 	Peers map[string]string
 	// Others are coordinators that may have joined since. They are asked too, unless their address is empty, and no group is founded unless they are up and empty.
 	Others map[string]string
@@ -27,7 +29,7 @@ type Config struct {
 	Noted Note
 	// Founded, if not empty, says how the coordinator knows that its group exists. It then founds none.
 	Founded string
-	// OnNote, if set, is called once the group has committed anything, and after each change of its members. It may block.
+	// OnNote, if set, is called once the group has committed anything, and after each change of its members or timeline. It may block.
 	OnNote func(Note)
 	// Tally, if set, lets the member find out that its folder has gone back in time.
 	Tally TallyFile
@@ -48,7 +50,9 @@ type Config struct {
 	Failing func() error
 	// Halted, if set, reports whether the machine has stopped confirming work, since it has lost writes. It must not block.
 	Halted func() bool
-	// Replaces is an operator's word that a restore may leave out coordinators of the group.
+	// Timeline, if set, returns the machine's. It must not block.
+	Timeline func() timeline.Timeline
+	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
 	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	// The store is at the index applied, and the machine will next get the entries, but for empty ones.
@@ -59,15 +63,6 @@ type Config struct {
 	Patience time.Duration
 	// Sizes are for tests, which want to see much happen with little data.
 	Sizes Sizes
-}
-
-// A Note is what a member keeps of its group outside its folder.
-type Note struct {
-	Group uint64 `json:"group"`
-	// Members are addresses, by name.
-	Members map[string]string `json:"members"`
-	// RestoredAt is as in [Roster].
-	RestoredAt int64 `json:"restored_at,omitempty"`
 }
 
 // Sizes bound the log on disk and in memory.
@@ -136,6 +131,9 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	c.Version = max(c.Version, FirstVersion)
 	c.Patience = cmp.Or(c.Patience, 30*time.Second)
+	if c.Timeline == nil {
+		c.Timeline = func() timeline.Timeline { return timeline.Timeline{} }
+	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

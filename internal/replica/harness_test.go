@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // A ledger stores each entry under its first eight bytes, and counts them in
@@ -80,6 +82,8 @@ type group struct {
 	// acknowledged is the size of each entry whose proposal succeeded.
 	acknowledged map[uint64]int
 	next         uint64
+	// founded is set once the operator's permit is spent.
+	founded atomic.Bool
 }
 
 type member struct {
@@ -174,6 +178,13 @@ func (g *group) start(members ...*member) {
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error, 1)
 		go func() { ended <- host.Run(ctx) }()
+		go func() {
+			for !g.founded.Load() && wait.For(ctx, TickInterval) {
+				if host.Found() == nil {
+					g.founded.Store(true)
+				}
+			}
+		}()
 		m.running.Store(host)
 		m.stop = func() error {
 			m.running.Store(nil)
@@ -181,6 +192,14 @@ func (g *group) start(members ...*member) {
 			return <-ended
 		}
 	}
+}
+
+// confirm lets a restore begin, with one more entry.
+func (g *group) confirm(m *member) {
+	g.t.Helper()
+	const number = 1001
+	must(g.t, m.host().Confirm(g.t.Context(), numbered(number, 16)))
+	g.acknowledged[number] = 16
 }
 
 func (g *group) stop(members ...*member) {

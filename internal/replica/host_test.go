@@ -154,7 +154,9 @@ func TestBackupAndRestore(t *testing.T) {
 	g.acknowledged[1000] = len(entry)
 
 	g.start(first)
-	g.says(first, "restored from a backup")
+	g.says(first, "waits for `tidepool recover`")
+	g.confirm(first)
+	g.says(first, "waits for most coordinators")
 	if g.leaderNow() != nil {
 		t.Fatal("one disk of three serves")
 	}
@@ -163,7 +165,7 @@ func TestBackupAndRestore(t *testing.T) {
 
 	former := g.members[2]
 	g.start(former)
-	g.says(former, "belongs to another pool")
+	g.says(former, "has other data")
 	g.stop(former)
 	must(t, os.RemoveAll(former.cfg.Dir))
 	g.start(former)
@@ -190,6 +192,7 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	must(t, salvageFrom(last.cfg, survivor, numbered(1000, 16)))
 	g.acknowledged[1000] = 16
 	g.start(g.members...)
+	g.confirm(last)
 	g.converge()
 	if got, members := last.ledger.count.Load(), last.host().Status().Members; got < count+2 || len(members) != 3 {
 		t.Errorf("%d entries became %d, with %+v", count, got, members)

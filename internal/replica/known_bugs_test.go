@@ -3,7 +3,6 @@
 package replica
 
 import (
-	"os"
 	"testing"
 	"time"
 )
@@ -40,25 +39,4 @@ func TestKnownBug_copy_from_before_growth_leads_alone(t *testing.T) {
 	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
 		t.Error("it leads alone, without the writes of the grown pool")
 	}
-}
-
-// The founder is set up afresh from settings that are older than the growth, and the later coordinators are down.
-func TestKnownBug_first_coordinator_founds_again(t *testing.T) {
-	g := startGroup(t, 1)
-	g.growToThreeAndStop()
-	must(t, os.RemoveAll(g.members[0].cfg.Dir))
-	g.start(g.members[0])
-	if time.Sleep(5 * time.Second); g.leaderNow() != nil {
-		t.Error("it has founded a second pool")
-	}
-}
-
-func (g *group) growToThreeAndStop() {
-	for range 2 {
-		added := g.newMember()
-		g.start(added)
-		must(g.t, g.onLeader(func(h *Host) error { return h.AddMember(g.t.Context(), added.cfg.Name, added.cfg.Address) }))
-		g.converge()
-	}
-	g.stop(g.members...)
 }

@@ -130,14 +130,13 @@ func (n *Node) nextRoster() *Roster {
 	if r.joint() {
 		return new(r.leavingJoint())
 	}
-	if next, yields := n.yieldToRivals(r); yields {
-		return next
+	if r.staged() {
+		return nil
 	}
 	for o := &n.office; len(o.requests) > 0; {
 		request := o.requests[0]
 		next, err := request.step(r)
 		if next != nil {
-			next.Presumed = false
 			return next
 		}
 		if err != nil {

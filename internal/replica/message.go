@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 // A Message goes from one member to another. It holds a Hello or a Raft message,
@@ -42,11 +44,13 @@ type Hello struct {
 	Standing Standing `json:"standing"`
 	// Joining is the id under which a member that is not fit asks to be admitted.
 	Joining uint64 `json:"joining,omitempty"`
-	// Founding is the group that a blank sender would found, if any.
+	// Founding is the group that a blank sender would found if it were told to, if any.
 	Founding uint64 `json:"founding,omitempty"`
 	Leads    bool   `json:"leads,omitempty"`
 	// Roster is the newest that the sender knows to be committed.
 	Roster Roster `json:"roster"`
+	// Timeline is that of the sender's machine.
+	Timeline timeline.Timeline `json:"timeline,omitzero"`
 	// Echo is the receiver's nonce, which proves that the hello is newer than its boot.
 	Echo uint64 `json:"echo"`
 	// Seen is the sender's mark of the receiver.

@@ -79,8 +79,8 @@ type Node struct {
 	peers      []*peer // by name
 	marks      []Mark
 	marksDirty bool
-	newest     Roster       // the newest heard of, which may be ahead of applied.Roster
-	told       wal.Position // of the roster that Config.OnNote last got
+	newest     Roster // the newest heard of, which may be ahead of applied.Roster
+	note       Note   // as Config.OnNote last got it
 
 	// Raft, which runs only while the disk is fit.
 	raft         *raft.RawNode
@@ -116,7 +116,7 @@ func NewNode(cfg Config, machine Machine, env Env) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, openStores: map[uint64]bool{}, writeDue: idle}
+	n := &Node{cfg: cfg, env: env, note: cfg.Noted, openStores: map[uint64]bool{}, writeDue: idle}
 	n.runner = runner{n: n, machine: machine}
 	n.nonce = n.newID()
 	if err := n.boot(); err != nil {
@@ -156,7 +156,7 @@ func (n *Node) Tick() {
 		}
 		n.now++
 		n.recover()
-		n.tellMembers()
+		n.keepNote()
 		if n.now%helloTicks == 0 {
 			n.greetAll()
 			n.saveHints()

@@ -83,17 +83,6 @@ func (n *Node) learnRoster(r Roster) {
 	n.marks = slices.DeleteFunc(n.marks, func(m Mark) bool { return !r.holds(m.ID) })
 }
 
-// tellMembers waits for a commit, since a group without one may yet prove stillborn, and be founded again.
-// A disk in doubt may know less than was told before.
-func (n *Node) tellMembers() {
-	if n.cfg.OnNote == nil || n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
-		return
-	}
-	n.told = n.newest.At
-	note := n.newest.note(n.state.Group)
-	n.addChore(func() error { n.cfg.OnNote(note); return nil })
-}
-
 func (n *Node) stamp() Stamp {
 	return Stamp{Mark{n.durable.ID, n.durable.Boots, n.nonce, n.durable.Writes}, n.writesAtBoot}
 }
@@ -117,7 +106,7 @@ func (n *Node) greet(p *peer) {
 	}
 	m := n.envelope()
 	m.Hello = &Hello{To: p.name, Address: n.cfg.Address, Standing: n.standing(), Leads: n.leads(), Roster: n.newest, Echo: p.stamp.Nonce}
-	m.Hello.Founding, m.Hello.Witness = n.wouldFound(), n.witness()
+	m.Hello.Founding, m.Hello.Witness, m.Hello.Timeline = n.wouldFound(), n.witness(), n.cfg.Timeline()
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	m.Hello.History = n.history().since(p.hello.History)

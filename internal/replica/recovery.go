@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // Raft is safe only while every member remembers what it promised. So a disk
@@ -22,11 +20,6 @@ var (
 	errWitness = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
 		"restore the pool from its data folder, or accept the loss by emptying that folder")
 )
-
-// A founded group starts as if from a snapshot, so every later member gets one.
-const foundingTerm = 1
-
-var founding = wal.Position{Index: 1, Term: foundingTerm}
 
 func (n *Node) standing() Standing {
 	switch {
@@ -76,23 +69,6 @@ func (n *Node) wantedID() uint64 {
 	return n.joining
 }
 
-// mayJoin keeps another pool's leader from emptying a disk that holds anything.
-func (n *Node) mayJoin(p *peer) bool {
-	return p.group == n.state.Group || n.state.neverLed() && n.whyShunned(p) == ""
-}
-
-// whyShunned says why the member's note shows that a peer's group is not the pool, if it does.
-func (n *Node) whyShunned(p *peer) string {
-	switch roster := p.hello.Roster; {
-	case p.group == 0 || p.group == n.state.Group || p.group == n.cfg.Noted.Group:
-	case roster.RestoredAt < n.cfg.Noted.RestoredAt:
-		return "belongs to the pool as it was before a restore: to go back to that, delete members.toml here, and restart"
-	case roster.Presumed && roster.lacks(n.cfg.Noted.Members) != "":
-		return "belongs to a restored copy without " + roster.lacks(n.cfg.Noted.Members) + ": if that is the pool, delete members.toml here, and restart"
-	}
-	return ""
-}
-
 // recover takes the next step toward being a trusted member, if the peers allow one.
 func (n *Node) recover() {
 	if n.moving || n.stopped != nil {
@@ -117,8 +93,6 @@ func (n *Node) recover() {
 		}
 	}
 	switch {
-	case standing == Blank && n.mayFound():
-		n.found()
 	case standing == Copied && n.movedTogether():
 		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
 		n.moving, n.fromCopies = true, true
@@ -151,15 +125,6 @@ func (n *Node) checkStillMember() {
 		n.leaveRaft()
 		n.enter(0, Roster{}, n.state.ID)
 	}
-}
-
-// stillborn reports that most of a group's founders have other disks or groups
-// by now, so that it will never have a leader. Its members become blank again.
-func (n *Node) stillborn(group uint64, roster Roster) bool {
-	return roster.At == founding && !roster.majority(func(s Seat) bool {
-		p := n.peerNamed(s.Name)
-		return !n.present(p) || p.stamp.ID == s.Voter && (p.group == group || p.group == 0)
-	})
 }
 
 // vet lets a member speak once every peer has had the chance to find it old. So
@@ -216,6 +181,9 @@ func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
+	if n.newest.staged() {
+		return nil // an operator must answer for them
+	}
 	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
 	if len(names) == 0 && n.alone() {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
@@ -224,52 +192,6 @@ func (n *Node) laterMembers() []string {
 		})
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
-}
-
-// wouldFound names the group of the founders' present disks if all of them are blank, and is otherwise 0.
-func (n *Node) wouldFound() uint64 {
-	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder || n.cfg.Founded != "" || n.standing() != Blank {
-		return 0
-	}
-	group := n.state.ID
-	for _, p := range n.peers {
-		_, founder := n.cfg.Peers[p.name]
-		_, expected := n.cfg.Others[p.name]
-		if p.group != 0 || (founder || expected) && !n.fellow(p, Blank) {
-			return 0
-		}
-		if founder {
-			group ^= p.stamp.ID
-		}
-	}
-	return group
-}
-
-// mayFound requires every founder to name the same disks. So each was still blank
-// after the last of them was emptied, and no majority can have held a write.
-func (n *Node) mayFound() bool {
-	group := n.wouldFound()
-	for _, p := range n.peers {
-		if _, founder := n.cfg.Peers[p.name]; founder && p.hello.Founding != group {
-			return false
-		}
-	}
-	// A lone founder's group may have grown since, and would then be calling.
-	return group != 0 && (len(n.cfg.Peers) > 1 || n.now >= graceTicks)
-}
-
-// found starts the group of all founders. Their ids are durable, so each of them
-// arrives at the same group, whoever crashes on the way.
-func (n *Node) found() {
-	roster := Roster{At: founding}
-	for name, address := range n.cfg.Peers {
-		id := n.state.ID
-		if p := n.peerNamed(name); p != nil {
-			id = p.stamp.ID
-		}
-		roster = roster.withSeat(Seat{Name: name, Address: address, Voter: id})
-	}
-	n.enter(n.wouldFound(), roster, n.state.ID)
 }
 
 // enter starts afresh in a group whose roster holds id, or blank if the group is 0.

@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -16,10 +15,19 @@ import (
 )
 
 // Restore fills the empty folder of one stopped coordinator. It keeps every entry
-// of the salvage, committed or not. That founds a new group, with a seat for each of
-// cfg.Peers, whose first entries are first: the machine can tell by them. The
-// others start empty, and the group serves once most have caught up.
+// of the salvage, committed or not. That stages a new group, with a seat for each of
+// cfg.Peers, whose first entries are first. The others start empty, and join after [Node.Confirm].
 func Restore(cfg Config, from Salvage, first ...[]byte) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	openStore := func(dir string, create bool) (Store, error) { return openPebble(cfg, dir, create, func(error) {}) }
+	return RestoreIn(Env{OpenStore: openStore, Rand: newRand()}, cfg, from, first...)
+}
+
+// RestoreIn is [Restore] with a simulator's store and dice.
+func RestoreIn(env Env, cfg Config, from Salvage, first ...[]byte) error {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
 		return err
@@ -29,7 +37,7 @@ func Restore(cfg Config, from Salvage, first ...[]byte) error {
 		return err
 	}
 	return from.Store.withRecords(func(chunks *chunkReader) error {
-		return cfg.restore(from.Store.at, chunks, append(entries, first...))
+		return cfg.restore(env, from.Store.at, chunks, append(entries, first...))
 	})
 }
 
@@ -78,7 +86,7 @@ func (c Config) hasRest() bool {
 	return c.RestFolder != "" && len(files) > 0
 }
 
-func (c Config) restore(at checkpoint, chunks *chunkReader, entries [][]byte) error {
+func (c Config) restore(env Env, at checkpoint, chunks *chunkReader, entries [][]byte) error {
 	lock, err := c.beginRestore()
 	if err != nil {
 		return err
@@ -90,32 +98,23 @@ func (c Config) restore(at checkpoint, chunks *chunkReader, entries [][]byte) er
 	}
 	defer log.Close()
 
-	random := newRand()
 	at.Applied.Term = max(at.Applied.Term, at.KnownIn) + 1
 	at.KnownIn = at.Applied.Term
 	s := state{
-		Group: newID(random), ID: newID(random), Store: newID(random), AdmittedAt: at.Applied.Index,
+		Group: newID(env.Rand), ID: newID(env.Rand), Store: newID(env.Rand), AdmittedAt: at.Applied.Index,
 		Term: at.Applied.Term, Commit: at.Applied.Index,
 	}
-	if at.Roster, err = c.restoredRoster(at, s.ID); err != nil {
-		return err
-	}
+	at.Roster = c.restoredRoster(at, s.ID)
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err := c.restoreStore(s.Store, at, chunks, entries); err != nil {
+	if err := c.restoreStore(env, s.Store, at, chunks, entries); err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {
 		return err
 	}
-	if err := c.unmarkRestoring(); err != nil {
-		return err
-	}
-	if c.OnNote != nil { // or it could wait for former members
-		c.OnNote(at.Roster.note(s.Group))
-	}
-	return nil
+	return c.unmarkRestoring()
 }
 
 // restoringFile is in a folder from before a restore's first record until after its
@@ -190,28 +189,20 @@ func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
 	return log.Append(entries, encodeState(s, nil))
 }
 
-// ErrLeavesOut means that a restore lacks both some of the group's coordinators and [Config.Replaces]. The group may be running on those.
-var ErrLeavesOut = errors.New("the restore leaves out coordinators that the pool has had")
-
-func (c Config) restoredRoster(from checkpoint, id uint64) (Roster, error) {
-	roster := Roster{
-		At: from.Applied, KnownIn: from.Applied.Term, Presumed: !c.Replaces,
-		RestoredAt: max(time.Now().Unix(), from.Roster.RestoredAt+1, c.Noted.RestoredAt+1),
-	}.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
+func (c Config) restoredRoster(from checkpoint, id uint64) Roster {
+	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: from.Roster.addresses(), Replaces: c.Replaces}
+	maps.Copy(roster.Former, from.Roster.Former) // it may be a staged restore itself
+	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
 	for name, address := range c.Peers {
 		if name != c.Name {
 			roster = roster.withSeat(Seat{Name: name, Address: address})
-			roster.Restored = true
 		}
 	}
-	if lacking := cmp.Or(roster.lacks(c.Noted.Members), roster.lacks(from.Roster.addresses())); roster.Presumed && lacking != "" {
-		return Roster{}, fmt.Errorf("%w (%s)", ErrLeavesOut, lacking)
-	}
-	return roster, nil
+	return roster
 }
 
-func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader, entries [][]byte) error {
-	store, err := openPebble(c, c.storeDir(number), true, func(error) {})
+func (c Config) restoreStore(env Env, number uint64, at checkpoint, chunks *chunkReader, entries [][]byte) error {
+	store, err := env.OpenStore(c.storeDir(number), true)
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 		}
 		if i%10 == 0 || i >= len(killed)-2 {
 			g.start(m)
+			g.confirm(m)
 			g.converge()
 			delete(g.acknowledged, g.next) // the next disk is restored afresh
 			g.stop(m)
@@ -100,15 +101,15 @@ func TestSalvageFromADiskThatHasBecomeReadOnly(t *testing.T) {
 	must(t, salvageFrom(m.cfg, survivor))
 	m.cfg.FS = disk
 	g.start(m)
+	g.confirm(m)
 	g.converge()
 }
 
-// Release 0.4.0 drops the time of a restore from the rosters that it stores.
-func TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatHasForgottenItsRestore(t *testing.T) {
+// A leader of release 0.5.0 tells of no timeline.
+func TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatTellsOfNoTimeline(t *testing.T) {
 	g := startGroup(t, 3)
 	m := g.members[0]
-	n := m.host().node
-	n.locked(func() { m.cfg.Noted = Note{Group: n.state.Group, RestoredAt: 1} })
+	m.cfg.Noted = Note{Group: m.host().Holding().Group, Epoch: 1}
 	g.stop(m)
 	m.cfg.Dir = t.TempDir()
 	g.start(m)

@@ -20,14 +20,16 @@ type Roster struct {
 	Seats   []Seat `json:"seats"` // by name
 	// Restored holds back a restored group until a majority of its seats vote.
 	Restored bool `json:"restored,omitempty"`
-	// OvertakenBy is the group that was seen at work in its place. It is then held back for good.
-	OvertakenBy *Note `json:"overtaken_by,omitempty"`
-	// RestoredAt orders the groups of one pool. It is the Unix time of the restore that made this one, or zero.
-	RestoredAt int64 `json:"restored_at,omitempty"`
-	// Presumed says that the restore was taken for the pool's own only because it left out no coordinator that
-	// it knew of. Whoever knows of another must not take it so. It ends with an operator's change of the roster.
-	Presumed bool `json:"presumed,omitempty"`
+	// Confirmed says that an operator has let the restored group begin. Until then it admits nobody.
+	Confirmed bool `json:"confirmed,omitempty"`
+	// Former has the addresses of the group that was restored, by name, until then.
+	Former map[string]string `json:"former,omitempty"`
+	// Replaces is as in [Config], until then.
+	Replaces bool `json:"replaces,omitempty"`
 }
+
+// staged reports a restore that no operator has confirmed.
+func (r Roster) staged() bool { return r.Restored && !r.Confirmed }
 
 // A Seat is one coordinator's place, and the ids of the disks that fill it.
 type Seat struct {
@@ -39,8 +41,6 @@ type Seat struct {
 	Outgoing uint64 `json:"outgoing,omitempty"`
 	// Leaving seats go when that change ends.
 	Leaving bool `json:"leaving,omitempty"`
-	// Rival says that its coordinator was last heard on a disk of another group. That holds back a restore.
-	Rival bool `json:"rival,omitempty"`
 }
 
 func (s Seat) holds(id uint64) bool {
@@ -72,26 +72,6 @@ func (r Roster) addresses() map[string]string {
 		addresses[s.Name] = s.Address
 	}
 	return addresses
-}
-
-// note leads a coordinator that is emptied back to the group, or to the one that has overtaken it.
-func (r Roster) note(group uint64) Note {
-	if r.OvertakenBy != nil {
-		return *r.OvertakenBy
-	}
-	return Note{group, r.addresses(), r.RestoredAt}
-}
-
-// lacks lists those of some coordinators that have no seat at their address, or returns "".
-func (r Roster) lacks(addresses map[string]string) string {
-	var lacking []string
-	for name, address := range addresses {
-		if i := r.find(name); i < 0 || r.Seats[i].Address != address {
-			lacking = append(lacking, name+" at "+address)
-		}
-	}
-	slices.Sort(lacking)
-	return strings.Join(lacking, ", ")
 }
 
 func (r Roster) joint() bool {

@@ -56,8 +56,6 @@ type Status struct {
 	Cramped bool `json:"cramped,omitempty"`
 	// FromCopies says that since this member started, the group has gone on from copies of its disks, which may be old.
 	FromCopies bool `json:"from_copies,omitempty"`
-	// Presumed is as in [Roster].
-	Presumed bool `json:"presumed,omitempty"`
 	// Doubted is as in [Node.Doubted].
 	Doubted bool `json:"doubted,omitempty"`
 	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
@@ -77,7 +75,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Presumed: n.newest.Presumed,
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
@@ -169,7 +167,8 @@ func (n *Node) whyOutside(leader *peer) string {
 	case n.cfg.Founded != "":
 		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
 	default:
-		return why + "; it founds a pool only once every coordinator is here and empty" + n.aboutPeers()
+		return why + "; a new pool is founded once every coordinator is here and empty" + n.aboutPeers() +
+			", by the first command that uses operator.toml in the folder from `tidepool init`, or by `tidepool pool found`"
 	}
 	return why + "; it waits for a majority of the other coordinators to elect a leader" + n.aboutPeers()
 }
@@ -198,8 +197,10 @@ func (n *Node) aboutPeers() string {
 			notes = append(notes, p.name+" has a damaged store")
 		case p.hello.Standing != Fit:
 			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
+		case p.group != n.state.Group && p.hello.Roster.staged():
+			notes = append(notes, p.name+" holds an unconfirmed restore")
 		case p.group != n.state.Group && n.state.Group != 0:
-			notes = append(notes, p.name+" belongs to another pool")
+			notes = append(notes, p.name+" has other data")
 		}
 	}
 	if len(notes) == 0 {

@@ -288,10 +288,9 @@ type Leadership struct {
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The addresses of all coordinators, so that gateways learn of new ones.
 	Coordinators []string `protobuf:"bytes,3,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
-	// From a leader, as in peer.Origin.
-	Founded  uint64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
-	Epoch    uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Presumed bool   `protobuf:"varint,7,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	// From a leader, as in timeline.Timeline.
+	Founded uint64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
+	Epoch   uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// From another: what it waits for, if anything.
 	Why string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
 	// The gateway may keep the bytes of pieces in parcels, until they are dropped or this leadership ends.
@@ -363,13 +362,6 @@ func (x *Leadership) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
-}
-
-func (x *Leadership) GetPresumed() bool {
-	if x != nil {
-		return x.Presumed
-	}
-	return false
 }
 
 func (x *Leadership) GetWhy() string {
@@ -538,17 +530,16 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"ended_jobs\x18\x04 \x03(\x06R\tendedJobs\x125\n" +
 	"\tshipments\x182 \x03(\v2\x17.tidepool.wire.ShipmentR\tshipments\x12'\n" +
-	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\xe1\x01\n" +
+	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\xcb\x01\n" +
 	"\n" +
 	"Leadership\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\"\n" +
 	"\fcoordinators\x18\x03 \x03(\tR\fcoordinators\x12\x18\n" +
 	"\afounded\x18\x04 \x01(\x04R\afounded\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bpresumed\x18\a \x01(\bR\bpresumed\x12\x10\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03why\x18\x06 \x01(\tR\x03why\x12#\n" +
-	"\rtakes_parcels\x182 \x01(\bR\ftakesParcels\"n\n" +
+	"\rtakes_parcels\x182 \x01(\bR\ftakesParcelsJ\x04\b\a\x10\b\"n\n" +
 	"\bShipment\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +

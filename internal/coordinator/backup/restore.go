@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -47,10 +45,6 @@ var ErrNotWhole = errors.New("it would not be whole")
 // Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
 // It takes the newest ledger among them, and each object that the ledger names from any that has a sound copy.
 func Restore(ctx context.Context, config coordinator.Config, paths []string, options Options) (Restored, error) {
-	date, err := restoreDate(ctx, config)
-	if err != nil {
-		return Restored{}, err
-	}
 	var sources []source
 	var ledgers []*replica.Source
 	for _, path := range paths {
@@ -76,7 +70,7 @@ func Restore(ctx context.Context, config coordinator.Config, paths []string, opt
 		}
 		return err
 	}
-	err = replica.Restore(member, newest, coordinator.RestoreEntries(options.Added, date)...)
+	err = replica.Restore(member, newest, coordinator.RestoreEntries(options.Added)...)
 	return restored, err
 }
 
@@ -131,21 +125,4 @@ func nameJobs(jobs []Job) string {
 		names = append(names, fmt.Sprintf("%s (%s)", j.ID, j.Analyst))
 	}
 	return "these jobs: " + strings.Join(names, ", ")
-}
-
-// restoreDate is the least that the epoch becomes. Gateways refuse one that is earlier than the last restore's,
-// and two pools with the same one would delete from the same folder of their bucket.
-func restoreDate(ctx context.Context, config coordinator.Config) (time.Time, error) {
-	date := max(time.Now().Unix(), config.Replica.Noted.RestoredAt+1)
-	if config.Bucket != nil {
-		bucket, err := objects.OpenBucket(*config.Bucket)
-		if err != nil {
-			return time.Time{}, err
-		}
-		// A data folder can be restored while the bucket is down, and a right clock needs no listing.
-		if date, err = bucket.FirstUnusedEpoch(ctx, date); err != nil {
-			slog.Warn("the bucket cannot be listed, so only the clock keeps this restore from an earlier one's folder", "error", err)
-		}
-	}
-	return time.Unix(date, 0), nil
 }

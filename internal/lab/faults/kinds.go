@@ -48,6 +48,7 @@ var kinds = []kind{
 	{"long-absence", oneCoordinator, stayAway},
 	{"hung-transfer", oneCoordinator, hangTransfers},
 	{"full-disk", oneCoordinator, fillDisk},
+	{"unused-restore", oneCoordinator, leaveRestore},
 
 	{"gateway-kill", someGateways, kill},
 	{"gateway-pause", someGateways, pause},
@@ -56,6 +57,8 @@ var kinds = []kind{
 
 	{"device-rollback", wholePool, func(s *strike) error { return goBack(s, rollBack) }},
 	{"replace", wholePool, replace},
+	{"growth", wholePool, grow},
+	{"restore", wholePool, restore},
 	{"kill-all", wholePool, killAll},
 	{"no-majority", wholePool, loseMajority},
 	{"forgotten-write", wholePool, forgetWrite},
@@ -202,16 +205,58 @@ func replace(s *strike) error {
 	if err != nil {
 		return err
 	}
+	if err := s.insist(func(ctx context.Context) (client.Pool, error) {
+		return s.operator.ReplaceCoordinator(ctx, old.Name, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
+	}); err != nil {
+		return fmt.Errorf("replacing %s with %s: %w", old.Name, recruit.Name, err)
+	}
+	s.victims = servers{recruit}
+	return s.retire(old)
+}
+
+// grow adds two coordinators. Later two of any age leave again.
+func grow(s *strike) error {
+	s.Leader = false
+	s.struck()
+	for range 2 {
+		recruit, err := s.recruit(s.ctx)
+		if err != nil {
+			return err
+		}
+		if err := s.insist(func(ctx context.Context) (client.Pool, error) {
+			return s.operator.AddCoordinator(ctx, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
+		}); err != nil {
+			return fmt.Errorf("adding %s: %w", recruit.Name, err)
+		}
+		if err := s.awaitBack(s.ctx, servers{recruit}); err != nil {
+			return err
+		}
+	}
+	s.hold()
+	for _, old := range shuffled(s.random, s.coordinators())[:2] {
+		if err := s.insist(func(ctx context.Context) (client.Pool, error) {
+			if pool, err := s.operator.Pool(ctx); err != nil || !slices.ContainsFunc(pool.Coordinators, func(c client.Coordinator) bool { return c.Name == old.Name }) {
+				return pool, err
+			}
+			return s.operator.RemoveCoordinator(ctx, old.Name)
+		}); err != nil {
+			return fmt.Errorf("removing %s: %w", old.Name, err)
+		}
+		if err := s.retire(old); err != nil {
+			return err
+		}
+	}
+	s.victims = s.coordinators()
+	return nil
+}
+
+// insist repeats an operator's request until it succeeds.
+func (s *strike) insist(request func(context.Context) (client.Pool, error)) error {
 	ctx, cancel := context.WithTimeout(s.ctx, recoveryPatience)
 	defer cancel()
 	for {
-		_, err := s.operator.ReplaceCoordinator(ctx, old.Name, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
-		if err == nil {
-			s.victims = servers{recruit}
-			return s.retire(old)
-		}
-		if !wait.For(ctx, probeEvery) {
-			return fmt.Errorf("replacing %s with %s: %w", old.Name, recruit.Name, err)
+		if _, err := request(ctx); err == nil || !wait.For(ctx, probeEvery) {
+			return err
 		}
 	}
 }

@@ -211,7 +211,7 @@ func (a *agent) finish(lease *wire.Lease, span reduce.Block) {
 	value := job.compute(span, skew).Encode()
 	job.noteRun(a, span)
 	hash := contract.HashOf(value)
-	answer := a.voteKey.Sign(job.contract.Hash(), &wire.Answer{Lease: lease, Hash: hash[:], Value: value})
+	answer := &wire.Answer{Lease: lease, Hash: hash[:], Value: value}
 	a.leases, a.answers = a.leases[1:], append(a.answers, answer)
 	a.send(answer)
 }
@@ -225,7 +225,9 @@ func (a *agent) trusted() bool {
 	return w != nil && p.core().Ledger().Standing(w) == ledger.Trusted
 }
 
+// send signs afresh, as an agent does, since a new epoch gives it another key.
 func (a *agent) send(answer *wire.Answer) {
+	answer = a.voteKey.Sign(a.f.analystOf(answer.Lease.Block.Job).contract.Hash(), &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Value: answer.Value})
 	if a.f.forgetful && !a.f.s.healed && a.f.s.chance(0.2) || a.f.analystOf(answer.Lease.Block.Job).large {
 		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac, ValueBytes: uint64(len(answer.Value))}
 	}

@@ -109,9 +109,14 @@ func (d *disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	return &file{d: d, node: d.live[name]}, nil
 }
 
-func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	if d.live[name] == nil {
+		return d.Create(name, category)
+	}
 	return d.Open(name)
 }
+
+func (*disk) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) { return &file{d: d, dir: name}, nil }
 

@@ -41,6 +41,10 @@ var faults = []fault{
 		return m.process != nil && m.process.awake() && m.process.node.HandOver()
 	}},
 	{"replacement", (*sim).replace},
+	{"growth", (*sim).grow},
+	{"backup", (*sim).backUp},
+	{"unused restore", (*sim).leaveRestore},
+	{"loss of most disks", (*sim).loseMostDisks},
 }
 
 // strike picks the leader half of the time, since most can go wrong there.
@@ -150,28 +154,69 @@ func (s *sim) lagLink(m *member) bool {
 	return true
 }
 
+// mayChangeMembers holds while there is a leader, and no member has lost data.
+func (s *sim) mayChangeMembers(m *member) bool {
+	return s.mayForget(m) && !slices.ContainsFunc(s.members, func(m *member) bool { return m.forgetful }) && s.leader() != nil
+}
+
+// grow makes a pool of three one of five. Earlier disks from before that may still be put back.
+func (s *sim) grow(m *member) bool {
+	if s.size != 3 || !s.mayChangeMembers(m) {
+		return false
+	}
+	s.replacing = true
+	s.dropImages()
+	added := []*member{s.addMember(), s.addMember()}
+	s.repeat(func() (done bool) {
+		for _, fresh := range added {
+			fresh.start()
+			if p := s.leader(); p != nil && p.awake() && !fresh.whole() {
+				p.node.AddMember(fresh.name, fresh.address(), func(error) {})
+			}
+		}
+		if !s.allWhole() {
+			return false
+		}
+		for _, fresh := range added {
+			s.peers[fresh.name] = fresh.address()
+		}
+		s.size, s.replacing = len(s.members), false
+		return true
+	})
+	return true
+}
+
+// repeat is an operator who tries a step until it is done.
+func (s *sim) repeat(step func() (done bool)) {
+	if !step() {
+		s.after(s.upTo(200*time.Millisecond), func() { s.repeat(step) })
+	}
+}
+
+func (s *sim) allWhole() bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return !m.whole() })
+}
+
 // replace adds a new coordinator and removes the old, as an operator would.
 func (s *sim) replace(old *member) bool {
-	if !s.mayForget(old) || slices.ContainsFunc(s.members, func(m *member) bool { return m.forgetful }) || s.leader() == nil {
+	if !s.mayChangeMembers(old) {
 		return false
 	}
 	s.replacing = true
 	s.dropImages()
 	fresh := s.addMember()
 	fresh.start()
-	var step func()
-	step = func() {
-		if p := s.leader(); p != nil && p.awake() && s.stepReplacement(p, old, fresh) {
-			old.stop(false)
-			old.retired, s.replacing = true, false
-			s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m == old })
-			delete(s.peers, old.name)
-			s.peers[fresh.name] = fresh.address()
-			return
+	s.repeat(func() (done bool) {
+		if p := s.leader(); p == nil || !p.awake() || !s.stepReplacement(p, old, fresh) {
+			return false
 		}
-		s.after(s.upTo(200*time.Millisecond), step)
-	}
-	step()
+		old.stop(false)
+		old.retired, s.replacing = true, false
+		s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m == old })
+		delete(s.peers, old.name)
+		s.peers[fresh.name] = fresh.address()
+		return true
+	})
 	return true
 }
 

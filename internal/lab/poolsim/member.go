@@ -35,6 +35,8 @@ type member struct {
 	fence uint64
 	// earlier is a copy of its disk, for putting back.
 	earlier *disk
+	// note is kept beside its keys, and so outlives its disk.
+	note replica.Note
 
 	syncTime     time.Duration // at most
 	stalledUntil time.Duration // as when the disk is full
@@ -107,7 +109,8 @@ func (m *member) start() {
 		p.checkPower()
 		return
 	}
-	config.Incomplete = p.shelf.incomplete
+	config.Incomplete, config.Timeline = p.shelf.incomplete, p.timeline
+	config.Noted, config.OnNote = m.note, func(note replica.Note) { m.note = note }
 	var err error
 	p.node, err = replica.NewNode(config, p.watch, replica.Env{
 		Send:         func(address string, message replica.Message) { s.send(p, address, message) },
@@ -128,6 +131,7 @@ func (m *member) start() {
 
 func (p *process) keepTime() {
 	p.node.Tick()
+	p.s.operator.founded = p.s.operator.founded || p.node.Found() == nil
 	if lost := p.node.Status().Lost; lost != "" {
 		p.s.violate("promise 1: %s", lost)
 	}

@@ -115,6 +115,8 @@ type coreApp struct {
 
 func (p *process) core() *coordinator.Core { return p.app.(*coreApp).Core }
 
+func (p *process) date() time.Time { return time.Unix(1<<31, 0).Add(p.s.now + p.dateError) }
+
 var signingKey = sync.OnceValue(func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) })
 
 func (f *fullPool) boot(p *process) app {
@@ -124,7 +126,7 @@ func (f *fullPool) boot(p *process) app {
 	core := coordinator.NewCore(coordinator.CoreConfig{
 		Rules: f.rules, Tuning: dispatch.DefaultTuning(), SigningKey: signingKey(),
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
-		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
+		Date:   p.date,
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
 		Objects: p.shelf, Inventory: p.shelf.inventory, Shelf: p.name, Batching: f.batching,
 		OnDamage: func(err error) {

@@ -34,7 +34,7 @@ type sim struct {
 	net       network
 	history   history
 	work      workload
-	size      int // of the group, but for a replacement under way
+	size      int // of the group, or the fewest voters that it has while its members change
 	members   []*member
 	byAddress map[string]*member
 	peers     map[string]string
@@ -48,8 +48,10 @@ type sim struct {
 	tightRoom  uint64
 
 	// flipped says that a bit has flipped in some server's memory.
-	flipped           bool
+	flipped bool
+	// replacing says that the operator is changing the members, or restoring the pool.
 	replacing, healed bool
+	operator          operator
 }
 
 // Options say what to simulate, beside the seed.
@@ -211,7 +213,7 @@ func (s *sim) unsettled() string {
 		}
 	}
 	if len(reasons) == 0 && s.replacing {
-		return "a replacement is under way"
+		return "a replacement, a growth or a restore is under way"
 	}
 	return strings.Join(reasons, "; ")
 }

@@ -31,8 +31,7 @@ func sweep(t *testing.T, options Options) {
 	if options.LogOnly {
 		wanted = nil
 	}
-	wanted = append(wanted, "most members damaged")
-	wanted = append(wanted, "most members damaged")
+	wanted = append(wanted, "most members damaged", "restore")
 	for _, f := range faults {
 		if f.name != "damaged object" || !options.LogOnly {
 			wanted = append(wanted, f.name)

@@ -81,6 +81,7 @@ func (w *watch) Lead() {
 	if w.leading {
 		w.p.s.violate("%s was told twice that it leads", w.p.name)
 	}
+	w.p.s.checkTimeline(w.p)
 	w.p.s.count("leadership")
 	w.p.s.note("%s leads, at entry %d", w.p.name, w.applied)
 	w.leading, w.lost = true, false

@@ -181,12 +181,11 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_Found:
 		return l.found(op.Found)
 	case *schema.Command_NewEpoch:
-		l.pool.ForgotWorkers = l.RulesVersion() >= 4
-		return l.raiseEpoch(op.NewEpoch)
+		return l.raiseEpoch(op.NewEpoch, command.Fork)
 	case *schema.Command_ForgotWorkers:
 		l.pool.ForgotWorkers = true
 	case *schema.Command_Halt:
-		l.pool.Halted, l.pool.ShownEpoch = op.Halt, max(l.pool.ShownEpoch, min(command.ShownEpoch, maxShownEpoch))
+		l.halt(op.Halt, command.ShownEpoch)
 	case *schema.Command_RevokeGateway:
 		if !slices.Contains(l.pool.RevokedGateways, op.RevokeGateway) {
 			l.pool.RevokedGateways = append(l.pool.RevokedGateways, op.RevokeGateway)
@@ -308,33 +307,6 @@ func (c *clerk) announce(j *Job) {
 		c.outcome.Changed = append(c.outcome.Changed, j)
 	}
 }
-
-func (l *Ledger) found(found *schema.Found) error {
-	if l.Founded() {
-		return nil
-	}
-	if err := l.raiseEpoch(found.Secret); err != nil {
-		return err
-	}
-	l.pool.Rules = max(found.Rules, 1)
-	if l.RulesVersion() >= 4 {
-		l.pool.FirstEpoch = l.pool.Epoch
-	}
-	return l.putAccount(found.Operator)
-}
-
-func (c *clerk) raiseEpoch(secret []byte) error {
-	if err := c.useSecret(secret); err != nil {
-		return err
-	}
-	c.pool.Secret, c.pool.Halted = secret, ""
-	// With the date in it, restoring one backup twice gives two epochs.
-	c.pool.Epoch = max(c.pool.Epoch+1, c.pool.ShownEpoch+1, uint64(max(c.time, 0)))
-	return nil
-}
-
-// maxShownEpoch is beyond any clock's date. It keeps a receipt that was forged with a stolen key from using up the epochs.
-const maxShownEpoch = 1 << 40
 
 // SecretBytes is the size of the pool's secret.
 const SecretBytes = 32

@@ -20,15 +20,19 @@ func (r *packRig) join(name string, time int64) *Worker {
 
 func TestAfterARestoreNoNumberMeansAnotherMachine(t *testing.T) {
 	named := map[uint32]string{}
-	// Each pool is the same backup. The first is the original, and the last was restored under version 3.
-	for life, machines := range [][]string{{"ann", "bob"}, {"bob", "ann"}, {"cy", "bob"}, {"dee", "cy"}} {
+	// Each pool is the same backup. The first is the original, and the last two were restored under version 3: by its own release, and by this one.
+	for life, machines := range [][]string{{"ann", "bob"}, {"bob", "ann"}, {"cy", "bob"}, {"dee", "cy"}, {"eve", "dee"}} {
 		r := newPackRig(t)
 		r.join("early", 0)
-		if life == 3 {
-			r.pool.Rules = 3
+		var fork *schema.Fork
+		if life >= 3 {
+			r.pool.Rules, r.pool.Epoch = 3, 1
+		}
+		if life != 3 {
+			fork = new(schema.Fork)
 		}
 		if life > 0 {
-			r.must("", &schema.Command{Time: 1000, Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, SecretBytes)}})
+			r.must("", &schema.Command{Time: 1000, Fork: fork, Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, SecretBytes)}})
 		}
 		r.join(machines[0], 1000)
 		r.must("", &schema.Command{Time: 1000, Op: &schema.Command_RaiseRules{RaiseRules: 4}})

@@ -32,6 +32,8 @@ type Command struct {
 	Origin *Origin `protobuf:"bytes,110,opt,name=origin,proto3" json:"origin,omitempty"`
 	// With a halt, the latest epoch of the receipts that caused it.
 	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
+	// With a new epoch. A restored pool logs it under any version of the rules, since a coordinator that does not know it must stop.
+	Fork *Fork `protobuf:"bytes,200,opt,name=fork,proto3" json:"fork,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Votes
@@ -144,6 +146,13 @@ func (x *Command) GetShownEpoch() uint64 {
 		return x.ShownEpoch
 	}
 	return 0
+}
+
+func (x *Command) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -3212,17 +3221,73 @@ func (x *Rescue) GetJobs() []uint64 {
 	return nil
 }
 
+// A Fork starts a timeline of the next generation.
+type Fork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest epoch that any node knows of.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// How many of the pool's signing keys have been retired.
+	RetiredKeys   uint32 `protobuf:"varint,2,opt,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_command_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Fork) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Fork) GetRetiredKeys() uint32 {
+	if x != nil {
+		return x.RetiredKeys
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe5\x11\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x91\x12\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
 	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12 \n" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
-	"shownEpoch\x12.\n" +
+	"shownEpoch\x12*\n" +
+	"\x04fork\x18\xc8\x01 \x01(\v2\x15.tidepool.schema.ForkR\x04fork\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
@@ -3454,7 +3519,10 @@ const file_command_proto_rawDesc = "" +
 	"\x06Rescue\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12+\n" +
 	"\x05found\x18\x02 \x01(\v2\x15.tidepool.schema.PackR\x05found\x12\x12\n" +
-	"\x04jobs\x18\x03 \x03(\x06R\x04jobsB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x04jobs\x18\x03 \x03(\x06R\x04jobs\"?\n" +
+	"\x04Fork\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
+	"\fretired_keys\x18\x02 \x01(\rR\vretiredKeysB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -3468,7 +3536,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -3503,86 +3571,88 @@ var file_command_proto_goTypes = []any{
 	(*Found)(nil),         // 30: tidepool.schema.Found
 	(*Trim)(nil),          // 31: tidepool.schema.Trim
 	(*Rescue)(nil),        // 32: tidepool.schema.Rescue
-	(*KeeperFault)(nil),   // 33: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 34: tidepool.schema.Blob
-	(*Pack)(nil),          // 35: tidepool.schema.Pack
-	(*Account)(nil),       // 36: tidepool.schema.Account
-	(*Invitation)(nil),    // 37: tidepool.schema.Invitation
-	(*Failure)(nil),       // 38: tidepool.schema.Failure
-	(*Object)(nil),        // 39: tidepool.schema.Object
-	(*Subtree)(nil),       // 40: tidepool.schema.Subtree
-	(*Result)(nil),        // 41: tidepool.schema.Result
-	(*Order)(nil),         // 42: tidepool.schema.Order
-	(*Settings)(nil),      // 43: tidepool.schema.Settings
-	(*Set)(nil),           // 44: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 45: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 46: tidepool.schema.CheckKind
+	(*Fork)(nil),          // 33: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 34: tidepool.schema.KeeperFault
+	(*Blob)(nil),          // 35: tidepool.schema.Blob
+	(*Pack)(nil),          // 36: tidepool.schema.Pack
+	(*Account)(nil),       // 37: tidepool.schema.Account
+	(*Invitation)(nil),    // 38: tidepool.schema.Invitation
+	(*Failure)(nil),       // 39: tidepool.schema.Failure
+	(*Object)(nil),        // 40: tidepool.schema.Object
+	(*Subtree)(nil),       // 41: tidepool.schema.Subtree
+	(*Result)(nil),        // 42: tidepool.schema.Result
+	(*Order)(nil),         // 43: tidepool.schema.Order
+	(*Settings)(nil),      // 44: tidepool.schema.Settings
+	(*Set)(nil),           // 45: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 46: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 47: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	2,  // 1: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	6,  // 2: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	7,  // 3: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	13, // 4: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	14, // 5: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	26, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	33, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	34, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	35, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	31, // 14: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	32, // 15: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	16, // 16: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	19, // 17: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	20, // 18: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	17, // 19: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	18, // 20: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	21, // 21: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	36, // 22: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	37, // 23: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	22, // 24: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	23, // 25: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	25, // 26: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	24, // 27: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	30, // 28: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	27, // 29: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	28, // 30: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	3,  // 31: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	38, // 32: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 33: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	39, // 34: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	39, // 35: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 36: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 37: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 38: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 39: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	40, // 40: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 41: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	40, // 42: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	41, // 43: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 44: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 45: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	38, // 46: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	42, // 47: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	43, // 48: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	44, // 49: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	20, // 50: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	43, // 51: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	45, // 52: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	46, // 53: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	29, // 54: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	3,  // 55: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	36, // 56: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	35, // 57: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	35, // 58: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	33, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	2,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	6,  // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	7,  // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	13, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	14, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	26, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	10, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	12, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	34, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	4,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	15, // 12: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	35, // 13: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	36, // 14: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	31, // 15: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	32, // 16: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	16, // 17: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	19, // 18: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	20, // 19: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	17, // 20: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	18, // 21: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	21, // 22: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	37, // 23: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	38, // 24: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	22, // 25: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	23, // 26: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	25, // 27: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	24, // 28: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	30, // 29: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	27, // 30: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	28, // 31: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	3,  // 32: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	39, // 33: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 34: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	40, // 35: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	40, // 36: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 37: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 38: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 39: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 40: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	41, // 41: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 42: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	41, // 43: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	42, // 44: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 45: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 46: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	39, // 47: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	43, // 48: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	44, // 49: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	45, // 50: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	20, // 51: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	44, // 52: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	46, // 53: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	47, // 54: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	29, // 55: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	3,  // 56: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	37, // 57: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	36, // 58: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	36, // 59: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3649,7 +3719,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -280,7 +280,7 @@ type Pool struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the rules in force. Zero until the pool is founded.
 	Rules uint32 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
-	// Raised by a restore, so that older receipts are not taken for a rollback.
+	// Names its timeline. Raised by a restore, so that older receipts are not taken for a rollback.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The first epoch, if the pool was founded under version 4 or later. While it lasts, nobody has answered for anything before it.
 	FirstEpoch uint64 `protobuf:"varint,60,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
@@ -288,8 +288,10 @@ type Pool struct {
 	Secret []byte `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Why the pool has stopped, if it has.
 	Halted string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
-	// The latest epoch of a receipt that has halted it. The next epoch is later, whatever the clock says.
-	ShownEpoch  uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
+	// The latest epoch of a receipt that has halted it. The next epoch supersedes it.
+	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
+	// How many of its signing keys had been retired when this epoch began. Their receipts no longer count.
+	RetiredKeys uint32 `protobuf:"varint,200,opt,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// The log index of the last command.
 	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -395,6 +397,13 @@ func (x *Pool) GetHalted() string {
 func (x *Pool) GetShownEpoch() uint64 {
 	if x != nil {
 		return x.ShownEpoch
+	}
+	return 0
+}
+
+func (x *Pool) GetRetiredKeys() uint32 {
+	if x != nil {
+		return x.RetiredKeys
 	}
 	return 0
 }
@@ -4359,7 +4368,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xd3\x06\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xf7\x06\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -4368,7 +4377,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12 \n" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
-	"shownEpoch\x12!\n" +
+	"shownEpoch\x12\"\n" +
+	"\fretired_keys\x18\xc8\x01 \x01(\rR\vretiredKeys\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
 	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12\x1f\n" +

@@ -32,6 +32,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.FirstEpoch = m.FirstEpoch
 	r.Halted = m.Halted
 	r.ShownEpoch = m.ShownEpoch
+	r.RetiredKeys = m.RetiredKeys
 	r.HeartbeatMs = m.HeartbeatMs
 	r.Applied = m.Applied
 	r.CountsHash = m.CountsHash
@@ -1294,6 +1295,13 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.RetiredKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredKeys))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ShownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShownEpoch))
@@ -5045,6 +5053,9 @@ func (m *Pool) SizeVT() (n int) {
 	if m.ShownEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShownEpoch))
 	}
+	if m.RetiredKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredKeys))
+	}
 	if m.ChecksOff {
 		n += 3
 	}
@@ -7042,6 +7053,25 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShownEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredKeys", wireType)
+			}
+			m.RetiredKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredKeys |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16612,6 +16642,25 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShownEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredKeys", wireType)
+			}
+			m.RetiredKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredKeys |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pool is restored on a host whose clock is ten hours ahead (only `restore` sees that clock, through ptrace; needs cc). A job is sealed, the keys
+"""A pool is restored on a host whose clock is ten hours ahead (only `restore` and `recover` see that clock, through ptrace; needs cc). A job is sealed, the keys
 are replaced, and the coordinators go back to copies from before the seal. The analyst's receipt should halt the pool. With --control the clock is right.
 Usage: future-epoch-voids-old-receipts.py BINARIES_FOLDER [--control]"""
 import atexit, base64, http.client, json, os, random, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time
@@ -288,6 +288,8 @@ for name in ALL:
 done = subprocess.run([WORK / "skew", "0" if CONTROL else "36000", TIDEPOOL, "restore", WORK / "pool.backup", "--config", POOL / "c1", "--data", data("c1")], capture_output=True)
 need(done.returncode == 0, f"restore: {done}")
 start(*ALL)
+done = subprocess.run([WORK / "skew", "0" if CONTROL else "36000", TIDEPOOL, "recover", "--config", POOL / "c1"], capture_output=True)
+need(done.returncode == 0, f"recover: {done}")
 need(all_up(3), "the restore does not serve")
 first = must("submit", job("a", shards=8), who="analyst")["job"]
 for name in ALL:

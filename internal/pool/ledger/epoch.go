@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
+)
+
+// timelineRules is the first version under which no epoch comes from the date.
+const timelineRules = 5
+
+// Timeline returns the history that the ledger is on.
+func (l *Ledger) Timeline() timeline.Timeline {
+	return timeline.Timeline{Epoch: l.pool.Epoch, First: l.pool.FirstEpoch}
+}
+
+// TakesForks reports whether a new epoch needs a [schema.Fork]. Otherwise some coordinator may not know that yet.
+func (l *Ledger) TakesForks() bool {
+	return l.RulesVersion() >= timelineRules || timeline.Generation(l.pool.Epoch) > 0
+}
+
+func (l *Ledger) found(found *schema.Found) error {
+	if l.Founded() {
+		return nil
+	}
+	if err := l.useSecret(found.Secret); err != nil {
+		return err
+	}
+	l.pool.Secret, l.pool.Rules, l.pool.Epoch = found.Secret, max(found.Rules, 1), l.datedEpoch()
+	if l.RulesVersion() >= timelineRules {
+		l.pool.Epoch = timeline.Founding(found.Secret)
+	}
+	if l.RulesVersion() >= 4 {
+		l.pool.FirstEpoch = l.pool.Epoch
+	}
+	return l.putAccount(found.Operator)
+}
+
+func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
+	forks := fork != nil || l.RulesVersion() >= timelineRules
+	l.pool.ForgotWorkers = forks || l.RulesVersion() >= 4
+	if err := l.useSecret(secret); err != nil {
+		return err
+	}
+	l.pool.Secret, l.pool.Halted = secret, ""
+	if !forks {
+		l.pool.Epoch = l.datedEpoch()
+		return nil
+	}
+	l.pool.Epoch = timeline.After(max(l.pool.Epoch, l.pool.ShownEpoch, min(fork.GetAfter(), timeline.MostClaimed)), secret)
+	l.pool.RetiredKeys = max(l.pool.RetiredKeys, fork.GetRetiredKeys())
+	return nil
+}
+
+// datedEpoch is the next under the earlier rules.
+func (l *Ledger) datedEpoch() uint64 {
+	return max(l.pool.Epoch+1, l.pool.ShownEpoch+1, uint64(max(l.time, 0)))
+}
+
+// halt notes the latest epoch of the receipts that caused it, so that the next epoch voids them.
+func (l *Ledger) halt(reason string, shownEpoch uint64) {
+	var most uint64 = timeline.MostClaimed
+	if l.RulesVersion() < timelineRules {
+		most = 1 << 40 // beyond any clock's date
+	}
+	l.pool.Halted, l.pool.ShownEpoch = reason, max(l.pool.ShownEpoch, min(shownEpoch, most))
+}

@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A world has the answer of each address that gives one.
+type world map[string]Holding
+
+func (w world) survey(lost ...string) Survey {
+	return Take(Host{"c1", "a:1"}, lost, func(host Host) (Holding, error) {
+		if holding, up := w[host.Address]; up {
+			return holding, nil
+		}
+		return Holding{}, errors.New("no route")
+	})
+}
+
+func (w world) change(address string, change func(*Holding)) {
+	holding := w[address]
+	change(&holding)
+	w[address] = holding
+}
+
+func restoreBesideEmptyDisks() world {
+	members := map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1"}
+	empty := Holding{Holding: replica.Holding{Standing: replica.Blank}}
+	return world{"a:1": {Holding: replica.Holding{Standing: replica.Fit, Group: 7, Staged: true, Epoch: 5, Members: members}}, "b:1": empty, "c:1": empty}
+}
+
+func TestARestoreGoesOnOnlyPastWhatIsEmptyOrGivenUp(t *testing.T) {
+	data := func(standing replica.Standing) func(*Holding) {
+		return func(h *Holding) { h.Standing, h.Group = standing, 1 }
+	}
+	for name, c := range map[string]struct {
+		change func(world)
+		// lost is what the refusal asks for.
+		lost string
+	}{
+		"silent":  {func(w world) { delete(w, "b:1") }, "c2"},
+		"data":    {func(w world) { w.change("b:1", data(replica.Fit)) }, "c2"},
+		"copies":  {func(w world) { w.change("b:1", data(replica.Copied)) }, "c2"},
+		"damaged": {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3"},
+		"known to a peer's note": {func(w world) {
+			w.change("c:1", func(h *Holding) { h.Former = []map[string]string{{"c4": "d:1"}} })
+		}, "c4"},
+		"at a former address": {func(w world) {
+			w.change("a:1", func(h *Holding) { h.Former = []map[string]string{{"c2": "old:1"}} })
+		}, "old:1"},
+		"known to a gateway": {func(w world) {
+			w.change("b:1", func(h *Holding) { h.Callers = map[string]peer.Memory{"g1": {Coordinators: []string{"a:1", "e:1"}}} })
+		}, "e:1"},
+		"a silent member of a restore that replaces the pool": {func(w world) {
+			w.change("a:1", func(h *Holding) { h.Replaces, h.Former = true, []map[string]string{{"c9": "z:1"}} })
+			delete(w, "c:1")
+		}, "c3"},
+	} {
+		w := restoreBesideEmptyDisks()
+		if err := w.survey().Check(); err != nil {
+			t.Fatal(err)
+		}
+		c.change(w)
+		if err := w.survey().Check(); err == nil || !strings.HasSuffix(err.Error(), "--lost "+c.lost) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if err := w.survey(c.lost).Check(); err != nil {
+			t.Errorf("%s, once that is given up: %v", name, err)
+		}
+	}
+}
+
+func TestNoWordConfirmsARestoreBesideAPoolAtWorkOrOneThatIsNotThere(t *testing.T) {
+	w := restoreBesideEmptyDisks()
+	if err := w.survey("c22").Check(); err == nil || !strings.Contains(err.Error(), `"c22"`) {
+		t.Errorf("with a typing error: %v", err)
+	}
+	w.change("b:1", func(h *Holding) { h.Standing, h.Group, h.Serving = replica.Fit, 1, true })
+	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "at work") {
+		t.Errorf("beside a leader: %v", err)
+	}
+	w.change("a:1", func(h *Holding) { h.Staged = false })
+	if err := w.survey().Check(); !errors.Is(err, ErrNoRestore) {
+		t.Errorf("without a restore: %v", err)
+	}
+}
+
+func TestTheSurveyHasTheLatestEpochOfAnyNodeThatIsNotGivenUp(t *testing.T) {
+	w := restoreBesideEmptyDisks()
+	w.change("b:1", func(h *Holding) { h.Epoch = 6 })
+	w.change("c:1", func(h *Holding) {
+		h.Callers = map[string]peer.Memory{"g1": {Epoch: 8}, "stolen": {Epoch: 9, Coordinators: []string{"x:1"}}}
+	})
+	if s := w.survey("stolen"); s.Epoch != 8 || s.Group != 7 || s.Check() != nil {
+		t.Errorf("epoch %d, group %d: %v", s.Epoch, s.Group, s.Check())
+	}
+}

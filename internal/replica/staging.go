@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// A restore only stages data. The pool may be alive on disks that are down, or on another restore, and a restore that is
+// meant looks the same as one that was left behind. So its group admits nobody, and serves nothing, until an operator
+// has seen what every coordinator holds, and has confirmed it.
+
+// A Holding is what a coordinator has of a pool.
+type Holding struct {
+	Standing Standing
+	Group    uint64
+	// Staged says that it is a restore which waits to be confirmed, and Serving that it leads a group at work.
+	Staged, Serving bool
+	// Applied is the last entry that its machine holds.
+	Applied uint64
+	// Epoch is the latest that its machine or its note knows of.
+	Epoch uint64
+	// Members are its group's addresses, by name. Former are more such lists, of coordinators that the pool has had.
+	Members map[string]string
+	Former  []map[string]string
+	// Replaces is as in [Config].
+	Replaces bool
+}
+
+// Holding says what this member has.
+func (n *Node) Holding() Holding {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return Holding{
+		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
+		Epoch:   max(n.note.Epoch, n.cfg.Timeline().Epoch),
+		Members: n.newest.addresses(), Former: []map[string]string{n.newest.Former, n.note.Members}, Replaces: n.newest.Replaces,
+	}
+}
+
+// Confirm lets a staged restore begin, with an entry by which the machine can tell. It returns nil once
+// that is durable, and [ErrNotLeader] until then: call it again. The group serves once most seats vote.
+func (n *Node) Confirm(first []byte) (err error) {
+	n.do(func() {
+		r := n.applied.Roster
+		if !r.staged() && n.durable.Commit >= r.At.Index {
+			return
+		}
+		if err = ErrNotLeader; r.staged() && n.settled() && n.raft.Propose(first) == nil {
+			next := Roster{Seats: r.Seats, Restored: len(r.Seats) > 1, Confirmed: true}
+			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next)) == nil
+		}
+	})
+	return err
+}
+
+// Holding is [Node.Holding].
+func (h *Host) Holding() Holding { return h.node.Holding() }
+
+// Confirm is [Node.Confirm], and waits until that is done.
+func (h *Host) Confirm(ctx context.Context, first []byte) error {
+	for h.node.Confirm(first) != nil {
+		if !wait.For(ctx, TickInterval) {
+			return fmt.Errorf("%w: %s", ctx.Err(), h.Status().Why)
+		}
+	}
+	return nil
+}
+
+// strays reports that the peer has a seat here, and runs on a disk of another group.
+func (n *Node) strays(p *peer) bool {
+	return n.newest.find(p.name) >= 0 && n.heardLately(p) && p.group != 0 && p.group != n.state.Group
+}
+
+func (n *Node) whyHeldBack() string {
+	if n.applied.Roster.staged() {
+		return "it was restored from a backup, and waits for `tidepool recover` on its host" + n.aboutPeers() +
+			". If the pool has gone on without this restore, move its data folder away instead, so that it rejoins"
+	}
+	return "it was restored from a backup, and waits for most coordinators to catch up" + n.aboutPeers()
+}

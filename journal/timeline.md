@@ -1,0 +1,61 @@
+# One number says which pool this is
+
+## The problem
+
+The same keys can come to sign for several histories: a restore, a second founding, a drill. Release 0.5.0 told them apart by three dates (the epoch, the first epoch and the roster's `restored_at`) and by guessing. A restore took empty disks unless it had heard a *rival*. It passed for the pool's own unless some node knew of a coordinator that it left out. A founder founded unless a note said that it had. Each wrong guess had got one more rule, and four bugs were left that no further rule could end:
+
+| Bug | What the servers could not tell apart |
+|---|---|
+| [unheard-restore-takes-over](bug-unheard-restore-takes-over.md) | a restore that was left behind, and one that is meant with a host dead |
+| [damaged-rival-lets-restore-take-over](bug-damaged-rival-lets-restore-take-over.md) | the same, beside a damaged disk |
+| [first-coordinator-founds-again](bug-first-coordinator-founds-again.md) | a first set-up, and a repeated one |
+| [future-epoch-voids-old-receipts](bug-future-epoch-voids-old-receipts.md) | a thief's receipt, and one from a clock that was ahead |
+
+In the first three, the servers have the same bytes and hear the same in both cases. The difference is in the operator's head, so the operator has to say it, and at the moment when it takes effect.
+
+## What was chosen
+
+**Only an operator starts a history.** A blank disk only joins. `restore` stages data, and `recover` confirms it against running coordinators, after it has asked each what it holds. Founding takes a permit that lies beside the operator's config and on no server.
+
+**The epoch is the record.** It is `generation << 32 | random`. A history is continued by itself, or by one of a later generation. Gateways, keepers, emptied coordinators and receipts all use that one comparison, in `internal/timeline`.
+
+**A retired key's receipts count until the next epoch.** The entry that starts an epoch says how many keys were retired by then. No date is compared.
+
+**A drill is a restore under new keys.** TLS and signatures then keep it apart, with no code of its own.
+
+## The options
+
+Only the chosen design was built. The others were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| A signed record with an id, a generation, a parent, the index of the fork and the first voters | No decision reads more than the id and the generation. It needs new formats for receipts, bucket folders, notes and links, and each needs a migration in mid-upgrade. One number fits all the old formats: a date is just an id in generation 0, so a pool of 0.5.0 has its timeline without any step, and its gateways order the new epochs rightly. |
+| Confirm a restore by itself when all its coordinators are up and empty | It would have kept every restore script working. But a restore that was left behind then takes over when the others boot with their volumes unmounted. Release 0.5.0 prevented that by remembering that it had seen the pool work, which is the rule that was to go. Only `tidepool up` does this, since one person runs all its disks. |
+| Any request with the first operator's token founds | The operator who repeats a set-up also runs `pool status`, so the bug would stay. |
+| The permit as a suffix of that token, which the first command strips | Scripts that call the API themselves would have kept working. They would also have kept the permit for ever, in every copy of the token. |
+| The permit in the founder's folder | An old copy of that folder is the very thing that founds again. |
+| A receipt for a leader's random number and a log index | It would halt a pool that has lost nothing that a client saw, as [receipts.md](receipts.md) found for indexes. |
+
+## What it costs
+
+- A restore takes one more command. A set-up script that never runs a command with the operator's config must run one.
+- A date ordered two restores even if nothing remembered the first. A generation needs some node to remember: a coordinator's note, or a gateway or keeper that is up during `recover`. If none does, both restores get the same generation. A gateway of the first then refuses the second, and a receipt halts it, until `pool new-epoch`. That costs time, and no data.
+- A gateway that had followed a second pool used to go over to the older one. Without dates it cannot know which is older, so it keeps refusing, and its receipt halts the other.
+- A pool of 0.5.0 does not know which keys were retired when its epoch began. A thief's forgeries count again until its next epoch, and can halt it once.
+
+## What stays
+
+[copy-from-before-growth-leads-alone](bug-copy-from-before-growth-leads-alone.md) and [rollback-undoes-revocation](bug-rollback-undoes-revocation.md) need no operator's act: a plain restart and a host that went back whole have the same bytes. Only state outside that host can tell. So `tally.v1`, `members.toml`, `added.toml` and the receipts that gateways and keepers keep all stay, with the protection that they gave. The estimate that this work would delete 1,000 lines had counted on deleting those.
+
+## Wrong guesses
+
+- I kept the latest epoch in a coordinator's note, and let any sound disk write the note's group. The simulator broke that at seed 524, in its first 1,500. A disk from before a restore was put back, wrote its group beside the new epoch, and was emptied. Its coordinator then refused the real pool for good. Now a disk that is superseded leaves the note alone.
+- I made `--replace-pool` forget the backup's coordinators. A gateway still remembered them, so `up` could not restore a pool whose ports had changed. Now `recover` still asks them, and the flag only excuses their silence. That is safer too.
+- The permit goes through a gateway, and only a leader renewed certificates. A gateway that had expired before the first start could never pass it on. A founder that lacks only the permit now renews too.
+- The simulator's agents signed an answer once, and so were shut out after a new epoch. Real agents sign each time that they send. No seed had ever raised the epoch.
+
+## Tests
+
+The pool simulator now draws growth, backups, unused restores and the loss of most disks, beside its wrong clocks and earlier disks. It runs the product's own survey, and fails if a group serves that the operator did not choose, or under an epoch that a gateway would refuse. `tidelab faults` has `growth`, `unused-restore` and `restore`.
+
+RESULTS
