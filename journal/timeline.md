@@ -57,5 +57,3 @@ Only the chosen design was built. The others were weighed on paper.
 ## Tests
 
 The pool simulator now draws growth, backups, unused restores and the loss of most disks, beside its wrong clocks and earlier disks. It runs the product's own survey, and fails if a group serves that the operator did not choose, or under an epoch that a gateway would refuse. `tidelab faults` has `growth`, `unused-restore` and `restore`.
-
-RESULTS

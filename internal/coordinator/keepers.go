@@ -143,15 +143,17 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 // all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
 func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
-	if len(status.Members) == 0 {
+	// No learner, since its vote may count on a copy that a smaller majority did without.
+	voters := slices.DeleteFunc(slices.Clone(status.Members), func(m replica.Member) bool { return !m.Voter })
+	if len(voters) == 0 {
 		return ""
 	}
-	if down := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Voter && !m.Reachable }); down >= 0 {
-		return status.Members[down].Name
+	if down := slices.IndexFunc(voters, func(m replica.Member) bool { return !m.Reachable }); down >= 0 {
+		return voters[down].Name
 	} else if product == keeper.Batch {
 		return status.Name
 	}
-	return status.Members[r.keepers.turn%len(status.Members)].Name
+	return voters[r.keepers.turn%len(voters)].Name
 }
 
 func (r *keeperPool) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {

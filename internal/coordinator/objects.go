@@ -82,25 +82,38 @@ func newStamps(l *ledger.Ledger) stamps {
 type permit struct {
 	stamp uint64
 	disks []uint64
+	// voters counts those of the disks that a put needs a majority of.
+	voters int
 }
 
 func (r *keeperPool) takePermit() permit {
 	r.stamps.used = true
 	r.stamps.inUse[r.stamps.current]++
-	return permit{r.stamps.current, DiskIDs(r.log.Status())}
+	status := r.log.Status()
+	return permit{r.stamps.current, DiskIDs(status), countVoters(status)}
+}
+
+func countVoters(status replica.Status) (voters int) {
+	for _, member := range status.Members {
+		if member.Voter {
+			voters++
+		}
+	}
+	return voters
 }
 
 // returnPermit must be followed at once by the proposal that names the objects,
 // which then comes before any higher floor in the log.
 //
 // It reports whether the objects can still be taken as safe. They cannot if the members
-// have changed: a disk that had them may have been emptied, and have caught up without them.
+// have changed: a disk that had them may have been emptied, and have caught up without them. Or learners may have got their votes.
 func (r *keeperPool) returnPermit(p permit) (safe bool) {
 	r.stamps.inUse[p.stamp]--
 	if r.stamps.inUse[p.stamp] == 0 {
 		delete(r.stamps.inUse, p.stamp)
 	}
-	return slices.Equal(p.disks, DiskIDs(r.log.Status()))
+	status := r.log.Status()
+	return slices.Equal(p.disks, DiskIDs(status)) && p.voters == countVoters(status)
 }
 
 // Fence returns a floor that the ledger will soon reach. By then it names each object

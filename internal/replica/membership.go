@@ -179,12 +179,16 @@ func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 	case !seat.holds(has) && has == p.hello.Joining:
 		n.cfg.Logger.Info("admitting a learner", "coordinator", seat.Name, "disk", p.hello.Standing)
 		return new(r.edited(i, func(s *Seat) { s.Learner = has }))
-	case seat.Learner == has && n.caughtUp(has) && (has == n.state.ID || p.stamp.ID == has && !p.hello.Incomplete):
+	case seat.Learner == has && n.caughtUp(has) && (has == n.state.ID || p.stamp.ID == has && p.hasAllAsOf(r)):
 		n.cfg.Logger.Info("a learner has caught up, and will vote", "coordinator", seat.Name)
 		return new(r.enteringJoint().edited(i, func(s *Seat) { s.Voter, s.Learner = has, 0 }))
 	}
 	return nil
 }
+
+// hasAllAsOf reports that the peer has all data from before the roster was made. That was stored on a majority of fewer
+// voters, perhaps, and two of three are no majority once two more have their votes.
+func (p *peer) hasAllAsOf(r Roster) bool { return !p.hello.Incomplete && p.hello.Applied >= r.At.Index }
 
 func (n *Node) caughtUp(learner uint64) (caughtUp bool) {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

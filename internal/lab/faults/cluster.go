@@ -178,6 +178,9 @@ func (c *cluster) caller(conn net.Conn) string {
 		if p := s.running.Load(); p != nil && holdsSocket(p.Process, inode) {
 			return s.Name
 		}
+		if p := s.command.Load(); p != nil && holdsSocket(p, inode) {
+			return s.Name
+		}
 	}
 	return ""
 }

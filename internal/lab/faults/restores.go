@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -16,11 +17,18 @@ import (
 
 // onHost runs one of the program's commands with a server's settings, and returns what it printed.
 func (s *strike) onHost(host *server, args ...string) (string, error) {
-	output, err := exec.CommandContext(s.ctx, s.program, append(args, "--config", s.plan.Folder(host.Name))...).CombinedOutput()
-	if err != nil {
-		return string(output), fmt.Errorf("%s on %s: %w: %s", args[0], host.Name, err, output)
+	var output strings.Builder
+	command := exec.CommandContext(s.ctx, s.program, append(args, "--config", s.plan.Folder(host.Name))...)
+	command.Stdout, command.Stderr = &output, &output
+	if err := command.Start(); err != nil {
+		return "", err
 	}
-	return string(output), nil
+	host.command.Store(command.Process)
+	defer host.command.Store(nil)
+	if err := command.Wait(); err != nil {
+		return output.String(), fmt.Errorf("%s on %s: %w: %s", args[0], host.Name, err, &output)
+	}
+	return output.String(), nil
 }
 
 func (s *strike) backUp(path string) error {
@@ -41,8 +49,9 @@ func (s *strike) stageStale(victim *server, backup string) error {
 
 // recoverByMistake must be refused, since other coordinators have newer data.
 func (s *strike) recoverByMistake(victim *server) {
-	if output, err := s.onHost(victim, "recover"); err == nil {
-		s.record.Troublef("a stale restore on %s was confirmed, and nothing was given up: %s", victim.Name, output)
+	output, err := s.onHost(victim, "recover")
+	if s.ctx.Err() == nil && (err == nil || !strings.Contains(output, "newer data") && !strings.Contains(output, "at work")) {
+		s.record.Troublef("a stale restore on %s was not refused for the others' data: %s", victim.Name, output)
 	}
 }
 

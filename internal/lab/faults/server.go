@@ -23,6 +23,8 @@ type server struct {
 	launch.Node
 	record  *history.Recorder
 	running atomic.Pointer[process]
+	// command is an operator's, while one runs on its host.
+	command atomic.Pointer[os.Process]
 	mu      sync.Mutex // keeps a restart after a crash from undoing a kill
 }
 

@@ -101,7 +101,7 @@ func (s *sim) restored(m *member, backup []byte) *disk {
 func (s *sim) survey(m *member, lost []string) recovery.Survey {
 	return recovery.Take(recovery.Host{Name: m.name, Address: m.address()}, lost, func(host recovery.Host) (recovery.Holding, error) {
 		p := s.byAddress[host.Address].process
-		if p == nil || !p.awake() || p.member != m && !(s.open(m.name, p.name) && s.open(p.name, m.name)) {
+		if p == nil || !p.awake() || p.member != m && (!s.open(m.name, p.name) || !s.open(p.name, m.name)) {
 			return recovery.Holding{}, errBroken
 		}
 		return recovery.Holding{Holding: p.node.Holding()}, nil

@@ -52,6 +52,9 @@ func (w *watch) Load(r replica.Reader) error {
 	} else if !errors.Is(err, replica.ErrNotFound) {
 		return err
 	}
+	if w.p.app == nil { // the power failed while it started
+		return nil
+	}
 	return w.p.app.Load(r)
 }
 
