@@ -27,8 +27,9 @@ const (
 type backlog struct {
 	spans  lowestFirst
 	shards uint64
-	// open counts the reopened tasks that have not been dropped, and slots about how many they fill.
-	open, slots int
+	// open counts the reopened tasks that have not been dropped. credit is the work that it may reopen on a busy pool, in seconds.
+	open   int
+	credit float64
 }
 
 // lowestFirst is a heap, since sealing a job reopens blocks below those that wait already.
@@ -83,8 +84,8 @@ func (w *work) readLedger() {
 }
 
 // catchUp draws for some of the blocks that wait, or are in a backlog. The jobs that have any share one call's worth.
-func (d *Dispatcher) catchUp() {
-	d.countRecheckSlots()
+func (d *Dispatcher) catchUp(elapsed float64) {
+	d.fundReopening(elapsed)
 	var behind []*work
 	for _, w := range d.work {
 		if len(w.waiting)+len(w.backlog.spans) > 0 {

@@ -78,7 +78,7 @@ type Dispatcher struct {
 
 	checking     checking
 	recalling    recalling
-	recheckSlots float64 // that the rechecks of sealed jobs fill
+	rechecking   rechecking
 	recountAsked bool
 	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
 	searchFunds  float64  // seconds of work
@@ -128,7 +128,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 	}
 	d.refreshCensus()
 	d.assessAll()
-	d.catchUp()
+	d.catchUp(retryInterval)
 	d.offerWork()
 }
 
@@ -194,7 +194,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		d.recruit(w)
 		tasks += len(w.tasks)
 	}
-	d.catchUp()
+	d.catchUp(elapsed)
 	for _, w := range slices.Clone(d.work) {
 		// Half of the time for straggler checks is shared equally, so that a large job leaves a small one its part.
 		d.tend(w, elapsed, (float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work)))/2)

@@ -79,7 +79,7 @@ func (d *Dispatcher) assess(w *work) {
 	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
 	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
-	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
+	o.headStart = d.running == 1 && w.job.Running() && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
 }
 
 // throughput finds the share of its capacity that a job really gets. That is

@@ -1,70 +1,75 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // An agent runs what it was drawn for before any fresh work, so that few blocks are ever half done. A million reopened
-// blocks would therefore stop all other jobs, if all had tasks. So they wait in their backlogs, and only so many are
-// open at a time as fill a share of the slots. Their draws are as fair as any: only the time of each is put off.
+// blocks would therefore stop all other jobs, if all had tasks. So on a busy pool they leave their backlogs only as fast
+// as a share of the fleet can run them. Their draws are as fair as any: only the time of each is put off.
 
 const (
-	// While jobs run, the rechecks of all sealed jobs have recheckShare of the slots between them, and any that are idle.
+	// While jobs run, the rechecks of all sealed jobs have recheckShare of the fleet between them, and whatever is idle.
 	recheckShare = 1.0 / 8
-	// Otherwise they have idleRechecks for each slot. More would only stand in the next job's way.
+	// Otherwise they keep idleRechecks open for each slot. More would only stand in the next job's way.
 	idleRechecks = 2
-	// A reopened block is taken to fill at most widestBlock slots.
-	widestBlock = 4
 )
+
+// rechecking is what the rechecks of all sealed jobs have in common.
+type rechecking struct {
+	// jobsAreBusy says that a running job has a use for agents.
+	jobsAreBusy bool
+	// credit is in seconds of work. open counts their tasks, but for those that find nobody, and may wait for days.
+	credit float64
+	open   int
+}
+
+// fundReopening gives the backlogs their shares of some seconds. A recheck has that of a job which waits for it, besides its part of the pool's.
+func (d *Dispatcher) fundReopening(seconds float64) {
+	const mostOfOneJob = 0.5 // its analyst's other jobs may be the ones with fresh work
+	census, r := &d.everyone.census, &d.rechecking
+	fund := func(credit *float64, share float64) {
+		*credit = min(*credit+share*census.capacity*seconds, share*census.capacity*max(seconds, retryInterval))
+	}
+	fund(&r.credit, recheckShare+census.idleShare)
+	r.jobsAreBusy, r.open = false, 0
+	for _, w := range d.work {
+		share := min(w.analyst.fraction, mostOfOneJob)
+		if w.job.Sealed() {
+			r.open, share = r.open+max(w.backlog.open-len(w.waiting), 0), 0
+		} else if w.hasFreshWork() || len(w.tasks) > len(w.waiting) {
+			r.jobsAreBusy = true
+		}
+		if w.lender != nil && !w.lender.retired {
+			share = w.lender.analyst.fraction
+		}
+		fund(&w.backlog.credit, share)
+	}
+}
 
 // hasRoomToReopen reports whether another block of the job's backlog may have a task.
 func (d *Dispatcher) hasRoomToReopen(w *work) bool {
-	q := &w.backlog
-	if q.open >= max(minReopened, reopenedPerSlot*w.roster.census.slots) {
+	switch q := &w.backlog; {
+	case q.open >= max(minReopened, reopenedPerSlot*w.roster.census.slots), w.fillsSlots(q.open-len(w.waiting), reopenedPerSlot*w.roster.census.slots):
 		return false
+	case q.credit > 0:
+		return true
+	case !w.job.Sealed():
+		return !d.anyUncut || !slices.ContainsFunc(d.work, func(other *work) bool { return other != w && other.hasFreshWork() })
+	case d.rechecking.jobsAreBusy:
+		return d.rechecking.credit > 0
 	}
-	if !w.job.Sealed() {
-		return !d.othersHaveFreshWork(w) || q.slotsInUse(w) < d.slotsFor(w, min(w.analyst.fraction, 0.5))
-	}
-	share := float64(idleRechecks)
-	if d.running > 0 {
-		share = recheckShare + d.everyone.census.idleShare
-	}
-	lent := w.lender != nil && !w.lender.retired && q.slotsInUse(w) < d.slotsFor(w, w.lender.analyst.fraction)
-	return lent || d.recheckSlots < d.slotsFor(w, share)
+	return !w.fillsSlots(d.rechecking.open, idleRechecks*d.everyone.census.slots)
 }
 
-func (d *Dispatcher) othersHaveFreshWork(w *work) bool {
-	return d.anyUncut && slices.ContainsFunc(d.work, func(other *work) bool { return other != w && other.hasFreshWork() })
-}
-
-// slotsFor returns how many slots' worth of a job's blocks keep a share of the fleet at work. Short ones spend most of their time on the way.
-func (d *Dispatcher) slotsFor(w *work, share float64) float64 {
-	const onTheWay = 2 * latency
-	slots := max(share*float64(d.everyone.census.slots), 1)
+// fillsSlots reports whether so many of the job's tasks keep some slots at work. Short ones spend most of their time on the way.
+func (w *work) fillsSlots(tasks, slots int) bool {
+	needed := float64(max(slots, 1))
 	if w.outlook.shardTime > 0 {
-		slots *= 1 + onTheWay/w.outlook.shardTime
+		needed = min(needed*(1+latency/w.outlook.shardTime), max(needed, minReopened))
 	}
-	return slots
-}
-
-// slotsInUse leaves out the tasks for which nobody can be drawn, since they may wait for days.
-func (q *backlog) slotsInUse(w *work) float64 {
-	return float64(q.slots) * float64(max(q.open-len(w.waiting), 0)) / float64(max(q.open, 1))
-}
-
-func slotsOf(span reduce.Block) int { return int(min(span.Size(), widestBlock)) }
-
-// countRecheckSlots is for each tick. Until the next, [Dispatcher.countAsReopened] adds to it.
-func (d *Dispatcher) countRecheckSlots() {
-	d.recheckSlots = 0
-	for _, w := range d.work {
-		if w.job.Sealed() {
-			d.recheckSlots += w.backlog.slotsInUse(w)
-		}
-	}
+	return float64(tasks) >= needed
 }
 
 // countAsReopened follows a task's first draw.
@@ -72,16 +77,26 @@ func (d *Dispatcher) countAsReopened(t *task) {
 	if t.Waived() || t.place < 0 {
 		return
 	}
-	q := &t.work.backlog
-	t.fromBacklog, q.open, q.slots = true, q.open+1, q.slots+slotsOf(t.span)
-	if t.work.job.Sealed() && !t.waiting {
-		d.recheckSlots += float64(slotsOf(t.span))
+	q, sealed := &t.work.backlog, t.work.job.Sealed()
+	t.fromBacklog, q.open = true, q.open+1
+	if t.waiting {
+		return
+	}
+	switch work := cmp.Or(t.seconds(), d.lastCost) * float64(t.missing); {
+	case q.credit > 0:
+		q.credit -= work
+	case sealed && d.rechecking.jobsAreBusy:
+		d.rechecking.credit -= work
+	}
+	if sealed {
+		d.rechecking.open++
 	}
 }
 
 // leaveBacklog lets another block of the backlog have a task.
 func (t *task) leaveBacklog() {
-	if q := &t.work.backlog; t.fromBacklog {
-		t.fromBacklog, q.open, q.slots = false, q.open-1, q.slots-slotsOf(t.span)
+	if t.fromBacklog {
+		t.fromBacklog = false
+		t.work.backlog.open--
 	}
 }
