@@ -25,6 +25,8 @@ const (
 	checkPatience, leastCheckPatience, heavyCheckPatience = 8, 30, 600
 	// A block is left for a later round once mostCheckers have been drawn in vain.
 	mostCheckers = 8
+	// A check ends after mostDissents. If the block's count stands against so many, as by a vouched vote, more would only be caught too.
+	mostDissents = 3
 )
 
 type check struct {
@@ -149,7 +151,11 @@ func (d *Dispatcher) hearCheck(a *agent, answer Answer, proof trust.Proof) (take
 		v.Failure = v.Failure.CloneVT()
 		r.trust.StampDissent(v, proof, c.Checker)
 		r.report.Dissents, c.dissenters = append(r.report.Dissents, c.Dissent(v)), append(c.dissenters, uint32(a.ID()))
-		d.passOn(c)
+		if c.leaveAgent(); len(c.dissenters) < mostDissents {
+			d.drawChecker(c)
+		} else {
+			r.finish(c)
+		}
 	}
 	d.sendChecks(a)
 	return true

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
@@ -74,8 +72,11 @@ func (l *Ledger) checkJob(j *Job) error {
 }
 
 func (j *Job) checkPairs() error {
-	pairs, onTwo := j.checksOf(schema.CheckKind_CHECK_KIND_THIRD_VOTE), uint64(0)
-	if j.readBack != nil || j.record.Archived || j.Sealed() && pairs.GetShards() == 0 {
+	pairs, counted, onTwo := j.checksOf(thirdVote), j.onTwo, uint64(0)
+	if j.Sealed() {
+		counted = pairs.GetShards()
+	}
+	if j.readBack != nil || j.record.Archived || j.Sealed() && counted == 0 {
 		return nil
 	}
 	for _, p := range j.pages {
@@ -83,8 +84,8 @@ func (j *Job) checkPairs() error {
 			onTwo += bit(b.OnTwo && !hasBit(pairs.GetPages(), p.number)) * spanOf(b).Size()
 		}
 	}
-	if onTwo != pairs.GetShards() {
-		return fmt.Errorf("job %d counts %d shards on two votes, but has %d", j.ID(), pairs.GetShards(), onTwo)
+	if onTwo != counted {
+		return fmt.Errorf("job %d counts %d shards on two votes, but has %d", j.ID(), counted, onTwo)
 	}
 	return nil
 }

@@ -48,47 +48,6 @@ func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
 	return known && shards > 0 && j.hasVotes() && j.Dispute() == nil
 }
 
-// TwoVoteShards returns how many shards of a sealed job still rest on two votes, with those of the jobs that it extends.
-func (book *jobBook) TwoVoteShards(j *Job) (shards uint64, known bool) {
-	for known = true; j != nil && known; j = book.Job(j.record.Order.Extends) {
-		var own uint64
-		own, known = j.Unchecked(schema.CheckKind_CHECK_KIND_THIRD_VOTE)
-		shards += own
-	}
-	return shards, known
-}
-
-// notePair follows each count of a block up to the seal. Any recheck after that includes a vote that was drawn later, as a check is.
-func (c *clerk) notePair(j *Job, b *block, t tally) {
-	checks, onTwo := j.checksOf(schema.CheckKind_CHECK_KIND_THIRD_VOTE), t.Reached() && t.Backers < quorum.Full && hasValue(b)
-	if checks != nil && onTwo != b.OnTwo {
-		b.OnTwo = onTwo
-		checks.Shards += (2*bit(onTwo) - 1) * spanOf(b).Size()
-		c.saveJob(j)
-	}
-}
-
-func (j *Job) findingPairs() bool {
-	return slices.ContainsFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Pairs })
-}
-
-func (book *voteBook) findPairs(p *page) {
-	for _, b := range p.blocks() {
-		if wasOnTwo := b.OnTwo; !b.Inherited {
-			if book.notePair(p.job, b, book.tally(p.job, b)); b.OnTwo != wasOnTwo {
-				book.saveBlock(p, b)
-			}
-		}
-	}
-}
-
-// offerChecks tells the leader of a job that has come to need checks in some other way than by its seal.
-func (c *clerk) offerChecks(j *Job) {
-	if j.NeedsChecks(schema.CheckKind_CHECK_KIND_THIRD_VOTE) {
-		c.outcome.ToCheck = append(c.outcome.ToCheck, j)
-	}
-}
-
 // An OwedBlock has all that the leader needs to check a sealed block, and to log a dissent even if the job is archived meanwhile.
 type OwedBlock struct {
 	Span        reduce.Block

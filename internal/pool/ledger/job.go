@@ -32,6 +32,7 @@ type Job struct {
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
 	waived  uint64 // shards in blocks whose recheck no other job waits for
+	onTwo   uint64 // shards in blocks that rest on two votes, until the job is sealed
 	folded  int    // pages
 	// recheckBlocks is what a sealed job takes of [Rules.RecheckBlocks].
 	recheckBlocks int

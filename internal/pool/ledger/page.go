@@ -182,6 +182,7 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 			p.takeFromArchive(b)
 		}
 		p.count(b, +1)
+		p.job.onTwo += bit(b.OnTwo) * spanOf(b).Size()
 		for _, v := range b.Votes {
 			l.noteVote(p, v)
 		}

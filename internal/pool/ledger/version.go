@@ -30,5 +30,6 @@ func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 4 && version >= 5 {
 		l.pool.Rules = 5
 		l.migrateSweeps()
+		l.migratePairs()
 	}
 }

@@ -1,0 +1,252 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// pairRig returns a loaded ledger with trusted workers, in which two votes may settle a block.
+func pairRig(t *testing.T, rules ledger.Rules, workers int) *rig {
+	rules.GambleLimit = 9
+	r := newRig(t, rules)
+	for i := range workers {
+		r.enrol(fmt.Sprint(i), "", true)
+	}
+	r.reload()
+	return r
+}
+
+// sealOnPairs seals a job whose blocks have two or three voters each. If lieAt is one of its shards, it returns the pair that has got that wrong.
+func (r *rig) sealOnPairs(random *rand.Rand, shards, lieAt uint64, voters []*ledger.Worker) (_ *ledger.Job, onTwo uint64, liars []*ledger.Worker) {
+	if err := r.submit(shards); err != nil {
+		r.t.Fatal(err)
+	}
+	j, voters := r.ledger.Job(r.job), slices.Clone(voters)
+	for start := uint64(0); start < shards; {
+		span, said, votes := reduce.Largest(start, shards, j.PageOf(start).Span().Level*2/3), answerOf("right"), min(2+random.IntN(4)/3, len(voters))
+		random.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+		if start = span.End(); span.Start <= lieAt && lieAt < start {
+			said, votes, liars = answerOf("wrong"), 2, slices.Clone(voters[:2])
+		}
+		if votes == 2 {
+			onTwo += span.Size()
+		}
+		for _, w := range voters[:votes] {
+			r.count(&schema.Vote{
+				Worker: uint32(w.ID()), Job: r.job, Start: span.Start, Level: uint32(span.Level), Hash: said.Hash[:], Value: &schema.Tail{}, Drawn: r.ledger.Pool().Applied,
+			})
+		}
+	}
+	if err := r.finish(); err != nil {
+		r.t.Fatal(err)
+	}
+	return j, onTwo, liars
+}
+
+func (r *rig) twoVoteShards(job uint64) uint64 {
+	shards, known := r.ledger.TwoVoteShards(r.ledger.Job(job))
+	if !known {
+		r.t.Fatalf("job %d does not know what rests on two votes", job)
+	}
+	return shards
+}
+
+func (r *rig) leasesHeld() (count int) {
+	for _, leases := range r.holds {
+		count += len(leases)
+	}
+	return count
+}
+
+// FuzzChecks seals jobs on pairs, some with a wrong block, in a pool that has room for few votes. Leaders change while the jobs are checked,
+// evicted and archived. In the end just the wrong jobs are disputed, just their pairs are caught, and a follower agrees throughout.
+func FuzzChecks(f *testing.F) {
+	for seed := range uint64(30) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		const jobs, workers = 4, 24
+		random, rules := rand.New(rand.NewPCG(seed, 0)), ledger.DefaultRules()
+		rules.RecheckBlocks, rules.RecountBudget = 1+random.IntN(400), 1+random.IntN(40)
+		r, follower := pairRig(t, rules, workers), pairRig(t, rules, workers)
+		r.onApply = func(command *schema.Command) {
+			switch random.IntN(30) {
+			case 0:
+				follower.reload()
+			case 1:
+				follower.evict()
+			case 2:
+				r.evict()
+			}
+			follower.apply(command.CloneVT())
+		}
+		liars, left := map[uint64][]*ledger.Worker{}, map[uint64]uint64{}
+		for i := range jobs {
+			r.dispatcher = nil
+			shards := []uint64{1, 7, 45, 70_003}[random.IntN(4)]
+			// Each job has its own voters, so that only a check can find its lie.
+			j, onTwo, pair := r.sealOnPairs(random, shards, random.Uint64N(2*shards), r.ledger.Workers()[3*i:][:3])
+			if liars[j.ID()], left[j.ID()] = pair, onTwo; r.twoVoteShards(j.ID()) != onTwo {
+				t.Fatalf("%d shards rest on two votes, and the job counts %d", onTwo, r.twoVoteShards(j.ID()))
+			}
+			for range random.IntN(3) {
+				r.leadWithAll()
+				r.workBeside(follower, random.IntN(40))
+			}
+		}
+		r.leadWithAll()
+		for range 300 {
+			r.workBeside(follower, 1)
+			for id, pair := range liars {
+				now := r.twoVoteShards(id)
+				if now > left[id] || pair == nil && r.ledger.Job(id).Unsettled() > 0 {
+					t.Fatalf("job %d went from %d to %d shards on two votes, and has %d in doubt", id, left[id], now, r.ledger.Job(id).Unsettled())
+				}
+				left[id] = now
+			}
+		}
+		r.wantJustTheLiesFound(liars)
+	})
+}
+
+// wantJustTheLiesFound takes the pair of each job's wrong block, or nil for a job that has none.
+func (r *rig) wantJustTheLiesFound(liars map[uint64][]*ledger.Worker) {
+	var all []*ledger.Worker
+	for id, pair := range liars {
+		all = append(all, pair...)
+		if j := r.ledger.Job(id); (j.Dispute() != nil) != (pair != nil) || pair == nil && r.twoVoteShards(id) > 0 {
+			r.t.Errorf("job %d has %d liars, the dispute %v, and %d shards on two votes", id, len(pair), j.Dispute(), r.twoVoteShards(id))
+		}
+	}
+	for _, w := range r.ledger.Workers() {
+		if lied := slices.Contains(all, w); isFound(w) != lied {
+			r.t.Errorf("worker %d has lied: %v, and is caught: %v", w.ID(), lied, isFound(w))
+		}
+	}
+}
+
+func TestEachPairGetsOneRunByAThirdOwner(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 2)
+	j, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
+	r.enrol("second machine", "0", true)
+	r.leadWithAll()
+	if r.wait(time.Minute); len(r.issued) > 0 || r.twoVoteShards(j.ID()) != onTwo {
+		t.Fatalf("with no third owner it sent %v, and has %d of %d shards left", r.sent, r.twoVoteShards(j.ID()), onTwo)
+	}
+	third, runs := r.enrol("third", "", false), j.Runs()
+	r.connection("attach", third.ID())
+	for range 2000 {
+		r.answerRightlyForATick()
+	}
+	if len(r.issued) != 1 || r.twoVoteShards(j.ID()) != 0 || j.Runs() != runs+onTwo {
+		t.Errorf("%d workers checked %d shards in %d runs, and %d are left", len(r.issued), onTwo, j.Runs()-runs, r.twoVoteShards(j.ID()))
+	}
+}
+
+func TestChecksGiveWayAtOnceAndGoOnWithTheSameMachines(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 8)
+	sealed, _, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 1000, 1000, r.ledger.Workers())
+	r.leadWithAll()
+	r.wait(2 * time.Second)
+	checkers := map[reduce.Block]ledger.WorkerID{}
+	for id, leases := range r.holds {
+		for _, lease := range leases {
+			checkers[lease.Span] = id
+		}
+	}
+	if len(checkers) < 8 {
+		t.Fatalf("only %d checks are running", len(checkers))
+	}
+
+	if err := r.submit(10_000); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		for id, leases := range r.holds {
+			if len(leases) == 0 || leases[0].Job == sealed.ID() {
+				t.Fatalf("worker %d holds %v", id, leases)
+			}
+		}
+		r.wait(5 * time.Minute)
+	}
+
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
+	r.wait(2 * time.Second)
+	for span, id := range checkers {
+		if !slices.ContainsFunc(r.holds[id], func(lease dispatch.Lease) bool { return lease.Span == span }) {
+			t.Errorf("worker %d has lost its check of %v", id, span)
+		}
+	}
+}
+
+func TestACheckGoesToAnotherMachineIfItsOwnIsSilent(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 6)
+	j, _, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 60, 60, r.ledger.Workers()[:2])
+	r.leadWithAll()
+	r.wait(2 * time.Second)
+	r.connection("detach", 3)
+	for end := r.now + 20*time.Minute; r.now < end && r.twoVoteShards(j.ID()) > 0; {
+		r.holds[3], r.holds[4] = nil, nil
+		r.answerRightlyForATick()
+	}
+	if left := r.twoVoteShards(j.ID()); left > 0 {
+		t.Errorf("%d shards are left", left)
+	}
+}
+
+func TestTheOperatorCanTurnChecksOff(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 4)
+	j, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
+	r.leadWithAll()
+	if r.wait(2 * time.Second); r.leasesHeld() == 0 {
+		t.Fatal("no check is running")
+	}
+	r.must(&schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: true}})
+	for range 2 {
+		if r.wait(time.Minute); r.leasesHeld() > 0 || r.twoVoteShards(j.ID()) != onTwo {
+			t.Fatalf("%d checks are running", r.leasesHeld())
+		}
+		r.leadWithAll()
+	}
+	r.must(&schema.Command{Op: &schema.Command_ChecksOff{}})
+	for range 200 {
+		r.answerRightlyForATick()
+	}
+	if left := r.twoVoteShards(j.ID()); left > 0 {
+		t.Errorf("%d shards are left", left)
+	}
+}
+
+func TestAnUpgradedPoolChecksTheJobsThatItHadSealed(t *testing.T) {
+	rules := ledger.DefaultRules()
+	rules.RecountBudget = 5
+	r := pairRig(t, rules, 16)
+	r.ledger.Pool().Rules = schema.OldestVersion
+	random := rand.New(rand.NewPCG(1, 1))
+	sound, onTwo, _ := r.sealOnPairs(random, 45, 45, r.ledger.Workers()[:3])
+	wrong, _, _ := r.sealOnPairs(random, 45, 7, r.ledger.Workers()[3:6])
+	r.evict()
+	r.leadWithAll()
+	r.wait(time.Minute)
+	if _, known := r.ledger.TwoVoteShards(sound); known || len(r.issued) > 0 {
+		t.Fatalf("under the old rules it sent %v", r.sent)
+	}
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	if r.wait(5 * time.Second); r.twoVoteShards(sound.ID()) != onTwo {
+		t.Errorf("it counts %d shards on two votes, and has %d", r.twoVoteShards(sound.ID()), onTwo)
+	}
+	for range 200 {
+		r.answerRightlyForATick()
+	}
+	if r.checkBooks(); r.twoVoteShards(sound.ID()) > 0 || sound.Dispute() != nil || wrong.Dispute() == nil {
+		t.Errorf("%d shards are left, and the disputes are %v and %v", r.twoVoteShards(sound.ID()), sound.Dispute(), wrong.Dispute())
+	}
+}
