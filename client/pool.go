@@ -18,6 +18,8 @@ type Pool struct {
 	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
 	// OldestAgent is the oldest version that may take work, if the operator has set one.
 	OldestAgent string `json:"oldest_agent,omitempty"`
+	// IdleChecks says that idle machines check sealed jobs, as they do unless the operator has turned that off.
+	IdleChecks bool `json:"idle_checks"`
 	// Rules is the version of the rules in force. The pool raises it once every coordinator has been upgraded.
 	Rules uint32 `json:"rules"`
 	// Key is the public key that signs exports and receipts, in hex.
@@ -66,6 +68,7 @@ type NewCoordinator struct {
 type PoolChange struct {
 	HeartbeatSeconds float64 `json:"heartbeat_seconds,omitempty"`
 	OldestAgent      *string `json:"oldest_agent,omitempty"`
+	IdleChecks       *bool   `json:"idle_checks,omitempty"`
 }
 
 // Severity says how soon a finding needs an operator.
@@ -110,6 +113,11 @@ func (c *Client) Pool(ctx context.Context) (Pool, error) {
 // SetHeartbeat sets how often agents send a heartbeat, and so how soon a silent one's work is reissued.
 func (c *Client) SetHeartbeat(ctx context.Context, every time.Duration) (Pool, error) {
 	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{HeartbeatSeconds: every.Seconds()}})
+}
+
+// SetIdleChecks says whether idle machines check sealed jobs. Rechecks after a catch go on either way.
+func (c *Client) SetIdleChecks(ctx context.Context, on bool) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{IdleChecks: &on}})
 }
 
 // SetOldestAgent turns away agents older than a version such as "v0.3.0", at once. An empty one admits all.

@@ -43,6 +43,9 @@ type SealCheck struct {
 	// Nonce is the asker's, so that nobody on the way can pass off an earlier answer.
 	Nonce     string `json:"nonce"`
 	Signature []byte `json:"signature"`
+	// TwoVoteShards still rest on two votes, if the seal stands. That has a signature of its own, so that earlier releases can check the first.
+	TwoVoteShards    *uint64 `json:"two_vote_shards,omitempty"`
+	TwoVoteSignature []byte  `json:"two_vote_signature,omitempty"`
 	// PoolKeys are all that have signed for the pool, oldest first. The signature does not cover them.
 	PoolKeys []string `json:"pool_keys"`
 }
@@ -55,6 +58,15 @@ func (c SealCheck) Statement() []byte {
 	}
 	return fmt.Appendf(nil, "tidepool/1/seal-check\n%s\n%v\n%s\n%d %d\n%d\n%d\n%s\n",
 		c.Job, c.ResultHash, c.State, dispute.FirstShard, dispute.Shards, c.Rechecking, c.CheckedAt.Unix(), c.Nonce)
+}
+
+// TwoVoteStatement returns the text that the pool signs if it gives TwoVoteShards.
+func (c SealCheck) TwoVoteStatement() []byte {
+	return fmt.Appendf(c.Statement(), "%d\n", *c.TwoVoteShards)
+}
+
+func (c SealCheck) isSignedBy(key ed25519.PublicKey) bool {
+	return ed25519.Verify(key, c.Statement(), c.Signature) && (c.TwoVoteShards == nil || ed25519.Verify(key, c.TwoVoteStatement(), c.TwoVoteSignature))
 }
 
 // CheckSeal asks a pool whether the seal of an export still stands. It needs no account:
@@ -80,7 +92,7 @@ func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck,
 	}
 	check.Job, check.ResultHash, check.Nonce = seal.Job, seal.Result, nonce // the signature must cover what was asked
 	knownToPool := config.CoordinatorPin != "" && slices.Contains(check.PoolKeys, seal.PoolKey.String())
-	if !knownToPool && !ed25519.Verify(ed25519.PublicKey(seal.PoolKey), check.Statement(), check.Signature) {
+	if !knownToPool && !check.isSignedBy(ed25519.PublicKey(seal.PoolKey)) {
 		return SealCheck{}, errors.New("the answer is not signed by the key that sealed this export: is this another pool, or has it replaced its keys?")
 	}
 	return check, nil

@@ -64,5 +64,12 @@ func writeSealCheck(w io.Writer, check client.SealCheck) {
 	if check.Rechecking > 0 {
 		writeField(w, "rechecking", count(check.Rechecking)+" shards are being run again, since a voter was caught or banned: ask again later")
 	}
+	writeTwoVotes(w, check.TwoVoteShards)
 	writeField(w, "checked at", check.CheckedAt.Format(time.RFC3339))
+}
+
+func writeTwoVotes(w io.Writer, shards *uint64) {
+	if shards != nil && *shards > 0 {
+		writeField(w, "two votes", count(*shards)+" shards rest on two votes, until idle machines have given them a third")
+	}
 }

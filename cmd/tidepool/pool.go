@@ -52,6 +52,13 @@ func newPoolCommand() *cobra.Command {
 				return show(cmd, writePool)(pool.SetOldestAgent(cmd.Context(), version))
 			}),
 		poolCommand("found", "Start a new pool whose permit from `tidepool init` is missing", "tidepool pool found", ask((*client.Client).Found, writePool)),
+		poolCommand("idle-checks on|off", "Say whether idle machines check sealed jobs; off spares their power", "tidepool pool idle-checks off",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				if args[0] != "on" && args[0] != "off" {
+					return fmt.Errorf("say on or off, not %.40q", args[0])
+				}
+				return show(cmd, writePool)(pool.SetIdleChecks(cmd.Context(), args[0] == "on"))
+			}),
 		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch", ask((*client.Client).NewEpoch, writePool)),
 	)
 }
@@ -77,6 +84,9 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
 	if pool.OldestAgent != "" {
 		writeField(w, "agents", pool.OldestAgent+" or later")
+	}
+	if !pool.IdleChecks {
+		writeField(w, "idle checks", "off, so a wrong seal may never be found")
 	}
 	writeField(w, "keepers", strings.Join(pool.Keepers, ", "))
 	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))

@@ -42,7 +42,7 @@ func (s *server) readPool() (client.Pool, error) {
 	return read(s, func(l *ledger.Ledger) (client.Pool, error) {
 		record := l.Pool()
 		view.Epoch, view.Halted, view.Rules = record.Epoch, record.Halted, record.Rules
-		view.OldestAgent = record.OldestAgent
+		view.OldestAgent, view.IdleChecks = record.OldestAgent, !record.ChecksOff
 		view.RevokedGateways = slices.Clone(record.RevokedGateways)
 		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
 		for _, j := range l.Jobs() {
@@ -63,6 +63,12 @@ func (s *server) commandPool(c *call, command *schema.Command) (any, error) {
 }
 
 func (s *server) changePool(c *call, change client.PoolChange) (any, error) {
+	if on := change.IdleChecks; on != nil {
+		if change.OldestAgent != nil || change.HeartbeatSeconds != 0 {
+			return nil, invalid("change the idle checks in a request of their own")
+		}
+		return s.commandPool(c, &schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: !*on}})
+	}
 	if change.OldestAgent != nil {
 		return s.setOldestAgent(c, change)
 	}

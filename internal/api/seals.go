@@ -54,7 +54,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
 		}
 		j := l.Job(id)
-		check.State, done = client.SealUnknown, true
+		check.State, check.TwoVoteShards, done = client.SealUnknown, nil, true
 		if j != nil && !j.Deleted() && len(j.Result().GetSeal()) > 0 {
 			recalled = recall(j, client.Job{ContractHash: contract.HashOf(j.Order().Contract), ResultHash: contract.Hash(j.Result().Hash)})
 		}
@@ -68,7 +68,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		case j.Deleted():
 			check.State = client.SealDeleted
 		default:
-			check.State = client.SealStands
+			check.State, check.TwoVoteShards = client.SealStands, twoVoteShards(l, j)
 			check.Rechecking, done = l.Rechecking(j, &search)
 		}
 		return nil
@@ -81,6 +81,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		check.PoolKeys = append(check.PoolKeys, period.Key)
 	}
 	check.Signature = ed25519.Sign(s.SigningKey, check.Statement())
+	if check.TwoVoteShards != nil {
+		check.TwoVoteSignature = ed25519.Sign(s.SigningKey, check.TwoVoteStatement())
+	}
 	return check, cmp.Or(err, s.checkMemory(recalled))
 }
 
@@ -94,4 +97,11 @@ func viewDispute(l *ledger.Ledger, j *ledger.Job, reader string) *client.Dispute
 		dispute.Source = l.SourceName(reader, verdict.Job)
 	}
 	return dispute
+}
+
+func twoVoteShards(l *ledger.Ledger, j *ledger.Job) *uint64 {
+	if shards, known := l.TwoVoteShards(j); known {
+		return &shards
+	}
+	return nil
 }
