@@ -1,5 +1,7 @@
 # Tests that take less time
 
+The last section has overtaken the others: the long tests now have a tier of their own.
+
 ## The problem
 
 `go test ./...` took about 25 minutes on 2 cores, and the aim was 10, with no test weakened.
@@ -84,3 +86,26 @@ Tests of real pools still need a machine on which a server answers within a clie
 
 One browser test failed in the timed run, because its two frozen coordinators died. The shell that had started the run ended at that second.
 A trial with `sleep` showed that a stopped process then gets a hang-up, and a running one does not. So keep that shell open.
+
+## A tier for the long tests
+
+With release 0.5.0 the command had not ended after 35 minutes on two busy cores, and the aim became eight. No more sharing of work could give that, so the tests were parted.
+
+I timed each of the 1,500 tests in a process of its own, with its children, and stopped it after 15 s. A package's total would have hidden that the cost is in few tests, and a test's own time on the clock means little beside parallel ones.
+
+| A test is long if it takes over | Long tests | CPU-seconds of the rest |
+|---|---|---|
+| 3 CPU-seconds, or 8 s on the clock | 190 | 462 |
+| 2, or 5 | 279 | 287 |
+| **1.5, or 4** | **331** | **210** |
+| 1, or 3 | 410 | 135 |
+
+Two cores give 960 CPU-seconds in eight minutes, and in a fresh clone compiling and linking take more than half of that. The third row leaves some room, and still keeps about 80 tests of the API, most of them on a real pool.
+
+| How to mark them | Verdict |
+|---|---|
+| `-short` | The plain command would stay the slow one. It also already means "skip under the race detector". |
+| A build tag on whole files | Most files have both kinds, so 331 tests would have had to move away from their neighbours. Without the tag they would not even be compiled. |
+| **`tier.Long(t)` as a test's first line, switched by the tag `long`** | Chosen. No test is otherwise changed. |
+
+The trap is a test that runs other tests: the planted faults, the runs on arm64 and under Wine, and the known issues. Without the tag, each would have passed on tests that were skipped, so all of them now set it.

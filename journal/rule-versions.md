@@ -53,3 +53,19 @@ number into the old ticket's spare bits would have had that leader read it as a 
 ## The losers' code
 
 Commit 3b59861 has rules without versions. The table's other three options were never committed.
+
+## Version 5
+
+A live upgrade now starts from 0.5.0, so no leader works by rules older than version 4. That deleted the leader's second way to seal, which added pages up again because the ledger had no keepers' hashes. It also deleted the clients' doubt whether a pool keeps requests' ids, and the shorter ticket. The ledger keeps its branches, since a stored log may end with old entries.
+
+An older pool has to be refused in some way:
+
+| Option | Verdict |
+|---|---|
+| A new leader raises the rules at once, as it did for version 1 | An operator who upgrades one node of three would lose the other two as soon as that one leads, with no way back. |
+| The new coordinator follows, but never leads | It would look healthy, and the pool would stop without warning at the second node. |
+| **The new coordinator stops, with the remedy, when it hears an old one** | Chosen. The old majority goes on, and the old program still opens the folder. |
+
+It stops only while the rules in force are old. Otherwise one forgotten host could stop a pool that has long been upgraded. A coordinator that is down holds nothing back, since only a leader can remove a dead one.
+
+One branch for old agents stays: those of 0.3.0 send no value of over 16 KiB with their answers. They speak the same protocol as later ones, and a build from source has no version to refuse.
