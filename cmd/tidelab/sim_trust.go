@@ -90,6 +90,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")
 	flags.Float64Var(&trial.Vouched, "vouched", 0, "the share of the agents that the operator vouches for")
 	flags.BoolVar(&trial.EveryBlock, "every-block", false, "ask for a vouched vote on every block")
+	flags.BoolVar(&trial.SealLater, "seal-later", false, "seal each job that ends as screened")
 	flags.Float64Var(&trial.Tuning.SearchShare, "hunt-share", trial.Tuning.SearchShare, "the share of the fleet's time that fault searches may take")
 	addVoteTime(cmd, &trial.VoteTime)
 	flags.Int64Var(&seed, "seed", 1, "the first seed")

@@ -51,19 +51,21 @@ type Policy string
 // Tidepool's own policies.
 const (
 	Screening Policy = "screening"
+	Paired    Policy = "paired"
 	Standard  Policy = "standard"
 	Strict    Policy = "strict"
 )
 
 var assurances = map[Policy]schema.Assurance{
 	Screening: schema.Assurance_ASSURANCE_SCREENING,
+	Paired:    schema.Assurance_ASSURANCE_PAIRED,
 	Standard:  schema.Assurance_ASSURANCE_STANDARD,
 	Strict:    schema.Assurance_ASSURANCE_STRICT,
 }
 
 // Policies lists them all.
 func Policies() []Policy {
-	return []Policy{Screening, Standard, Strict, Policy(Fixed2), Policy(Fixed3), Policy(Adaptive)}
+	return []Policy{Screening, Paired, Standard, Strict, Policy(Fixed2), Policy(Fixed3), Policy(Adaptive)}
 }
 
 // apply has a pool follow the policy, and returns the assurance for its jobs.
@@ -122,8 +124,10 @@ type Trial struct {
 	// Vouched is the share of the agents that are vouched for. With EveryBlock, the job asks for their votes on all blocks.
 	Vouched    float64
 	EveryBlock bool
-	Tactics    Tactics
-	Rules      ledger.Rules
+	// SealLater has a job that ends as screened sealed at once, and counts what comes of that.
+	SealLater bool
+	Tactics   Tactics
+	Rules     ledger.Rules
 	// VoteTime is [Delays.Vote].
 	VoteTime time.Duration
 	Tuning   dispatch.Tuning
@@ -221,6 +225,9 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	}
 	s.Run(c.submitAt)
 	j := s.Submit(c.order)
+	if t.SealLater && c.config.Rival == "" && s.Finish(j) && s.Ledger().Job(j.ID).Screening() {
+		s.Seal(j)
+	}
 	switch ended := s.Finish(j); {
 	case ctx.Err() != nil:
 		return risk, ctx.Err()

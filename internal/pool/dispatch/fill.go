@@ -136,7 +136,7 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 		return d.fitsBlindly(a, w)
 	}
 	share := firstVoteShare
-	if w.job.Screening() {
+	if w.job.TakesOneVote() {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.

@@ -124,7 +124,7 @@ func (t *task) allowed(work float64) float64 {
 	if t.isEarly() {
 		deadline = min(deadline, t.work.early.deadline)
 	}
-	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
+	if t.firstIndex == 0 && !t.side && !t.work.job.TakesOneVote() {
 		deadline /= 2 // its confirmation comes after it
 	}
 	return max(deadline, t.atBest(work)) + latency

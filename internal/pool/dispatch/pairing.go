@@ -9,7 +9,7 @@ package dispatch
 // This needs a pool of so few owners that a draw may prefer one of them. See [trust.Job.HasFewOwners]. The owner
 // must also have most of the machines, so that nobody becomes the checker by claiming many slots.
 func (d *Dispatcher) hasChecker(w *work) bool {
-	return w.roster.census.mostMachines && !w.job.Screening() && w.trust.HasFewOwners()
+	return w.roster.census.mostMachines && !w.job.TakesOneVote() && w.trust.HasFewOwners()
 }
 
 // awaitsChecker reports whether that owner's vote is all that the task lacks.

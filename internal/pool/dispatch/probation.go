@@ -32,7 +32,7 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		serves := func(span reduce.Block) bool { return d.ledger.CanProve(w.job.Block(span), a.Worker) }
 		last, newest := a.lastProbation, ledger.BlockRef{Job: w.job, Span: w.known}
 		switch b := w.job.Block(w.known); {
-		case last != newest && b.Accepted() && b.AnswerOf(a.Worker) == nil:
+		case last != newest && b.Proven() && b.AnswerOf(a.Worker) == nil:
 			a.lastProbation = newest
 		case !stuck:
 			continue

@@ -147,16 +147,16 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		if t != nil {
 			d.dropTask(t)
 		}
-		if b.Accepted() && b.HasValue() {
+		if b.Proven() && b.HasValue() {
 			w.known = ref.Span
 			d.sample(t)
 		}
-	case t == nil && b.Accepted() && !d.hasRoomToReopen(w) && !d.isContested(b):
+	case t == nil && b.Screened() && !d.hasRoomToReopen(w) && !d.isContested(b):
 		w.backlog.add(ref.Span)
 	default:
 		if t == nil {
 			t = d.addTask(w, ref.Span)
-			if b.Accepted() {
+			if b.Screened() {
 				defer d.countAsReopened(t)
 			}
 		}

@@ -153,9 +153,9 @@ func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
 	case w.job.Strict() || d.ledger.QuorumRaised(w.job) && !w.job.Screening() || w.roster.census.trustedShare < 0.5:
 		return quorum.Full
-	case w.job.Screening():
+	case w.job.TakesOneVote():
 		return 1
-	case w.trust.PairShare() < trust.LeastPairShare:
+	case w.job.Paired() && d.ledger.Noisy(), !w.job.Paired() && w.trust.PairShare() < trust.LeastPairShare:
 		return quorum.Full
 	}
 	return quorum.Trusted

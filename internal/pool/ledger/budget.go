@@ -69,7 +69,7 @@ func (counter *voteCounter) budgetFor(j *Job, first vote) int {
 // budgetAfter counts only the gambles that were made up to a log index.
 func (counter *voteCounter) budgetAfter(j *Job, first vote, index uint64) int {
 	// Machines of two classes may have been assigned one engine.
-	if !counter.mayStandAlone(first) || j.Strict() || j.DistrustsAnEngine() {
+	if !counter.mayStandAlone(first) || j.Strict() || j.castWhilePaired(first) || j.DistrustsAnEngine() {
 		return 0
 	}
 	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
@@ -112,7 +112,7 @@ func (counter *voteCounter) QuorumRaised(j *Job) bool {
 // that it has lost could get itself caught elsewhere first, and lose for free.
 func (book *voteBook) chargeGambles(j *Job, b *block) {
 	for place, v := range b.Votes {
-		if !isRight(b, v) && book.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
+		if !isRight(b, v) && book.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() && !j.castWhilePaired(v) {
 			b.Votes[place].Judged = true
 			honest := b.Votes[slices.IndexFunc(b.Votes, func(v vote) bool { return isRight(b, v) })]
 			if !book.wasDoomed(j, v) {

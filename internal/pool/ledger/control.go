@@ -130,6 +130,9 @@ func (l *Ledger) raise(j *Job) {
 	if !j.mayHaveResult() { // the recount of another member of its set has ended it
 		return
 	}
+	if j.Paired() {
+		j.record.RaisedAt = l.index
+	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
 	l.recount(j, &schema.Recount{Raised: true})

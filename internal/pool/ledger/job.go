@@ -101,10 +101,14 @@ func newJob(r *schema.Job) (*Job, error) {
 // Strict reports whether every block needs a full quorum.
 func (j *Job) Strict() bool { return j.record.Order.Assurance == schema.Assurance_ASSURANCE_STRICT }
 
-// Screening reports whether most blocks need only one trusted worker's vote.
-func (j *Job) Screening() bool {
-	return j.record.Order.Assurance == schema.Assurance_ASSURANCE_SCREENING
-}
+// Screening reports whether the job asks for fewer votes than a seal needs, and so ends as screened.
+func (j *Job) Screening() bool { return endsScreened(j.record.Order.Assurance) }
+
+// Paired reports whether any two trusted owners settle a block. Such a job is [Job.Screening] too.
+func (j *Job) Paired() bool { return j.record.Order.Assurance == schema.Assurance_ASSURANCE_PAIRED }
+
+// TakesOneVote reports whether most blocks need only one trusted worker's vote.
+func (j *Job) TakesOneVote() bool { return j.Screening() && !j.Paired() }
 
 // What other packages may read of a job. They change none of it: only a command can.
 

@@ -245,13 +245,8 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 
 // higherAssurance returns the one that asks for more votes.
 func higherAssurance(a, b schema.Assurance) schema.Assurance {
-	for _, low := range []schema.Assurance{schema.Assurance_ASSURANCE_SCREENING, schema.Assurance_ASSURANCE_STANDARD} {
-		switch low {
-		case a:
-			return b
-		case b:
-			return a
-		}
+	if asksLess(a, b) {
+		return b
 	}
 	return a
 }

@@ -78,7 +78,7 @@ func (book *jobBook) checkSources(order *schema.Order) error {
 			return refuse("it has read other outputs than job %s has, as after sealing has changed them: read them again", book.SourceName(order.Analyst, id))
 		}
 	}
-	if order.Assurance == schema.Assurance_ASSURANCE_SCREENING || len(order.Readings) == 0 {
+	if endsScreened(order.Assurance) || len(order.Readings) == 0 {
 		return nil
 	}
 	return book.checkSealable(order)

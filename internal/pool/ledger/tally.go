@@ -65,6 +65,9 @@ func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) qu
 
 // countVotesAlone offers a waiver only while a job waits for it.
 func (counter *voteCounter) countVotesAlone(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
+	if j.Paired() {
+		counter.allowAnyPair(votes, b)
+	}
 	t := quorum.Count(votes, termsOf(j, b))
 	t.Closable = t.Closable && (!upholdsSeal(j, b, votes[t.First].Answer) || counter.Awaited(j))
 	return t
@@ -89,7 +92,7 @@ func (counter *voteCounter) HasQuorum(j *Job, v *schema.Vote) bool {
 
 // runsAlone reports whether a screening job takes the block's first vote on trust.
 func (counter *voteCounter) runsAlone(j *Job, b *block, t quorum.Tally) bool {
-	if !j.Screening() || t.First < 0 || t.Contested() {
+	if !j.TakesOneVote() || t.First < 0 || t.Contested() {
 		return false
 	}
 	first := b.Votes[t.First]

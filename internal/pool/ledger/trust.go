@@ -167,7 +167,7 @@ func (book *workerBook) serveProbation(w *Worker, span reduce.Block, right bool)
 // knownAnswer returns the place of the answer by which a worker's probation on the block is judged, or -1. A strict job
 // among three accepts nothing while one of them is caught, so there the word of the other two must do.
 func (counter *voteCounter) knownAnswer(j *Job, b *block, w *Worker) int {
-	if b.Settled && b.Accepted && voteBy(b, w) == nil {
+	if b.Settled && (Block{j, b}).Proven() && voteBy(b, w) == nil {
 		return int(b.Winner) - 1
 	}
 	if t := counter.tally(j, b); j.Strict() && !t.Reached() && t.Backers >= quorum.Trusted && !t.Contested() && counter.RulesVersion() >= 4 {

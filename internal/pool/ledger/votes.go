@@ -102,6 +102,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	}
 	book.noteBudget(j, v)
 	b, free := j.lookup(span)
+	v = j.unlessHoarded(b, v)
 	earlier := book.bindingVote(j, b, v)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
 	newRun = v.Awaited && (v.Probe || earlier == nil)
@@ -241,14 +242,17 @@ func (book *voteBook) changeWinner(p *page, b *block, answer uint32) {
 
 // reportProgress counts each block once, so progress never falls, not even when a block is reopened.
 func (book *voteBook) reportProgress(j *Job, b *block, t tally) {
+	wasProven := Block{j, b}.Proven()
 	if !b.Screened {
 		b.Screened = true
-		j.record.Screened += spanOf(b).Size()
+		j.record.Screened = min(j.record.Screened+spanOf(b).Size(), j.contract.Shards) // it may have started again
 	}
-	if !b.Accepted && t.Reached() {
+	if !b.Accepted && t.Reached() && book.suitsASeal(j, b) {
 		b.Accepted = true
 		j.record.Accepted += spanOf(b).Size()
 		book.countClasses(j, b, t)
+	}
+	if !wasProven && t.Reached() {
 		book.measure(j, b)
 	}
 	book.saveJob(j)

@@ -77,6 +77,7 @@ const (
 	Assurance_ASSURANCE_STANDARD  Assurance = 0
 	Assurance_ASSURANCE_STRICT    Assurance = 1
 	Assurance_ASSURANCE_SCREENING Assurance = 2
+	Assurance_ASSURANCE_PAIRED    Assurance = 3
 )
 
 // Enum value maps for Assurance.
@@ -85,11 +86,13 @@ var (
 		0: "ASSURANCE_STANDARD",
 		1: "ASSURANCE_STRICT",
 		2: "ASSURANCE_SCREENING",
+		3: "ASSURANCE_PAIRED",
 	}
 	Assurance_value = map[string]int32{
 		"ASSURANCE_STANDARD":  0,
 		"ASSURANCE_STRICT":    1,
 		"ASSURANCE_SCREENING": 2,
+		"ASSURANCE_PAIRED":    3,
 	}
 )
 
@@ -4760,11 +4763,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06action\x18\x03 \x01(\tR\x06action*+\n" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_ANALYST\x10\x00\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x01*R\n" +
+	"\rROLE_OPERATOR\x10\x01*h\n" +
 	"\tAssurance\x12\x16\n" +
 	"\x12ASSURANCE_STANDARD\x10\x00\x12\x14\n" +
 	"\x10ASSURANCE_STRICT\x10\x01\x12\x17\n" +
-	"\x13ASSURANCE_SCREENING\x10\x02*z\n" +
+	"\x13ASSURANCE_SCREENING\x10\x02\x12\x14\n" +
+	"\x10ASSURANCE_PAIRED\x10\x03*z\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_SEALED\x10\x01\x12\x12\n" +

@@ -39,6 +39,8 @@ type Block struct {
 	closable     int
 	closeAgainAt float64
 	waived       bool
+	// lacksThird says that a pair had settled it, in a job that has since been asked to seal.
+	lacksThird bool
 	// unproven says that the leading answer contradicts a seal, and has too few owners to dispute it.
 	unproven  bool
 	witnesses int
@@ -80,6 +82,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.engine = c.Engine
 	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
 	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
+	b.lacksThird = counted.AwaitsThirdVote()
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
 	}

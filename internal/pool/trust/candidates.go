@@ -15,7 +15,8 @@ const mostArbiters = 3
 const leastWitnesses, mostWitnesses = 2, 2*quorum.DisputeLead + quorum.Trusted
 
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
-const fullQuorumChoice = 6
+// A paired job may spend them all on its second voter, so the third is then chosen among thirdVoteChoice: 6 times 2 chances are under the 15 pairs in 6.
+const fullQuorumChoice, thirdVoteChoice = 6, 2
 
 // A Request is the scheduler's side of one draw.
 type Request struct {
@@ -109,7 +110,11 @@ func (b *Block) Affordable() bool {
 // Colluders fill a full quorum if two of its candidates are the gambler's friends, so that
 // risk grows with the square of the candidates. A job's budget bounds only those of a pair.
 func (b *Block) HasHadItsChoice() bool {
-	return b.spent.Candidates() >= fullQuorumChoice && !b.SeeksPair() && !b.job.HasFewOwners()
+	choice := fullQuorumChoice
+	if b.lacksThird {
+		choice = thirdVoteChoice
+	}
+	return b.spent.Candidates() >= choice && (!b.SeeksPair() || b.job.job.Paired()) && !b.job.HasFewOwners()
 }
 
 // Among returns the machines that the samples are taken from.
