@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -67,15 +66,6 @@ func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int
 // came after their lease had ended, since this leader began.
 func (d *Dispatcher) Losses() (expiredShards, lateAnswers uint64) {
 	return d.expiredShards, d.lateAnswers
-}
-
-// TimeLeft estimates how long a running job will still take, if it can.
-func (d *Dispatcher) TimeLeft(job uint64) (time.Duration, bool) {
-	w := d.workByID[job]
-	if w == nil || !w.job.Running() || w.outlook.horizon > math.MaxInt64/float64(time.Second) {
-		return 0, false
-	}
-	return time.Duration(max(w.outlook.horizon, w.outlook.shardTime) * float64(time.Second)), true
 }
 
 // compileBytes is what a compiler may take. An agent that offers less gives back a kernel that needs more, and so cannot fail its job.

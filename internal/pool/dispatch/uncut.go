@@ -29,6 +29,9 @@ func newUncut(shards, pageShards uint64) uncut {
 	const degree = 32
 	pages := (shards-1)/pageShards + 1
 	regions := max(1, min(shards/minRegionShards, maxRegions))
+	if leastQuartered <= shards && shards <= mostQuartered {
+		regions = quarters
+	}
 	regionShards := ((pages-1)/regions + 1) * pageShards
 	return uncut{
 		starts:   btreemap.New[uint64, uint64](degree, cmp.Compare),
