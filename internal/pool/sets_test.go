@@ -474,6 +474,7 @@ func BenchmarkStoppingASweep(b *testing.B) {
 		for variant := range 500 {
 			r.compute(r.add(fmt.Sprint(variant), fmt.Sprint(variant), 2_000_000), 200, "right")
 		}
+		r.ledger.Checkpoint(discard{})
 		stop := &schema.Command{Op: &schema.Command_StopSet{StopSet: &schema.StopSet{Set: r.set, Seed: 1}}}
 		b.StartTimer()
 		r.does(r.ledger.Apply(r.ledger.Pool().Applied+1, stop, discard{}).Err)

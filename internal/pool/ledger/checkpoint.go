@@ -83,6 +83,7 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 	}
 	// The store takes keys that come in order several times as fast.
 	slices.SortFunc(l.unsaved.workers, func(a, b *Worker) int { return cmp.Compare(a.id, b.id) })
+	l.unsaved.pages = slices.DeleteFunc(l.unsaved.pages, func(p *page) bool { return !p.unsaved })
 	slices.SortFunc(l.unsaved.pages, func(a, b *page) int { return cmp.Compare(refOf(a), refOf(b)) })
 	for _, w := range prefetch.Ahead(l.unsaved.workers, prefetchWorkers) {
 		store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))

@@ -173,11 +173,13 @@ func (book *jobBook) dropVotes(j *Job) {
 	if j.record.VotesDropped {
 		return
 	}
+	for _, p := range j.pages {
+		p.unsaved = false // the checkpoint then passes over it
+	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
 	j.firstPages, j.readBack = nil, nil
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)
-	book.unsaved.pages = slices.DeleteFunc(book.unsaved.pages, func(p *page) bool { return p.job == j })
 	book.unsaved.forgotten = append(book.unsaved.forgotten, j)
 	book.announce(j)
 }

@@ -133,9 +133,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 	for _, stop := range request.Jobs {
 		known[stop.Job] = stop
 	}
-	// Nobody may read the ledger between two members.
-	defer l.SetAside(l.aside)
-	l.SetAside(func(work func()) { work() })
+	atOnce := func(move func()) { move() } // since nobody may read the ledger between two members
 
 	l.closeSet(s)
 	seed := request.Seed
@@ -150,7 +148,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 			}
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
-			_ = l.stop(cut.Stopped, &schema.Stop{NewId: seed, Shards: length, Searched: stop.GetSearched(), Slots: stop.GetSlots()})
+			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: length, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
 		case cut.Rerun != nil && cut.Rerun.mayHaveResult() && l.checkSources(cut.Rerun.record.Order) == nil:
 			l.runAgainShorter(cut.Rerun, seed, length)
 		}

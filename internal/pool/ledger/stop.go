@@ -29,6 +29,14 @@ func (j *Job) ValueSerial() uint64 { return cmp.Or(j.record.ValueSerial, j.recor
 func (j *Job) firstID() uint64 { return cmp.Or(j.record.FirstId, j.ID()) }
 
 func (l *Ledger) stop(j *Job, request *schema.Stop) error {
+	return l.stopBy(j, request, func(move func()) {
+		j.page(j.Pages() - 1) // or a view might make more meanwhile
+		l.aside(move)
+	})
+}
+
+// stopBy leaves it to do how the slow part is run.
+func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) error {
 	name := JobName(j.ID())
 	if shorter := l.Job(j.StoppedAs()); shorter != nil {
 		if shorter.Deleted() || request.Shards != 0 && request.Shards != shorter.contract.Shards {
@@ -56,9 +64,8 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		return Refusal(err.Error())
 	}
 	var entangled []*block
-	j.page(j.Pages() - 1) // or a view might make more meanwhile
 	shorter.page(shorter.Pages() - 1)
-	l.aside(func() { entangled = l.moveBlocks(j, shorter) })
+	do(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
 	l.takePlace(shorter)
 	for _, b := range entangled {
@@ -133,7 +140,8 @@ func (j *Job) fits(span reduce.Block) bool {
 // moveBlocks fills a job that no view shows yet, and changes nothing that one does. It
 // returns the few blocks that are noted elsewhere too, for [Ledger.carryOver].
 func (l *Ledger) moveBlocks(from, to *Job) (entangled []*block) {
-	for _, old := range from.pages[:from.pageOf(to.contract.Shards-1).number+1] {
+	last := from.pageOf(to.contract.Shards - 1)
+	for _, old := range from.pages[:last.number+1] {
 		for _, b := range old.blocks() {
 			if !to.fits(spanOf(b)) {
 				continue

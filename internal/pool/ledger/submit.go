@@ -39,7 +39,6 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	if err != nil {
 		return Refusal(err.Error())
 	}
-	l.inheritFaults(j)
 	for _, hash := range j.blobsInUse() {
 		if l.blobs[hash] == nil {
 			return ErrFilesGone
@@ -68,7 +67,11 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job, error) {
 	r := &schema.Job{Order: order, Settings: settings, MixedPairs: l.RulesVersion() >= 4 && !l.rules.AnyPairs}
 	l.stamp(r)
-	return newJob(r)
+	j, err := newJob(r)
+	if err == nil {
+		l.inheritFaults(j)
+	}
+	return j, err
 }
 
 // start adds a new job that has been checked.

@@ -43,7 +43,7 @@ func (book *jobBook) gatherByLabels(j *Job) {
 		id := book.freeIDAfter(j.ID())
 		book.indexSet(&schema.Set{
 			Id: id, Analyst: order.Analyst, Kind: schema.SetKind_SET_KIND_SWEEP, Key: key, Group: order.Group, Assurance: order.Assurance,
-			Settings: &schema.Settings{Name: j.record.Settings.Name}, Places: variants, Submitted: j.Submitted(),
+			Settings: &schema.Settings{Name: j.record.Settings.Name, Labels: []string{"sweep:" + key}}, Places: variants, Submitted: j.Submitted(),
 		})
 		s = book.Set(id)
 	}
