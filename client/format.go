@@ -12,22 +12,28 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
 // WriteCSV writes a line for each job. Names and labels stay text in a spreadsheet.
 func (p JobPage) WriteCSV(w io.Writer) error {
-	rows := [][]string{{"job", "name", "labels", "analyst", "state", "disputed", "shards", "done", "runs", "submitted", "contract_hash", "result_hash"}}
+	rows := [][]string{{"job", "name", "labels", "analyst", "state", "disputed", "shards", "done", "runs", "submitted", "contract_hash", "result_hash", "kind", "set"}}
 	for _, j := range p.Jobs {
-		result := ""
-		if j.State == Sealed {
-			result = j.ResultHash.String()
-		}
 		rows = append(rows, []string{
 			j.ID, TextCell(j.Name), TextCell(strings.Join(j.Labels, ", ")), j.Analyst, string(j.State), strconv.FormatBool(j.Dispute != nil),
-			fmt.Sprint(j.Shards), fmt.Sprint(j.Progress()), fmt.Sprint(j.Runs), j.Submitted.Format(time.RFC3339), j.ContractHash.String(), result,
+			fmt.Sprint(j.Shards), fmt.Sprint(j.Progress()), fmt.Sprint(j.Runs), j.Submitted.Format(time.RFC3339), hashCell(j.ContractHash), hashCell(j.ResultHash),
+			j.Noun(), j.Set,
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
+}
+
+func hashCell(hash contract.Hash) string {
+	if hash == (contract.Hash{}) {
+		return ""
+	}
+	return hash.String()
 }
 
 // formulaStart finds where a spreadsheet could begin a formula: at the start of

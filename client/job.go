@@ -28,7 +28,7 @@ const (
 // or until it is asked to seal or resume it.
 func (s State) Ended() bool { return s != Running && s != Paused }
 
-// Job is a job at one moment, as the API returns it and as commands print it.
+// Job is a job or a set at one moment, as the API returns it and as commands print it.
 // Its name, labels, failure and log are other people's text.
 type Job struct {
 	// ID is the pool's name for the job, or "local" if no pool ran it.
@@ -47,8 +47,10 @@ type Job struct {
 	OneClassShards uint64 `json:"one_class_shards,omitempty"`
 	// OneMakerShards counts those of them that are not known to have run on processors of two makers, such as Intel and AMD.
 	OneMakerShards uint64        `json:"one_maker_shards,omitempty"`
-	ContractHash   contract.Hash `json:"contract_hash"`
+	ContractHash   contract.Hash `json:"contract_hash,omitzero"`
 	ResultHash     contract.Hash `json:"result_hash,omitzero"`
+	// OutputsHash tells whether sealing has changed a screened job's outputs. Nobody has signed it.
+	OutputsHash contract.Hash `json:"outputs_hash,omitzero"`
 
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
@@ -75,6 +77,13 @@ type Job struct {
 	// StoppedFrom is the first job whose work and runs this one has taken over by a stop.
 	StoppedFrom string `json:"stopped_from,omitempty"`
 	HasReport   bool   `json:"has_report,omitempty"`
+
+	// Members is nil unless this is a set.
+	Members *Members `json:"members,omitempty"`
+	// Set is the one that the job belongs to, Place what it stands for there, and Parameters those of a sweep's variant.
+	Set        string            `json:"set,omitempty"`
+	Place      string            `json:"place,omitempty"`
+	Parameters map[string]string `json:"parameters,omitempty"`
 
 	Submitted time.Time `json:"submitted,omitzero"`
 	Ended     time.Time `json:"ended,omitzero"`
@@ -126,17 +135,33 @@ func (j Job) Progress() uint64 {
 	return j.Accepted
 }
 
+// Done returns how far it has come, from 0 to 1.
+func (j Job) Done() float64 {
+	if j.Members != nil {
+		return j.Members.Done
+	}
+	return float64(j.Progress()) / float64(j.Shards)
+}
+
+// Noun returns what it is: a job, a study or a sweep.
+func (j Job) Noun() string {
+	if j.Members != nil {
+		return string(j.Members.Kind)
+	}
+	return "job"
+}
+
 // Err says why a failed or cancelled job has no result. It is nil for any other.
 func (j Job) Err() error {
 	switch {
 	case j.StoppedAs != "":
 		return fmt.Errorf("job %s was stopped early: its first shards are job %s", j.ID, j.StoppedAs)
 	case j.State == Cancelled:
-		return fmt.Errorf("job %s was cancelled", j.ID)
+		return fmt.Errorf("%s %s was cancelled", j.Noun(), j.ID)
 	case j.State != Failed:
 		return nil
 	case j.FailedShard == nil:
-		return fmt.Errorf("the job failed: %s", j.Failure)
+		return fmt.Errorf("the %s failed: %s", j.Noun(), j.Failure)
 	case j.WorkKept:
 		return fmt.Errorf("the job failed at shard %d: %s. Its work is kept: `tidepool job resume %s` goes on, and its --timeout sets a longer limit",
 			*j.FailedShard, j.Failure, j.ID)
@@ -178,8 +203,11 @@ type JobFilter struct {
 	Label string
 	// Search is part of a name, a label or an id, in any case.
 	Search string
-	After  string
-	Limit  int
+	// Sets gives one row for each set in place of its jobs. Set keeps the list to the jobs of one.
+	Sets  bool
+	Set   string
+	After string
+	Limit int
 }
 
 // A Change alters the settings that are not nil. None of them affects a result.
@@ -195,6 +223,8 @@ type Change struct {
 	// Share and Unshare name analysts who may read the job. Only its own may change it.
 	Share   []string `json:"share,omitempty"`
 	Unshare []string `json:"unshare,omitempty"`
+	// Complete says that a set's run has submitted all its jobs.
+	Complete bool `json:"complete,omitempty"`
 }
 
 // A Stop cuts a job short.

@@ -55,7 +55,7 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 	seen := Job{ID: id}
 	for {
 		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
-		if err == nil && (job.State == Sealed || job.State == Screened) {
+		if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
 			job, err = c.Outputs(ctx, id)
 		}
 		refused, _ := errors.AsType[*Error](err)
@@ -82,7 +82,7 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 
 // Jobs lists the jobs that this analyst submitted, and those shared with them.
 func (c *Client) Jobs(ctx context.Context, f JobFilter) (JobPage, error) {
-	path := "/jobs" + query("state", f.State, "label", f.Label, "search", f.Search, "after", f.After, "limit", f.Limit)
+	path := "/jobs" + query("state", f.State, "label", f.Label, "search", f.Search, "sets", f.Sets, "set", f.Set, "after", f.After, "limit", f.Limit)
 	return call[JobPage](ctx, c, request{method: http.MethodGet, path: path})
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,13 +81,23 @@ type SubmitOptions struct {
 	// RestsOn has the result hashes of earlier jobs that went into this one's inputs. The pool seals it only while those
 	// are in no doubt, and passes their disputes on to it. Results that the job file names as inputs are added.
 	RestsOn []contract.Hash `json:"rests_on,omitempty"`
+	// Sources does the same for jobs that are named by their ids, and may be only screened. The job is then sealed only after
+	// them, and fails if sealing changes their outputs. Jobs that the job file names as inputs are added.
+	Sources []jobfile.Source `json:"sources,omitempty"`
+	// Set is the id of the set that the job belongs to, and Place what it stands for there. The answer is an earlier job of that
+	// place, if one has the same contract, group and assurance, unless an earlier run left it spoilt or Afresh is set.
+	Set    string `json:"set,omitempty"`
+	Place  string `json:"place,omitempty"`
+	Afresh bool   `json:"afresh,omitempty"`
+	// Parameters are those of a sweep's variant.
+	Parameters map[string]string `json:"parameters,omitempty"`
 	// ConcatBytes is what a shard is expected to write to its concat outputs, for which the pool then keeps room. Zero stands for one row of each.
 	ConcatBytes float64 `json:"-"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
 
-// MaxRestsOn bounds [SubmitOptions.RestsOn].
+// MaxRestsOn bounds [SubmitOptions.RestsOn], and [SubmitOptions.Sources] too.
 const MaxRestsOn = 1024
 
 // An Extension asks for a longer job that reuses a sealed one's work.
@@ -158,9 +169,9 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		SubmitOptions: options,
 	}
-	s.RestsOn = nil
+	s.RestsOn, s.Sources = nil, slices.Concat(file.Sources, options.Sources)
 	for _, input := range terms.Inputs {
-		if result, named := file.InputResults[input.Name]; named {
+		if result, named := file.InputResults[input.Name]; named && result.Job == "" {
 			s.RestsOn, sealedAs = append(s.RestsOn, result.Hash), append(sealedAs, file.SealedAs[input.Name])
 		}
 		if s.Inputs[input.Name] = input.Hash; input.Kind != contract.Whole {

@@ -61,12 +61,11 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 	return err
 }
 
-func (j *Job) content(s Spec, input string) (content *inputs.Content, err error) {
+func (j *Job) content(s Spec, input string) (*inputs.Content, error) {
 	if data, ok := s.Inputs[input]; ok {
 		return inputs.FromBytes(data), nil
 	} else if result, ok := s.InputResults[input]; ok {
-		content, j.SealedAs[input], err = result.content()
-		return content, err
+		return j.resultContent(input, result, s.Fetch)
 	}
 	return inputs.FromPath(s.InputPaths[input])
 }

@@ -47,6 +47,8 @@ type Spec struct {
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
 	InputResults map[string]Result
+	// Fetch is needed for results that are named by their jobs.
+	Fetch Fetch
 	// WholeInputs cuts no file into chunks, as in a version 1 contract. It is off because each machine must then
 	// fetch all of every input. Turn it on to get an old job's hashes again. See journal/inputs-in-chunks.md.
 	WholeInputs bool
@@ -76,8 +78,9 @@ type Job struct {
 	Local      *inputs.Local
 	// InputResults has the inputs that are earlier results.
 	InputResults map[string]Result
-	// SealedAs has the job that each of their exports names.
+	// SealedAs has the job that each of their exports names, and Sources those that were fetched from a pool.
 	SealedAs map[string]string
+	Sources  []Source
 }
 
 // New checks a spec, hashes its inputs and admits its kernel.

@@ -174,9 +174,23 @@ func TestAnInputThatChangesIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAnInputThatNamesAJobNeedsItsIDAndAPool(t *testing.T) {
+	for input, want := range map[string]string{
+		`{ job = " 5F0C2A9BE1D4773A " }`:                 "it is job 5f0c2a9be1d4773a, so",
+		`{ job = "5f0c" }`:                               "16 hex digits in quotes",
+		`{ job = 1234567890123456 }`:                     "16 hex digits in quotes",
+		`{ job = "5f0c2a9be1d4773a", export = "a.zip" }`: "export",
+	} {
+		if _, err := loadText(t, strings.Replace(sample, `"data/dem.asc"`, input, 1)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v, want %q", input, err, want)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Add([]byte(sample + "\n[[sweep]]\nrate = [1, 0.5, \"a\"]\nwall = true\n"))
+	f.Add([]byte(strings.Replace(sample, `"data/dem.asc"`, `{ job = "5f0c2a9be1d4773a" }`, 1)))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		spec, err := parseFile(text, "job.toml")
 		if err == nil {

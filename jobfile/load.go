@@ -18,9 +18,15 @@ import (
 // maxFileBytes holds the most inputs and arguments that a contract can have.
 const maxFileBytes = 512 << 10
 
+// A Loader reads job files. One that names a pool's job as an input needs its Fetch.
+type Loader struct{ Fetch Fetch }
+
+// Load is [Loader.Load] without a pool.
+func Load(path string) (*Job, error) { return Loader{}.Load(path) }
+
 // Load reads a job file, and checks it as [New] does.
-func Load(path string) (*Job, error) {
-	return loadWith(path, func(text []byte) (*Job, error) { return load(text, path) })
+func (l Loader) Load(path string) (*Job, error) {
+	return loadWith(path, func(text []byte) (*Job, error) { return l.load(text, path) })
 }
 
 func loadWith[T any](path string, load func(text []byte) (T, error)) (loaded T, err error) {
@@ -34,7 +40,7 @@ func loadWith[T any](path string, load func(text []byte) (T, error)) (loaded T, 
 	return loaded, err
 }
 
-func load(text []byte, path string) (*Job, error) {
+func (l Loader) load(text []byte, path string) (*Job, error) {
 	file, err := parseFile(text, path)
 	if err != nil {
 		return nil, err
@@ -42,6 +48,7 @@ func load(text []byte, path string) (*Job, error) {
 	if len(file.sweep) > 0 {
 		return nil, ErrSweep
 	}
+	file.Fetch = l.Fetch
 	return file.job(filepath.Dir(path))
 }
 
@@ -159,7 +166,7 @@ func readInputs(t table, dir string) (paths map[string]string, results map[strin
 	paths, results = map[string]string{}, map[string]Result{}
 	for _, name := range t.keys() {
 		keys, isTable := t.values[name].(map[string]any)
-		if keys["result"] != nil || keys["export"] != nil {
+		if keys["result"] != nil || keys["export"] != nil || keys["job"] != nil {
 			results[name] = readResult(t.table(name), dir)
 			continue
 		} else if isTable {

@@ -31,8 +31,11 @@ var (
 	placeholder   = regexp.MustCompile(`\{\w+\}`)
 )
 
+// LoadSweep is [Loader.LoadSweep] without a pool.
+func LoadSweep(path string) ([]Variant, error) { return Loader{}.LoadSweep(path) }
+
 // LoadSweep reads a job file that has a [sweep], and checks every variant as [New] does.
-func LoadSweep(path string) ([]Variant, error) {
+func (l Loader) LoadSweep(path string) ([]Variant, error) {
 	return loadWith(path, func(text []byte) ([]Variant, error) {
 		file, err := parseFile(text, path)
 		if err != nil {
@@ -41,6 +44,7 @@ func LoadSweep(path string) ([]Variant, error) {
 		if len(file.sweep) == 0 {
 			return nil, errors.New("it has no [sweep]: `tidepool run` or `tidepool submit` takes a single job")
 		}
+		file.Fetch = l.Fetch.remembering()
 		return file.variants(filepath.Dir(path))
 	})
 }

@@ -103,6 +103,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [service-accounts](service-accounts.md) | Under which account does the service run? |
 | | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
 | Analysts | [stopping-early](stopping-early.md) | How does a job end early, and keep its votes? |
+| | [sets-of-jobs](sets-of-jobs.md) | How does the pool know a study or a sweep as one thing, and a source that is only screened? |
 | | [sweeps](sweeps.md) | How are many variants of a job run and compared? |
 | Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |
 | | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |

@@ -1,13 +1,13 @@
-# A screened study's jobs share no dispute: open
+# A screened study's jobs shared no dispute
 
 **Found by** a tester who read the code.
 
-**How it shows.** A study is run at `screening`, and each job is then sealed. The years job rests on nothing, so a dispute of the floods that it read does not mark it, and its own status and export look sound. The test shows the missing link on a mock pool. No dispute was staged on a real one.
+**How it showed.** A study was run at `screening`, and each job was then sealed. The years job rested on nothing, so a dispute of the floods that it read did not mark it, and its own status and export looked sound.
 
-**Cause.** `rests_on` names result hashes, and a screened job has none. The pool fixes a job's sources when it is submitted, and the next run finds the same job by its key.
+**Cause.** `rests_on` names result hashes, and a screened job has none. The pool fixes a job's sources when it is submitted.
 
-**What still holds.** `flood run` stops at a dispute of any of the study's jobs. If sealing changes the floods, the next run makes a new years job. A run at standard assurance makes new jobs, which have their sources.
+**Fix.** A job names its sources by their ids, with the hash of the outputs that it read. It is sealed only after them, and fails if sealing changes those outputs. See [sets-of-jobs](sets-of-jobs.md).
 
-**Why it is open.** There was no time for a sound fix, and no code was tried. To submit the later jobs again would compute them twice, and leave the first ones sealed without sources. The ledger must let a job rest on a screened one, hold its seal until that is sealed, and fail it if sealing changes the outputs.
+**What remains.** A study that 0.5.0 screened has no such links, since nothing recorded what its jobs read. Run it again.
 
-**Test.** `TestKnownBug_screened_study_shares_no_dispute` in `models/flood`.
+**Test.** `TestAScreenedStudysLaterJobsShareTheDisputesOfItsEarlierOnes` stages the dispute on a real pool. It replaces a test against a mock pool, which only looked for the link.

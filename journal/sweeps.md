@@ -2,6 +2,8 @@
 
 ## A sweep is labelled jobs
 
+This was replaced by [a record in the ledger](sets-of-jobs.md). The labels remain only to find the jobs by.
+
 | Option | Costs |
 |---|---|
 | One job whose kernel runs every variant | The kernel must be written for it, and no variant has a hash or an export of its own. |

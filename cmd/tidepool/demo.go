@@ -145,7 +145,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	d.say("running the study: three jobs solve the floods, and a fourth simulates the years")
 	bars := &jobBars{out: d.cmd.ErrOrStderr()}
 	defer bars.close()
-	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), &flood.Pool{Client: pool, Progress: bars.set}); err != nil {
+	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), &flood.Pool{Client: pool, Progress: bars.set, Name: s.Name}); err != nil {
 		return err
 	}
 	for _, job := range d.result.Jobs() {

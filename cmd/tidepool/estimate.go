@@ -25,7 +25,7 @@ func newEstimateCommand() *cobra.Command {
 				}
 				return estimateStudy(cmd, pool, args[0])
 			}
-			file, jobs, err := loadFirstVariant(args[0])
+			file, jobs, err := loadFirstVariant(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -50,11 +50,11 @@ func newEstimateCommand() *cobra.Command {
 }
 
 // loadFirstVariant lets one job stand for all of a sweep's.
-func loadFirstVariant(path string) (file *jobfile.Job, jobs uint64, err error) {
-	if file, err = jobfile.Load(path); !errors.Is(err, jobfile.ErrSweep) {
+func loadFirstVariant(cmd *cobra.Command, path string) (file *jobfile.Job, jobs uint64, err error) {
+	if file, err = loader(cmd).Load(path); !errors.Is(err, jobfile.ErrSweep) {
 		return file, 1, err
 	}
-	variants, err := jobfile.LoadSweep(path)
+	variants, err := loader(cmd).LoadSweep(path)
 	if err != nil {
 		return nil, 0, err
 	}

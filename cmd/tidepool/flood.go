@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
@@ -71,7 +70,7 @@ type studyRun struct {
 	study  *study.Study
 	dir    string
 	runner flood.Runner
-	pool   *client.Client // nil for a local run
+	pool   *flood.Pool // nil for a local run
 }
 
 func usualResultsDir(studyPath string) string {
@@ -104,11 +103,13 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 		bars := &jobBars{out: cmd.ErrOrStderr()}
 		defer bars.close()
 		if run.runner = (flood.Local{Progress: bars.set}); !local {
-			if run.pool, err = connect(); err != nil {
+			pool, err := connect()
+			if err != nil {
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
-			defer run.pool.Close()
-			run.runner = &flood.Pool{Client: run.pool, Progress: bars.set}
+			defer pool.Close()
+			run.pool = &flood.Pool{Client: pool, Progress: bars.set, Name: run.study.Name}
+			run.runner = run.pool
 		}
 		release, err := holdResults(run.dir)
 		if err != nil {
@@ -132,19 +133,39 @@ func newFloodRunCommand() *cobra.Command {
 			return cli.Print(cmd, struct {
 				*flood.Results
 				Report string `json:"report"`
-			}{results, page}, func(w io.Writer) {
+				Set    string `json:"set,omitempty"`
+			}{results, page, run.set()}, func(w io.Writer) {
 				writeLosses(w, results)
 				for _, job := range results.Jobs() {
 					writeJobHash(w, job)
 				}
+				writeField(w, "study", run.set())
 				writeField(w, "NOT SEALED", report.Caveat(results))
 				writeField(w, "report", page)
 			})
 		})
 }
 
-// compute runs the study, writes its results, and attaches its report to the pool's jobs.
-// The analyst sees the whole report with each scenario's job, and anyone else only that scenario's.
+// set returns the study's id on its pool, if it has one.
+func (run studyRun) set() string {
+	if run.pool == nil {
+		return ""
+	}
+	return run.pool.Set()
+}
+
+// complete tells any pool that the study has no more jobs. The results are whole without that.
+func (run studyRun) complete(cmd *cobra.Command) {
+	if run.pool == nil {
+		return
+	}
+	if err := run.pool.Complete(cmd.Context()); err != nil {
+		cmd.PrintErrf("warning: the pool will show the study as running until it is run again: %s\n", cli.Line(err.Error()))
+	}
+}
+
+// compute runs the study, and writes its results. On a pool, the study gets the whole report.
+// Each scenario's job gets only its own page, so that it can be shared alone.
 func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	if err := report.CheckFolder(run.dir, run.study); err != nil {
 		return nil, err
@@ -153,6 +174,7 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer run.complete(cmd) // last, so that whoever waits for the study finds its report
 	if err := report.Write(run.dir, results); err != nil || run.pool == nil {
 		return results, err
 	}
@@ -163,15 +185,16 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	const uploadsAtOnce = 4
 	var group errgroup.Group
 	group.SetLimit(uploadsAtOnce)
+	group.Go(func() error {
+		_, err := run.pool.Client.AttachReport(cmd.Context(), run.set(), whole)
+		return err
+	})
 	for i, scenario := range results.Scenarios {
 		group.Go(func() error {
 			var page bytes.Buffer
 			err := report.WriteScenarioPage(&page, results, i)
 			if err == nil {
-				_, err = run.pool.AttachReport(cmd.Context(), scenario.YearsJob().ID, page.Bytes())
-			}
-			if err == nil && len(results.Scenarios) > 1 {
-				_, err = run.pool.AttachPrivateReport(cmd.Context(), scenario.YearsJob().ID, whole)
+				_, err = run.pool.Client.AttachReport(cmd.Context(), scenario.YearsJob().ID, page.Bytes())
 			}
 			return err
 		})
@@ -190,6 +213,7 @@ func newFloodJobsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			run.complete(cmd)
 			paths := func(jobs []*flood.Job) []string {
 				list := []string{}
 				for _, job := range jobs {

@@ -22,7 +22,7 @@ func newInspectCommand() *cobra.Command {
 		func(cmd *cobra.Command, args []string) error {
 			var sources []jobSource
 			for _, path := range args {
-				source, err := openJobSource(path, pin)
+				source, err := openJobSource(cmd, path, pin)
 				if err != nil {
 					return err
 				}

@@ -13,7 +13,7 @@ import (
 )
 
 func newJobCommand() *cobra.Command {
-	return parentCommand("job", "List, label, pause, share, extend and delete jobs",
+	return parentCommand("job", "List, label, pause, share, extend and delete jobs, studies and sweeps",
 		newJobListCommand(),
 		changeCommand("rename JOB NAME", "Give a job another name", "muncie-levee",
 			func(words []string) client.Change { return client.Change{Name: &words[0]} }),
@@ -52,9 +52,10 @@ func newResumeCommand() *cobra.Command {
 
 func newJobListCommand() *cobra.Command {
 	var filter client.JobFilter
-	var asCSV bool
+	var asCSV, eachJob bool
 	cmd := poolCommand("list", "List your jobs and those shared with you, newest first", "tidepool job list --state running --label levee",
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			filter.Sets = !eachJob && filter.Label == ""
 			page, err := pool.Jobs(cmd.Context(), filter)
 			if err != nil || !asCSV || cli.WantsJSON(cmd) {
 				return show(cmd, writeJobPage)(page, err)
@@ -66,6 +67,8 @@ func newJobListCommand() *cobra.Command {
 	flags.StringVar((*string)(&filter.State), "state", "", "only running, paused, sealed, screened, failed or cancelled jobs")
 	flags.StringVar(&filter.Label, "label", "", "only jobs with this label")
 	flags.StringVar(&filter.Search, "search", "", "only jobs with this `text` in their name, a label or their id")
+	flags.StringVar(&filter.Set, "set", "", "only the jobs of the study or sweep with this `id`, its earlier ones too")
+	flags.BoolVar(&eachJob, "jobs", false, "list each job of a study or sweep, in place of one row for all")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	flags.IntVar(&filter.Limit, "limit", 50, "the most jobs on a page")
 	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
@@ -74,12 +77,11 @@ func newJobListCommand() *cobra.Command {
 
 func writeJobPage(w io.Writer, page client.JobPage) {
 	writeRows(w, "JOB STATE DONE SHARDS SUBMITTED ANALYST NAME LABELS", page.Jobs, func(job client.Job) []any {
-		state := string(job.State)
-		if job.Dispute != nil {
-			state += ", DISPUTED"
+		name := job.Name
+		if job.Members != nil {
+			name += " (" + describeMembers(job.Members) + ")"
 		}
-		done := fmt.Sprintf("%d%%", 100*job.Progress()/job.Shards)
-		return []any{job.ID, state, done, count(job.Shards), when(job.Submitted), job.Analyst, job.Name, strings.Join(job.Labels, ", ")}
+		return []any{job.ID, stateWord(job), percentDone(job), count(job.Shards), when(job.Submitted), job.Analyst, name, strings.Join(job.Labels, ", ")}
 	})
 	writeMore(w, page.Next)
 }

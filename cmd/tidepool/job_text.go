@@ -36,7 +36,7 @@ func printJob(cmd *cobra.Command, job client.Job) error {
 // faultOf is [client.Job.Err], with a dispute counted as one.
 func faultOf(job client.Job) error {
 	if job.Dispute != nil {
-		return fmt.Errorf("job %s is DISPUTED: %v", job.ID, job.Dispute)
+		return fmt.Errorf("%s %s is DISPUTED: %v", job.Noun(), job.ID, job.Dispute)
 	}
 	return job.Err()
 }
@@ -49,7 +49,7 @@ func warnOfDispute(cmd *cobra.Command, job client.Job) {
 
 func writeJob(w io.Writer, job client.Job) {
 	if job.ID != client.LocalID {
-		writeField(w, "job", job.ID)
+		writeField(w, job.Noun(), job.ID)
 	}
 	writeField(w, "name", job.Name)
 	writeField(w, "state", describeState(job))
@@ -68,12 +68,17 @@ func writeJob(w io.Writer, job client.Job) {
 	writeField(w, "labels", strings.Join(job.Labels, ", "))
 	writeField(w, "shared with", strings.Join(job.SharedWith, ", "))
 	writeField(w, "group", job.Group)
+	writeField(w, "part of", job.Set)
 	writeField(w, "extends", job.Extends)
 	writeField(w, "stopped as", job.StoppedAs)
 	if job.Priority != 0 {
 		writeField(w, "priority", fmt.Sprint(job.Priority))
 	}
-	writeField(w, "contract hash", job.ContractHash.String())
+	if job.Members != nil {
+		writeMembers(w, job)
+	} else {
+		writeField(w, "contract hash", job.ContractHash.String())
+	}
 	if job.ResultHash != (contract.Hash{}) {
 		writeField(w, "result hash", job.ResultHash.String())
 	}
@@ -93,10 +98,12 @@ func describeState(job client.Job) string {
 	switch {
 	case job.State == client.Screened:
 		return "screened, NOT sealed: `tidepool seal " + job.ID + "` buys the missing votes"
-	case job.WorkKept:
+	case job.WorkKept && job.FailedShard != nil:
 		return fmt.Sprintf("failed at shard %d, with its work kept", *job.FailedShard)
 	case job.FailedShard != nil:
 		return fmt.Sprintf("failed at shard %d", *job.FailedShard)
+	case job.SecondsLeft > 0 && job.Members != nil && job.Members.MoreToCome:
+		return fmt.Sprintf("running, about %v left before its next jobs", roughly(job.SecondsLeft))
 	case job.State == client.Running && job.SecondsLeft > 0:
 		return fmt.Sprintf("running, about %v left", roughly(job.SecondsLeft))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -93,9 +94,21 @@ type jobSource struct {
 	export   *bundle.Export
 }
 
-func openJobSource(path string, pin poolKeyFlag) (jobSource, error) {
+// loader reads job files, and goes to the pool only for one that names a job as an input.
+func loader(cmd *cobra.Command) jobfile.Loader {
+	return jobfile.Loader{Fetch: func(job string) (*contract.Contract, *reduce.Value, error) {
+		pool, err := connect()
+		if err != nil {
+			return nil, nil, fmt.Errorf("job %s must be fetched from its pool: %w", job, err)
+		}
+		defer pool.Close()
+		return pool.Result(cmd.Context(), job)
+	}}
+}
+
+func openJobSource(cmd *cobra.Command, path string, pin poolKeyFlag) (jobSource, error) {
 	if strings.EqualFold(filepath.Ext(path), ".toml") {
-		file, err := jobfile.Load(path)
+		file, err := loader(cmd).Load(path)
 		if err != nil {
 			return jobSource{}, err
 		}

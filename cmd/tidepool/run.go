@@ -22,7 +22,7 @@ func newRunCommand() *cobra.Command {
 	var exportPath string
 	cmd := command("run JOB.toml", "Compute a job on this machine's cores", "tidepool run job.toml\ntidepool run job.toml --export job.zip",
 		func(cmd *cobra.Command, args []string) error {
-			job, err := jobfile.Load(args[0])
+			job, err := loader(cmd).Load(args[0])
 			if err != nil {
 				return err
 			}

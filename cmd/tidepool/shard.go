@@ -32,7 +32,7 @@ func newShardCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%.40q is not a shard's index, such as 17", args[1])
 			}
-			source, err := openJobSource(args[0], poolKeyFlag{})
+			source, err := openJobSource(cmd, args[0], poolKeyFlag{})
 			if err != nil {
 				return err
 			}

@@ -14,7 +14,7 @@ func newSubmitCommand() *cobra.Command {
 	cmd := poolCommand("submit JOB.toml", "Give a job to the pool",
 		"tidepool submit job.toml --label levee --wait",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			file, err := jobfile.Load(args[0])
+			file, err := loader(cmd).Load(args[0])
 			if err != nil {
 				return err
 			}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
-	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func newSweepCommand() *cobra.Command {
@@ -31,7 +30,7 @@ func newSweepSubmitCommand() *cobra.Command {
 	var id string
 	cmd := poolCommand("submit SWEEP.toml", "Give all variants to the pool", "tidepool sweep submit sweep.toml --id levees",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			files, err := jobfile.LoadSweep(args[0])
+			files, err := loader(cmd).LoadSweep(args[0])
 			if err == nil {
 				options.ConcatBytes, err = tryConcats(cmd.Context(), files[0].Job)
 			}
@@ -50,6 +49,7 @@ func newSweepSubmitCommand() *cobra.Command {
 			}
 			return cli.Print(cmd, sweepJobs{id, variants}, func(w io.Writer) {
 				writeField(w, "sweep", id)
+				writeField(w, "set", variants[0].Set)
 				writeField(w, "variants", fmt.Sprintf("%d of %s shards each", len(variants), count(variants[0].Shards)))
 				writeField(w, "next", "tidepool sweep table "+id+" --wait")
 			})
@@ -67,11 +67,8 @@ func newSweepTableCommand() *cobra.Command {
 	cmd := poolCommand("table SWEEP", "Compare the variants, provisionally while they run", "tidepool sweep table levees --wait -o levees.csv",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			variants, total, err := pool.Sweep(cmd.Context(), args[0])
-			for _, v := range variants {
-				err = cmp.Or(err, v.CheckParameters())
-			}
 			if err == nil && wait {
-				err = waitForSweep(cmd, pool, variants)
+				variants, err = waitForSweep(cmd, pool, args[0], variants)
 			}
 			if err != nil {
 				return err
@@ -96,15 +93,27 @@ func newSweepTableCommand() *cobra.Command {
 	return cmd
 }
 
-// waitForSweep goes on with the shorter job of a variant that is stopped meanwhile.
-func waitForSweep(cmd *cobra.Command, pool *client.Client, variants []client.Variant) (err error) {
-	for i := range variants {
-		v := &variants[i]
-		for id := v.ID; id != "" && err == nil; id = v.StoppedAs {
-			v.Job, err = waitForJob(cmd, pool, id, fmt.Sprint("shards of variant ", v.Number))
+// waitForSweep returns the variants with their outputs. It goes on with the jobs that a stop puts in their places meanwhile.
+func waitForSweep(cmd *cobra.Command, pool *client.Client, id string, variants []client.Variant) (_ []client.Variant, err error) {
+	ended := map[string]client.Job{}
+	for {
+		newlyCancelled := false
+		for i, v := range variants {
+			if _, known := ended[v.ID]; !known {
+				if ended[v.ID], err = waitForJob(cmd, pool, v.ID, fmt.Sprint("shards of variant ", v.Number)); err != nil {
+					return nil, err
+				}
+				newlyCancelled = newlyCancelled || ended[v.ID].State == client.Cancelled
+			}
+			variants[i].Job = ended[v.ID]
+		}
+		if !newlyCancelled {
+			return variants, nil
+		}
+		if variants, _, err = pool.Sweep(cmd.Context(), id); err != nil {
+			return nil, err
 		}
 	}
-	return err
 }
 
 func newSweepStopCommand() *cobra.Command {

@@ -23,7 +23,7 @@ func newSweepRunCommand() *cobra.Command {
 	var shards uint64
 	cmd := command("run SWEEP.toml", "Compute all variants on this machine; Ctrl-C keeps what all have done", "tidepool sweep run sweep.toml --shards 100 -o trial.csv",
 		func(cmd *cobra.Command, args []string) error {
-			files, err := jobfile.LoadSweep(args[0])
+			files, err := loader(cmd).LoadSweep(args[0])
 			if err != nil {
 				return err
 			}

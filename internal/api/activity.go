@@ -85,7 +85,7 @@ func takeSample(l *ledger.Ledger, since uint64) sample {
 	taken := sample{Time: time.Now(), applied: l.Pool().Applied}
 	for _, j := range l.Jobs() {
 		taken.accepted += j.Accepted()
-		if j.Serial() > since && (j.Order().Extends != 0 || j.StoppedFrom() != 0) {
+		if j.LogIndex() > since && (j.Order().Extends != 0 || j.StoppedFrom() != 0) {
 			taken.inherited += j.Accepted()
 		}
 	}

@@ -24,6 +24,9 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if change.Complete && job.view.Members == nil {
+		return nil, invalid("only a study or a sweep can be complete")
+	}
 	configure := configuration(job, change)
 	if change.Timeout != "" {
 		if configure.TimeoutMs, err = parseTimeout(change.Timeout); err != nil {
@@ -57,7 +60,14 @@ func configuration(job snapshot, change client.Change) *schema.Configure {
 	if len(change.Share)+len(change.Unshare) > 0 {
 		settings.SharedWith, fields = editSet(settings.SharedWith, change.Share, change.Unshare), append(fields, "shared_with")
 	}
-	return &schema.Configure{Job: job.id, Settings: settings, Fields: fields}
+	if change.Complete {
+		fields = append(fields, "complete")
+	}
+	configure := &schema.Configure{Job: job.id, Settings: settings, Fields: fields}
+	if job.view.Members != nil {
+		configure.Share, configure.Unshare = editSet(nil, change.Share, nil), editSet(nil, change.Unshare, nil)
+	}
+	return configure
 }
 
 // editSet returns a sorted set.
@@ -141,9 +151,13 @@ func (s *server) extend(c *call, extension client.Extension) (any, error) {
 		}
 		return nil, err
 	}
+	if err := parent.refuseSet(); err != nil {
+		return nil, err
+	}
 	terms, order := *parent.contract, parent.record.Order
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
-	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns})
+	settings := &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns}
+	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings})
 }
 
 func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id uint64) {
@@ -166,6 +180,9 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	job, err := s.ownJob(c)
 	if err != nil {
 		return nil, err
+	}
+	if job.view.Members != nil {
+		return s.stopSet(c, job.id, stop)
 	}
 	// A screened job loses its result while it is being sealed. A stop from before that must not cancel it when repeated.
 	repeated, err := read(s, func(l *ledger.Ledger) (bool, error) {
@@ -193,7 +210,7 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 
 // checkLoss keeps one slow, early shard from costing nearly all of a job's work, since a stop cannot be undone.
 func checkLoss(j *ledger.Job) error {
-	if !j.Running() && !j.WorkKept() {
+	if !j.Unfinished() {
 		return nil
 	}
 	if first := j.SettledPrefix(); first < j.Screened()/leastKept {
@@ -226,5 +243,5 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 	}
 	settings := job.record.Settings
 	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
-	return s.submit(c, &terms, order, settings)
+	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings, Afresh: order.Set != 0})
 }

@@ -19,6 +19,9 @@ import (
 // maxWaitSeconds ends a long poll before a proxy would.
 const maxWaitSeconds = 50
 
+// setPoll is how often a long poll looks at a set, whose state follows from all its jobs.
+const setPoll = time.Second
+
 var states = map[schema.State]client.State{
 	schema.State_STATE_RUNNING:   client.Running,
 	schema.State_STATE_SEALED:    client.Sealed,
@@ -45,40 +48,63 @@ type snapshot struct {
 	contract *contract.Contract
 }
 
-// readJob returns a job that the caller may read. Another's job gets the same answer as one that never existed.
+// readJob returns a job or a set that the caller may read. Another's gets the same answer as one that never existed.
 func (s *server) readJob(c *call, name string) (snapshot, error) {
-	var recalled recollection
-	job, err := readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (snapshot, error) {
+	var recalled []recollection
+	job, err := readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (job snapshot, _ error) {
 		id, err := ledger.ParseJobName(name)
-		j := l.Job(id)
-		if err != nil || !mayRead(c.account.Name, j) {
+		switch j := l.Job(id); {
+		case err == nil && maySee(c.account.Name, l.Set(id)):
+			job, recalled = s.snapshotOfSet(l, d, l.Set(id), c.account.Name)
+		case err == nil && mayRead(c.account.Name, j):
+			job = snapshot{id, s.viewJob(l, j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}
+			recalled = append(recalled, recall(j, job.view))
+		default:
 			return snapshot{}, noSuchJob(name)
 		}
-		if j.Order().Analyst != c.account.Name {
+		// One who has only some jobs of a set gets no more than a short answer about it.
+		if job.view.Analyst != c.account.Name && mayReadID(l, c.account.Name, id) {
 			c.sharedJob.Store(id)
 		}
-		view := s.viewJob(l, j, d, c.account.Name)
-		recalled = recall(j, view)
-		return snapshot{id, view, receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
+		return job, nil
 	})
-	return job, cmp.Or(err, s.checkMemory(recalled))
+	return job, cmp.Or(err, s.checkMemory(recalled...))
 }
 
-// namedJob returns the job in the request's path, for reading.
-func (s *server) namedJob(c *call) (snapshot, error) { return s.readJob(c, c.PathValue("job")) }
+func mayReadID(l *ledger.Ledger, analyst string, id uint64) bool {
+	return mayRead(analyst, l.Job(id)) || mayReadWhole(analyst, l.Set(id))
+}
 
-// ownJob returns the job in the request's path, for changing.
+// namedJobOrSet returns what the request's path names, for reading.
+func (s *server) namedJobOrSet(c *call) (snapshot, error) { return s.readJob(c, c.PathValue("job")) }
+
+// namedJob is for a request that makes no sense of a set.
+func (s *server) namedJob(c *call) (snapshot, error) {
+	job, err := s.namedJobOrSet(c)
+	return job, cmp.Or(err, job.refuseSet())
+}
+
+func (job snapshot) refuseSet() error {
+	if job.view.Members == nil {
+		return nil
+	}
+	return refuse(http.StatusConflict, "%s is a %s, so name one of its jobs: `tidepool status %[1]s` lists them", job.view.ID, job.view.Noun())
+}
+
+// ownJob returns the job or set in the request's path, for changing.
 func (s *server) ownJob(c *call) (snapshot, error) {
-	job, err := s.namedJob(c)
+	job, err := s.namedJobOrSet(c)
 	if err == nil && job.view.Analyst != c.account.Name {
-		err = refuse(http.StatusForbidden, "job %s is shared with you for reading: only %s can change it", job.view.ID, job.view.Analyst)
+		err = refuse(http.StatusForbidden, "%s %s is shared with you for reading: only %s can change it", job.view.Noun(), job.view.ID, job.view.Analyst)
 	}
 	return job, err
 }
 
 // withReceipt returns the job as an answer. Signing happens here, outside the ledger's lock.
 func (s *server) withReceipt(job snapshot) client.Job {
-	job.view.Receipt = s.sign(job.receipt)
+	if job.view.Members == nil {
+		job.view.Receipt = s.sign(job.receipt)
+	}
 	return job.view
 }
 
@@ -95,7 +121,26 @@ func stateOf(j *ledger.Job) client.State {
 	return states[j.State()]
 }
 
+// viewJob returns a job with its outlook: how long it will take, or what it waits for.
 func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
+	job := viewRecord(l, j, reader)
+	switch job.State {
+	case client.Running:
+		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], s.lostFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j))
+		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
+			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
+		}
+	case client.Paused:
+		job.Waiting = d.Waiting(j.ID())
+	}
+	if reader != job.Analyst {
+		job.Waiting = hideSource(l, reader, job.Waiting)
+	}
+	return job
+}
+
+// viewRecord returns what the ledger has of a job.
+func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
@@ -107,13 +152,6 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 		Submitted: timeOf(j.Submitted()), Ended: timeOf(j.Ended()),
 	}
 	switch job.State {
-	case client.Running:
-		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], s.lostFiles(l, j), d.Waiting(j.ID()))
-		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
-			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
-		}
-	case client.Paused:
-		job.Waiting = d.Waiting(j.ID())
 	case client.Sealed:
 		job.ResultHash = contract.Hash(j.Result().Hash)
 	case client.Failed:
@@ -122,6 +160,12 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 		if j.Failure().Shard != nil {
 			job.FailedShard = new(*j.Failure().Shard)
 		}
+	}
+	if root := j.Result().GetRoot(); len(root) == len(job.OutputsHash) {
+		job.OutputsHash = contract.Hash(root)
+	}
+	if order := j.Order(); order.Set != 0 {
+		job.Set, job.Place, job.Parameters = ledger.JobName(order.Set), order.Place, viewParameters(order)
 	}
 	if j.Order().Extends != 0 {
 		job.Extends = ledger.JobName(j.Order().Extends)
@@ -134,9 +178,22 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	}
 	job.Dispute = viewDispute(l, j, reader)
 	if reader != job.Analyst {
-		job.Waiting, job.Failure = hideSource(l, reader, job.Waiting), hideSource(l, reader, job.Failure)
+		job.Failure = hideSource(l, reader, job.Failure)
 	}
 	return job
+}
+
+// awaitedSeal says so if a job lacks nothing but a source's seal.
+func awaitedSeal(l *ledger.Ledger, j *ledger.Job) string {
+	source := j.UnsealedSource()
+	if source == nil || j.Unsettled() > 0 {
+		return ""
+	}
+	why := "it rests on job " + l.SourceName(j.Order().Analyst, source.ID()) + ", and waits for that to be sealed"
+	if source.Screening() {
+		why += ": `tidepool seal` buys that job's missing votes"
+	}
+	return why
 }
 
 // lostFiles says "may", since gateways and agents can have copies in their caches.
@@ -173,15 +230,20 @@ func (s *server) getJob(c *call) (any, error) {
 		if waiting {
 			changed = s.node.Changed(id)
 		}
-		job, err := s.namedJob(c)
+		job, err := s.namedJobOrSet(c)
 		if err != nil {
 			return nil, err
+		}
+		var poll <-chan time.Time
+		if job.view.Members != nil {
+			poll = time.After(setPoll)
 		}
 		if !waiting || job.view.State.Ended() {
 			return s.withReceipt(job), nil
 		}
 		select {
 		case <-changed:
+		case <-poll:
 		case <-timeout:
 			waiting = false
 		case <-c.Context().Done():
@@ -197,61 +259,4 @@ func (s *server) getJob(c *call) (any, error) {
 func (s *server) getContract(c *call) (any, error) {
 	job, err := s.namedJob(c)
 	return job.contract, err
-}
-
-func (s *server) listJobs(c *call) (any, error) {
-	after, size, err := c.paging()
-	if err != nil {
-		return nil, err
-	}
-	state, label := client.State(c.parameter("state")), c.parameter("label")
-	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
-		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
-	}
-	search := strings.ToLower(c.parameter("search"))
-	left, err := read(s, func(l *ledger.Ledger) (int, error) {
-		older, err := jobsBefore(l, c.account.Name, after)
-		return len(older), err
-	})
-	list := client.JobPage{Jobs: []client.Job{}}
-	if err != nil || left == 0 {
-		return list, err
-	}
-	var recalled []recollection
-	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		left--
-		switch j := l.Jobs()[left]; {
-		case !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings().Labels, label):
-		case search != "" && !mentions(j, search):
-		case len(list.Jobs) == size:
-			list.Next = list.Jobs[size-1].ID
-		default:
-			job := s.viewJob(l, j, d, c.account.Name)
-			job.Log = ""
-			list.Jobs, recalled = append(list.Jobs, job), append(recalled, recall(j, job))
-		}
-		return list.Next == "" && left > 0
-	})
-	return list, cmp.Or(err, s.checkMemory(recalled...))
-}
-
-// mentions reports whether a job's id, name or labels contain a text in lower case.
-func mentions(j *ledger.Job, text string) bool {
-	contains := func(word string) bool { return strings.Contains(strings.ToLower(word), text) }
-	return contains(ledger.JobName(j.ID())) || contains(j.Settings().Name) || slices.ContainsFunc(j.Settings().Labels, contains)
-}
-
-// jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
-// A page ends at a job's name, since a serial number would tell how busy other analysts are.
-func jobsBefore(l *ledger.Ledger, analyst, name string) ([]*ledger.Job, error) {
-	if name == "" {
-		return l.Jobs(), nil
-	}
-	id, _ := ledger.ParseJobName(name)
-	last := l.Job(id)
-	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
-		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
-	}
-	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial(), func(j *ledger.Job, serial uint64) int { return cmp.Compare(j.Serial(), serial) })
-	return l.Jobs()[:at], nil
 }

@@ -1,12 +1,17 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -64,6 +69,29 @@ func (s *server) getOutputs(c *call) (any, error) {
 		return download{"application/json", filename(job, ".json"), job.WriteJSON}, nil
 	}
 	return nil, invalid(`format is %.40q, but must be "csv" or "json"`, format)
+}
+
+// getRoot answers with a job's outputs in their exact encoding, from which a later job's input is made.
+func (s *server) getRoot(c *call) (any, error) {
+	job, err := s.namedJob(c)
+	switch {
+	case err != nil:
+		return nil, err
+	case job.view.Dispute != nil:
+		return nil, refuse(http.StatusConflict, "job %s is disputed: submit it again, and use its new result", job.view.ID)
+	case job.record.Result == nil:
+		return nil, refuse(http.StatusConflict, "%v", cmp.Or(job.view.Err(), fmt.Errorf("job %s has no result yet: `tidepool wait %[1]s` waits for it", job.view.ID)))
+	}
+	if err := s.awaitOutputs(c, job); err != nil {
+		return nil, err
+	}
+	root, err := s.node.Root(c.Context(), job.id)
+	if errors.Is(err, coordinator.ErrNoResult) {
+		return nil, refuse(http.StatusConflict, "job %s is being sealed: `tidepool wait %[1]s` waits for it", job.view.ID)
+	} else if err != nil {
+		return nil, err
+	}
+	return resumed(c, download{"application/octet-stream", "", copying(bytes.NewReader(root.Encode()))}), nil
 }
 
 // filename says how far a saved file can be trusted, since it will be read away from the pool.

@@ -42,11 +42,11 @@ func (s *server) putReport(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) getReport(c *call) (any, error) {
-	job, err := s.namedJob(c)
+	job, err := s.namedJobOrSet(c)
 	if err != nil {
 		return nil, err
 	} else if !job.view.HasReport {
-		return nil, refuse(http.StatusNotFound, "job %s has no report", job.view.ID)
+		return nil, refuse(http.StatusNotFound, "%s %s has no report", job.view.Noun(), job.view.ID)
 	}
 	c.response.Header().Set("Content-Security-Policy", reportPolicy)
 	own, shown := job.view.Analyst == c.account.Name, contract.Hash(job.record.Settings.Report)
@@ -62,7 +62,7 @@ func (s *server) getReport(c *call) (any, error) {
 	case c.parameter("raw") == "true":
 		return download{"application/octet-stream", "report.html", copying(report)}, err
 	case own: // who cannot be deceived by it. Without a frame it prints whole.
-		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.view.Analyst), job.view.ID)
+		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.view.Analyst), job.view.Noun(), job.view.ID)
 		return download{htmlType, "", copying(io.MultiReader(strings.NewReader(head), report))}, err
 	}
 	return download{htmlType, "", func(w io.Writer) error { return writeFramed(w, job.view, report) }}, err
@@ -79,7 +79,7 @@ const htmlType = "text/html; charset=utf-8"
 
 const uncheckedNotice = `<p style="margin: 0; padding: 10px 16px; background: #fff7e3; color: #000; border-bottom: 1px solid #efd08c; font: 14px/1.4 system-ui, sans-serif">
 <strong>The pool has not checked this page.</strong>
-%s attached it to job %s, and can change it at any time. A seal covers a job's outputs, never a report's figures.
+%s attached it to %s %s, and can change it at any time. A seal covers a job's outputs, never a report's figures.
 To check a flood study's, ask for its export and run <code>tidepool flood verify</code>.</p>
 `
 
@@ -96,7 +96,7 @@ const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" co
 var inAttribute = strings.NewReplacer("&", "&amp;", `"`, "&quot;")
 
 func writeFramed(w io.Writer, job client.Job, report io.Reader) error {
-	_, err := fmt.Fprintf(w, framePage, html.EscapeString(job.Analyst), job.ID)
+	_, err := fmt.Fprintf(w, framePage, html.EscapeString(job.Analyst), job.Noun(), job.ID)
 	if err == nil {
 		_, err = io.Copy(attributeWriter{w}, report)
 	}
@@ -116,6 +116,9 @@ func (w attributeWriter) Write(text []byte) (int, error) {
 // disputeNotice looks for a disputed job that a report rests on: one of the analyst's that
 // has the same report, or that the report names, as a study's names all its jobs.
 func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (string, error) {
+	if dispute := job.view.Dispute; job.view.Members != nil && dispute != nil {
+		return fmt.Sprintf(disputedPage, dispute.Source, client.Dispute{FirstShard: dispute.FirstShard, Shards: dispute.Shards}), nil
+	}
 	type suspect struct {
 		name, shownName string
 		dispute         *client.Dispute

@@ -30,7 +30,7 @@ func (s *server) endRevoked(asker *call) {
 			case c == asker:
 			case account == nil:
 				c.end(errBadToken)
-			case job != 0 && !mayRead(account.Name, l.Job(job)):
+			case job != 0 && !mayReadID(l, account.Name, job):
 				c.end(noSuchJob(ledger.JobName(job)))
 			}
 		}

@@ -91,7 +91,7 @@ func TestTheRouteTableKeepsRightsApartAndIsDocumented(t *testing.T) {
 	for _, route := range api.Routes() {
 		area := strings.Split(route.Path, "/")[1]
 		everyones := area == "me" || area == "session" || area == "fleet" || area == "authority"
-		analysts := area == "jobs" || area == "blobs" || area == "estimate"
+		analysts := area == "jobs" || area == "sets" || area == "blobs" || area == "estimate"
 		control := slices.Contains([]string{"PATCH /jobs/{job}", "POST /jobs/{job}/cancel", "POST /jobs/{job}/extend", "DELETE /session"}, route.Method+" "+route.Path)
 		if route.Analysts != (everyones || analysts) || route.Operators == analysts || route.Page && route.Method != http.MethodGet && !control {
 			t.Errorf("%+v has the wrong rights", route)

@@ -34,7 +34,7 @@ func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
 	}
 }
 
-// ofOwnJob gives a handler the job in the request's path, if the caller may change it.
+// ofOwnJob gives a handler the job or set in the request's path, if the caller may change it.
 func ofOwnJob(serve func(*server, *call, snapshot) (any, error)) handler {
 	return func(s *server, c *call) (any, error) {
 		job, err := s.ownJob(c)
@@ -57,6 +57,8 @@ var routes = []route{
 	{http.MethodPost, "/blobs/{hash}/chunks", analysts, (*server).putChunks},
 	{http.MethodPost, "/blobs/missing", analysts, (*server).listMissingChunks},
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
+	{http.MethodPost, "/sets", analysts, withBody((*server).openSet)},
+	{http.MethodGet, "/sets", analysts, (*server).findSet},
 	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
 	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},
@@ -68,6 +70,7 @@ var routes = []route{
 	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
 	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
+	{http.MethodGet, "/jobs/{job}/root", analysts, (*server).getRoot},
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
 	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
 	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},

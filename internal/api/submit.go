@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -38,11 +37,14 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
 		return nil, err
 	}
+	if err := cmp.Or(s.addSources(c, order, submission.Sources), s.addPlace(c, order, submission)); err != nil {
+		return nil, err
+	}
 	return s.withFiles(c, func() (any, error) {
 		if err := s.findFiles(c, submission.Kernel, terms, order); err != nil {
 			return nil, err
 		}
-		return s.submit(c, terms, order, settings)
+		return s.submit(c, terms, &schema.Submit{Order: order, Settings: settings, Afresh: submission.Afresh && order.Set != 0})
 	})
 }
 
@@ -60,22 +62,6 @@ func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contra
 	}
 	order.Packs, err = s.findPacks(c, terms)
 	return err
-}
-
-// findSources returns the jobs that some results come from. The parameter sealed_as may name the first ones' jobs.
-func (s *server) findSources(c *call, results []contract.Hash) (jobs []uint64, err error) {
-	if len(results) > client.MaxRestsOn {
-		return nil, invalid("rests_on has %d results, but may have %d", len(results), client.MaxRestsOn)
-	}
-	sealedAs := append(strings.Split(c.parameter("sealed_as"), ","), make([]string, len(results))...)
-	for i, hash := range results { // one at a time, since each takes a look at all jobs
-		err = cmp.Or(err, s.check(func(l *ledger.Ledger) error {
-			jobs = append(jobs, l.SourcesFor(c.account.Name, hash, sealedAs[i])...)
-			return nil
-		}))
-	}
-	slices.Sort(jobs)
-	return slices.Compact(jobs), err
 }
 
 // sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
@@ -108,15 +94,17 @@ func missingFiles(missing []contract.Hash) error {
 	return refusal
 }
 
-func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, settings *schema.Settings) (any, error) {
+func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit) (any, error) {
+	order := submit.Order
 	if err := cmp.Or(invalidIf(terms.Validate()), checkText("key", order.Key)); err != nil {
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
-	submit, err := read(s, func(l *ledger.Ledger) (_ *schema.Submit, err error) {
-		release, err = s.letIn(l, terms, order)
-		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, err
+	err := s.check(func(l *ledger.Ledger) (err error) {
+		release, err = s.letIn(l, terms, submit)
+		submit.LostPacks = s.lostPacks(l, order)
+		return err
 	})
 	if release != nil {
 		defer release()
@@ -141,21 +129,30 @@ func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
 }
 
 // letIn refuses a job that there is no room for. See [server.bookRoom] for release, which is nil if nothing was booked.
-func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, order *schema.Order) (release func(), err error) {
+func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schema.Submit) (release func(), err error) {
+	order := submit.Order
 	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
 		if earlier.State() == schema.State_STATE_DELETED {
 			return nil, refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
 		}
 		return nil, nil
 	}
+	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
+		return nil, err
+	}
+	return s.bookJobs(l, order.Analyst, 1, reduce.RoomFor(terms, order.ConcatBytes))
+}
+
+// bookJobs is [server.bookRoom] for some new jobs, which it also refuses if their analyst would have too many.
+func (s *server) bookJobs(l *ledger.Ledger, analyst string, jobs int, bytes uint64) (release func(), err error) {
 	open := 0
 	for _, j := range l.OpenJobs() {
-		if j.Order().Analyst == order.Analyst {
+		if j.Order().Analyst == analyst {
 			open++
 		}
 	}
-	if open >= maxOpenJobs {
-		return nil, refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
+	if open+jobs > maxOpenJobs {
+		return nil, refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, and %d is the limit: wait for, seal or delete some", open, maxOpenJobs)
 	}
-	return s.bookRoom(l, order.Analyst, reduce.RoomFor(terms, order.ConcatBytes))
+	return s.bookRoom(l, analyst, bytes)
 }

@@ -14,10 +14,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
+	tier.Long(t)
 	p, ctx := startPool(t, smallPool(3)), t.Context()
 	for _, terms := range []kernels.Job{{Sums: 3, Top: true}, {Sums: kernels.Map, Wet: kernels.MapWet / 10}} {
 		terms.Shards = 2_000_000
@@ -150,6 +152,7 @@ func (u user) table(args ...string) (rows [][]string) {
 }
 
 func TestASweepIsStoppedAtTheSameShardsAndMatchesALocalOne(t *testing.T) {
+	tier.Long(t)
 	p, ctx := startPool(t, smallPool(3)), t.Context()
 	path := writeSweep(t, 2_000_000)
 	for range 2 {
@@ -176,6 +179,14 @@ func TestASweepIsStoppedAtTheSameShardsAndMatchesALocalOne(t *testing.T) {
 	if got, want := p.analyst.table("sweep", "table", "walls", "--wait"), p.analyst.table("sweep", "run", path, "--shards", "3"); fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("the pool's table is\n%v\nand this machine's\n%v", got, want)
 	}
+}
+
+func TestALabelCannotPassForAParameter(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	options := client.SubmitOptions{Labels: []string{"shift=9", "variant:2/7"}}
+	variants := must(p.analyst.SubmitSweep(t.Context(), "s", must(jobfile.LoadSweep(writeSweep(t, 4)))[:2], options))
+	p.analyst.run("job", "unlabel", variants[0].ID, "sweep:s", "shift=-0.5")
+	contains(t, fmt.Sprint(p.analyst.table("sweep", "table", "s")), "[1 '=1+1 -0.5 running", "[2 '=1+1 2 running")
 }
 
 func TestAnotherAnalystCanNeitherStopASweepNorSlipAJobIntoIt(t *testing.T) {

@@ -249,7 +249,7 @@ func (p planner) run(ctx context.Context, job *Job) error {
 	}
 	if err := job.CheckRows(); err != nil {
 		wrong := fmt.Errorf("%s: its result is wrong, since %w; run the study again to compute it afresh, and tell the operator of any pool that sealed it", job.Label, err)
-		return errors.Join(wrong, forget(job.note(poolNote)), forget(job.note(localNote)))
+		return errors.Join(wrong, forget(job.note(localNote)))
 	}
 	return nil
 }

@@ -3,59 +3,11 @@
 package flood
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"os"
-	"path/filepath"
-	"slices"
-	"sync/atomic"
 	"testing"
 
-	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
-
-// A study is screened, its jobs are sealed, and it is run again. The pool keeps the sources that a key first came with.
-func TestKnownBug_screened_study_shares_no_dispute(t *testing.T) {
-	var sealed atomic.Bool
-	result, submissions := contract.HashOf([]byte("flows")), make(chan client.SubmitOptions, 4)
-	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var options client.SubmitOptions
-		if _ = json.NewDecoder(r.Body).Decode(&options); options.Key != "" {
-			submissions <- options
-		}
-		job := client.Job{ID: "1", State: client.Screened}
-		if sealed.Load() {
-			job.State, job.ResultHash = client.Sealed, result
-		}
-		_ = json.NewEncoder(w).Encode(job)
-	}))
-	dir, sources, yearsKey := t.TempDir(), map[string][]contract.Hash{}, ""
-	for range 2 {
-		runner := &Pool{Client: pool}
-		for _, label := range []string{"flows", "years"} {
-			job := &Job{Path: filepath.Join(dir, label, jobFileName), File: &jobfile.Job{Assurance: "screening", Contract: &contract.Contract{Shards: 1}}}
-			if err := os.MkdirAll(filepath.Dir(job.Path), 0o755); err != nil {
-				t.Fatal(err)
-			}
-			if err := runner.Run(t.Context(), job); err != nil {
-				t.Fatal(err)
-			}
-			submitted := <-submissions
-			if _, known := sources[submitted.Key]; !known {
-				sources[submitted.Key] = submitted.RestsOn
-			}
-			yearsKey = submitted.Key
-		}
-		sealed.Store(true)
-	}
-	if !slices.Contains(sources[yearsKey], result) {
-		t.Errorf("the sealed years job rests on %v, and not on its floods", sources[yearsKey])
-	}
-}
 
 // The wall's last point is just past the middle of the channel's cells.
 func TestKnownBug_bank_wall_fills_the_channel(t *testing.T) {
@@ -91,14 +43,5 @@ func TestKnownBug_levee_sections_misplace_buildings(t *testing.T) {
 	s := load(t, inSections("behind,202,158,RES,0,1,0\n", 2, rows), nil)
 	if depth := s.Scenarios[1].Site.Solve(20).Depths()[1]; depth > 0 {
 		t.Errorf("the house behind the wall has %v m of water", depth)
-	}
-}
-
-// The run is interrupted after the pool has accepted a job, and before its answer comes.
-func TestKnownBug_changed_study_runs_on_outside_its_group(t *testing.T) {
-	run, left := busyPool(t, func(interrupt func()) { interrupt() })
-	run(1, "")
-	if run(1, "insurer"); len(left()) > 0 {
-		t.Errorf("the jobs %v run on outside the group", left())
 	}
 }

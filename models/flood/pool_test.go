@@ -9,8 +9,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 )
 
@@ -27,6 +30,7 @@ func tidepool[T any](t *testing.T, config string, args ...string) (printed T) {
 }
 
 func TestStudyOnAPool(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	pool := pooltest.Start(t, launch.Options{Agents: 3})
 	config := filepath.Join(pool.Dir, launch.AnalystFile)
@@ -40,8 +44,13 @@ func TestStudyOnAPool(t *testing.T) {
 	if screened.Sealed {
 		t.Error("a screened study is marked as sealed")
 	}
-	for _, job := range screened.Jobs() {
-		tidepool[client.Job](t, config, "seal", job.ID)
+	rows := tidepool[client.JobPage](t, config, "job", "list").Jobs
+	if len(rows) != 1 || rows[0].State != client.Screened || !rows[0].HasReport || rows[0].Members.Count != 5 {
+		t.Fatalf("the study is listed as %+v", rows)
+	}
+	tidepool[client.Job](t, config, "seal", rows[0].ID)
+	if set := tidepool[client.Job](t, config, "wait", rows[0].ID); set.State != client.Sealed {
+		t.Fatalf("the study is %+v", set)
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
 	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
@@ -80,7 +89,53 @@ func TestStudyOnAPool(t *testing.T) {
 	}
 }
 
+// Three machines with one bug screen two jobs, and seal them. Only the first is then run again by sound ones.
+func TestAScreenedStudysLaterJobsShareTheDisputesOfItsEarlierOnes(t *testing.T) {
+	t.Parallel()
+	pool := pooltest.Start(t, launch.Options{Coordinators: 1})
+	analyst, operator := filepath.Join(pool.Dir, launch.AnalystFile), filepath.Join(pool.Dir, launch.OperatorFile)
+	join := func(profile fleet.Profile, group string) {
+		word := tidepool[struct{ Invitation string }](t, operator, "invite", "create", "lab", "--uses", "9", "--owner-each", "--group", group).Invitation
+		invite, err := pki.ParseInvite(word)
+		if err != nil {
+			t.Fatal(err)
+		}
+		agents, err := fleet.Start(t.Context(), fleet.Config{Profile: profile, Invite: invite, Salt: []byte(word)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(agents.Stop)
+	}
+	join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "first")
+	p := lazyPool{t, pooltest.Client(t, pool.Analyst), t.TempDir()}
+	runner, flows, years := &Pool{Client: p.Client}, p.job("flows", 2, ""), p.job("years", 3, "first")
+	for _, job := range []*Job{flows, years} {
+		job.File.Assurance = "screening"
+		if err := runner.Run(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, job := range []*Job{years, flows} {
+		tidepool[client.Job](t, analyst, "seal", job.Result.ID)
+	}
+	tidepool[client.Job](t, analyst, "wait", years.Result.ID)
+	for _, worker := range []string{"1", "2", "3"} {
+		tidepool[any](t, operator, "worker", "ban", worker)
+	}
+	join(fleet.Profile{Agents: 3, Seed: 1}, "")
+	pooltest.Eventually(t, "the years shared the floods' dispute", func() bool {
+		now, _ := p.Status(t.Context(), years.Result.ID)
+		return now.Dispute != nil && now.Dispute.Source == flows.Result.ID
+	})
+
+	disputed := flows.Result.ID
+	if err := (&Pool{Client: p.Client}).Run(t.Context(), flows); err != nil || flows.Result.ID == disputed {
+		t.Errorf("the next run took up the disputed job: %v", err)
+	}
+}
+
 func TestDemo(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it solves Muncie 64 times")
 	}

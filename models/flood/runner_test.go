@@ -1,49 +1,30 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
-
-// disputingPool seals every job at once, under its submission key, and disputes those that it is told to.
-func disputingPool(t *testing.T, disputed func(id string) bool) *client.Client {
-	answer := func(w http.ResponseWriter, id string) {
-		job := client.Job{ID: id, State: client.Sealed}
-		if disputed(id) {
-			job.Dispute = &client.Dispute{Shards: 1}
-		}
-		_ = json.NewEncoder(w).Encode(job)
-	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("POST "+client.Prefix+"/jobs", func(w http.ResponseWriter, r *http.Request) {
-		var options client.SubmitOptions
-		_ = json.NewDecoder(r.Body).Decode(&options)
-		answer(w, options.Key)
-	})
-	for _, path := range []string{"", "/outputs"} {
-		routes.HandleFunc("GET "+client.Prefix+"/jobs/{job}"+path, func(w http.ResponseWriter, r *http.Request) { answer(w, r.PathValue("job")) })
-	}
-
-	return serve(t, routes)
-}
 
 // A test that calls serve is not parallel: the others' floods would keep its answers waiting past a client's patience.
 func serve(t *testing.T, routes http.Handler) *client.Client {
@@ -66,34 +47,6 @@ func serve(t *testing.T, routes http.Handler) *client.Client {
 	return pool
 }
 
-func TestADisputeStopsAStudyOnceHoweverManyJobsItReaches(t *testing.T) {
-	var disputed sync.Map
-	runner, dir := &Pool{Client: disputingPool(t, func(id string) bool { _, is := disputed.Load(id); return is })}, t.TempDir()
-	study := func() (ids []string, err error) {
-		for _, label := range []string{"sound", "flows", "maps", "years"} {
-			job := &Job{Path: filepath.Join(dir, label, jobFileName), File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
-			if err := errors.Join(os.MkdirAll(filepath.Dir(job.Path), 0o755), runner.Run(t.Context(), job)); err != nil {
-				return nil, err
-			}
-			ids = append(ids, job.Result.ID)
-		}
-		return ids, nil
-	}
-	first, err := study()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, id := range first[1:] {
-		disputed.Store(id, true)
-	}
-	if _, err := study(); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
-		t.Fatalf("got %v", err)
-	}
-	if next, err := study(); err != nil || next[0] != first[0] {
-		t.Fatalf("the next run has the jobs %v, after %v: %v", next, first, err)
-	}
-}
-
 func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
 	var resumed atomic.Bool
 	runner := &Pool{Client: serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -107,12 +60,9 @@ func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
 		}
 		_ = json.NewEncoder(w).Encode(job)
 	}))}
-	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Timeout: time.Hour, Contract: &contract.Contract{Shards: 1}}}
+	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Timeout: time.Hour, Contract: &contract.Contract{Shards: 1}}}
 	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "raise pool.timeout") {
 		t.Fatalf("got %v", err)
-	}
-	if _, err := os.Stat(job.note(poolNote)); err != nil {
-		t.Errorf("the job is forgotten: %v", err)
 	}
 	if job.File.Timeout *= 2; runner.Run(t.Context(), job) != nil {
 		t.Error("the job did not go on")
@@ -125,122 +75,96 @@ func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
 	})
 	runner := &Pool{Client: serve(t, sealed), Progress: func(_ *Job, done uint64, _ string) { told = done }}
-	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
+	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
 	if err := runner.Run(t.Context(), job); err != nil || told != 7 {
 		t.Errorf("the last news was of %d shards of 7 (%v)", told, err)
 	}
 }
 
-// busyPool seals only jobs that have a group. For any other it calls accepted before it answers, and interrupts the run once that waits.
-// It returns a way to run a study of one job, and one to list the jobs that are left running.
-func busyPool(t *testing.T, accepted func(interrupt func())) (run func(shards uint64, group string), left func() []string) {
-	var mu sync.Mutex
-	var interrupt func()
-	jobs := map[string]client.Job{}
-	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		mu.Lock()
-		defer mu.Unlock()
-		id, action, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, client.Prefix+"/jobs/"), "/")
-		var sent struct{ Key, Group string }
-		_ = json.NewDecoder(r.Body).Decode(&sent)
-		switch {
-		case sent.Key != "" && sent.Group != "":
-			id, jobs[sent.Key] = sent.Key, client.Job{ID: sent.Key, State: client.Sealed, Group: sent.Group}
-		case sent.Key != "":
-			id, jobs[sent.Key] = sent.Key, client.Job{ID: sent.Key, State: client.Running}
-			accepted(interrupt)
-		case action == "cancel":
-			delete(jobs, id)
-		default:
-			interrupt()
-		}
-		_ = json.NewEncoder(w).Encode(jobs[id])
-	}))
-	path := filepath.Join(t.TempDir(), "flows", jobFileName)
-	if err := os.Mkdir(filepath.Dir(path), 0o755); err != nil {
-		t.Fatal(err)
+// A lazyPool has no agents, so that its jobs stay as they are.
+type lazyPool struct {
+	*testing.T
+	*client.Client
+	dir string
+}
+
+func startLazyPool(t *testing.T) lazyPool {
+	pool := pooltest.Start(t, launch.Options{Coordinators: 1})
+	return lazyPool{t, pooltest.Client(t, pool.Analyst), t.TempDir()}
+}
+
+func (p lazyPool) job(label string, shards uint64, group string) *Job {
+	dir := filepath.Join(p.dir, label)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		p.Fatal(err)
 	}
-	run = func(shards uint64, group string) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		mu.Lock()
-		if interrupt = cancel; group != "" {
-			interrupt = func() {}
-		}
-		mu.Unlock()
-		job := &Job{Path: path, File: &jobfile.Job{Group: group, Contract: &contract.Contract{Shards: shards}}}
-		if err := (&Pool{Client: pool}).Run(ctx, job); (err == nil) != (group != "") {
-			t.Fatalf("the run in the group %q ended with %v", group, err)
-		}
+	path, err := kernels.Job{Shards: shards}.Write(dir)
+	if err != nil {
+		p.Fatal(err)
 	}
-	return run, func() (ids []string) {
-		mu.Lock()
-		defer mu.Unlock()
-		for id, job := range jobs {
-			if job.Group == "" {
-				ids = append(ids, id)
-			}
-		}
-		return ids
+	file, err := jobfile.Load(path)
+	if err != nil {
+		p.Fatal(err)
 	}
+	file.Group = group
+	return &Job{Label: label, Path: path, File: file}
+}
+
+// interrupt runs a study of one job until the pool has that. Of what the run has written by then, only the set's key
+// is kept, which it wrote before it asked the pool anything. So it is as if the run had never heard an answer.
+func (p lazyPool) interrupt(job *Job) {
+	ctx, cancel := context.WithCancel(p.Context())
+	defer cancel()
+	if err := (&Pool{Client: p.Client, Progress: func(*Job, uint64, string) { cancel() }}).Run(ctx, job); !errors.Is(err, context.Canceled) {
+		p.Fatal(err)
+	}
+	if err := os.RemoveAll(filepath.Dir(job.Path)); err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p lazyPool) runningGroups() (groups []string) {
+	page, err := p.Jobs(p.Context(), client.JobFilter{State: client.Running})
+	if err != nil {
+		p.Fatal(err)
+	}
+	for _, job := range page.Jobs {
+		groups = append(groups, job.Group)
+	}
+	return groups
 }
 
 func TestAGroupWithdrawsTheJobsOfEveryEarlierVersionOfAStudy(t *testing.T) {
-	run, left := busyPool(t, func(func()) {})
+	p := startLazyPool(t)
+	old := p.job("of-an-earlier-release", 9, "")
+	loose, err := p.Submit(t.Context(), old.File, client.SubmitOptions{})
+	if err = cmp.Or(err, os.WriteFile(old.note("job.id"), []byte("\n"+loose.ID), 0o644)); err != nil {
+		t.Fatal(err)
+	}
 	for _, shards := range []uint64{1, 2, 1, 3} {
-		run(shards, "")
+		p.interrupt(p.job("flows", shards, ""))
 	}
-	if len(left()) != 3 {
-		t.Fatalf("three versions made the jobs %v", left())
+	if groups := p.runningGroups(); len(groups) != 4 {
+		t.Fatalf("four versions made jobs in the groups %q", groups)
 	}
-	if run(3, "insurer"); len(left()) > 0 {
-		t.Errorf("the jobs %v run on outside the group", left())
+	p.interrupt(p.job("flows", 3, "insurer"))
+	if groups := p.runningGroups(); !slices.Equal(groups, []string{"insurer"}) {
+		t.Errorf("jobs are running in the groups %q", groups)
 	}
 }
 
-func TestAStudyThatMovesToAGroupLeavesNoJobRunningOutsideIt(t *testing.T) {
-	jobs := map[string]client.Job{
-		"running":     {State: client.Running},
-		"paused":      {State: client.Paused, Group: "other"},
-		"out-of-time": {State: client.Failed, WorkKept: true},
-		"sealed":      {State: client.Sealed},
-		"inside":      {State: client.Running, Group: "insurer"},
-	}
-	for group, want := range map[string][]string{"insurer": {"out-of-time", "paused", "running"}, "": nil} {
-		cancels := make(chan string, len(jobs))
-		routes := http.NewServeMux()
-		routes.HandleFunc(client.Prefix+"/jobs/{job}/cancel", func(w http.ResponseWriter, r *http.Request) {
-			cancels <- r.PathValue("job")
-			_ = json.NewEncoder(w).Encode(client.Job{State: client.Cancelled})
-		})
-		routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-			id := filepath.Base(r.URL.Path)
-			job, earlier := jobs[id]
-			if id == "deleted" {
-				w.WriteHeader(http.StatusNotFound)
-				_ = json.NewEncoder(w).Encode(client.Error{Message: "there is no such job"})
-				return
-			} else if !earlier {
-				job = client.Job{ID: "new", State: client.Sealed}
-			}
-			_ = json.NewEncoder(w).Encode(job)
-		})
-		dir := t.TempDir()
-		for _, id := range append(slices.Collect(maps.Keys(jobs)), "deleted") {
-			if err := errors.Join(os.Mkdir(filepath.Join(dir, id), 0o755), os.WriteFile(filepath.Join(dir, id, idNote), []byte(id), 0o644)); err != nil {
-				t.Fatal(err)
-			}
+func TestAResultThatStoppedTheLastRunIsComputedAfresh(t *testing.T) {
+	var afresh atomic.Int64
+	sealed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var options client.SubmitOptions
+		if _ = json.NewDecoder(r.Body).Decode(&options); options.Afresh {
+			afresh.Add(1)
 		}
-		job := &Job{Path: filepath.Join(dir, "running", jobFileName), File: &jobfile.Job{Group: group, Contract: &contract.Contract{Shards: 1}}}
-		if err := (&Pool{Client: serve(t, routes)}).Run(t.Context(), job); err != nil {
-			t.Fatal(err)
-		}
-		var cancelled []string
-		for len(cancels) > 0 {
-			cancelled = append(cancelled, <-cancels)
-		}
-		if !slices.Equal(cancelled, want) {
-			t.Errorf("the group %q cancels %v, want %v", group, cancelled, want)
-		}
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
+	})
+	terms := &contract.Contract{Shards: 7, Args: []string{sim.Flows}, Outputs: []contract.Output{{Name: sim.DepthsOutput, Reduce: contract.Concat}}}
+	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: terms}}
+	if err := (&Pool{Client: serve(t, sealed)}).Run(t.Context(), job); err != nil || afresh.Load() != 1 {
+		t.Errorf("a result without its rows was asked for afresh %d times: %v", afresh.Load(), err)
 	}
 }

@@ -8,8 +8,9 @@
  *   shards: number, accepted: number, screened: number, runs: number,
  *   contract_hash: string, result_hash?: string, waiting?: string, seconds_left?: number,
  *   failed_shard?: number, failure?: string, log?: string, dispute?: {first_shard: number, shards: number, source?: string},
- *   submitted: string, ended?: string
- * }} Job
+ *   submitted: string, ended?: string, members?: Members, set?: string, place?: string
+ * }} Job a job, or with `members` a set
+ * @typedef {{kind: string, count: number, ended: number, done: number, more_to_come?: boolean, jobs?: Job[], earlier?: Job[]}} Members
  * @typedef {{name: string, rows: number, length: number, columns?: string[], cells: string[][], low: number[], high: number[]}} Preview
  * @typedef {{
  *   enrolled: number, connected: number, owners: number, slots: number, busy: number,

@@ -2,6 +2,7 @@
 
 import { change } from "./changes.js";
 import { card, element, foreign, form, input } from "./dom.js";
+import { noun, unfinished } from "./jobs.js";
 
 /** @typedef {import("./api.js").Job} Job */
 
@@ -17,12 +18,13 @@ async function extend(deed, path, shards) {
 
 /**
  * Each returns the job to show next.
- * @type {Record<string, (deed: string, path: string, value: string) => Promise<Job | undefined>>}
+ * @type {Record<string, (deed: string, path: string, value: string, noun: string) => Promise<Job | undefined>>}
  */
 const actions = {
   pause: (deed, path) => change(deed, "PATCH", path, { paused: true }),
   resume: (deed, path, timeout) => change(deed, "PATCH", path, { paused: false, timeout }),
-  cancel: async (deed, path) => (confirm("Cancel this job for good? Its work is lost.") ? change(deed, "POST", `${path}/cancel`) : undefined),
+  cancel: async (deed, path, _, what) =>
+    (confirm(`Cancel ${what} for good? ${what === "this job" ? "Its work" : "The work of its unfinished jobs"} is lost.`) ? change(deed, "POST", `${path}/cancel`) : undefined),
   extend: (deed, path, shards) => extend(deed, path, wholeNumber(shards)),
   share: (deed, path, name) => change(deed, "PATCH", path, { share: [name] }),
   unshare: (deed, path, name) => change(deed, "PATCH", path, { unshare: [name] }),
@@ -39,21 +41,22 @@ function wholeNumber(text) {
  * @param {string} action
  * @param {string} job
  * @param {string} value what was typed into the form
+ * @param {string} what how to name the job or set in a question. A row of a list may have moved under the pointer.
  * @returns {Promise<Job | undefined>}
  */
-export const act = (deed, action, job, value) => actions[action](deed, `/jobs/${encodeURIComponent(job)}`, value);
+export const act = (deed, action, job, value, what) => actions[action](deed, `/jobs/${encodeURIComponent(job)}`, value, what);
 
 /** @type {(job: Job) => HTMLElement} */
 export function controls(job) {
   const stopped = job.state === "paused" || job.work_kept;
   /** @type {(action: string, caption: string, field?: import("./dom.js").Child) => HTMLElement} */
-  const control = (action, caption, field) => form({ action, job: job.job }, [caption], field);
-  const others = (job.shared_with ?? []).map((value) => form({ action: "unshare", job: job.job, value }, ["Stop sharing with ", foreign(value)]));
+  const control = (action, caption, field) => form({ action, job: job.job, noun: noun(job) }, [caption], field);
+  const others = (job.shared_with ?? []).map((value) => form({ action: "unshare", job: job.job, noun: noun(job), value }, ["Stop sharing with ", foreign(value)]));
   return card("Manage", element("div.controls",
     job.state === "running" && control("pause", "Pause"),
     stopped && control("resume", "Resume", job.work_kept && input("text", "New time-out, such as 4h")),
-    (stopped || job.state === "running") && control("cancel", "Cancel"),
-    job.state === "sealed" && !job.dispute && control("extend", "Extend", input("text", "Shards in all")),
+    unfinished(job) && control("cancel", "Cancel"),
+    job.state === "sealed" && !job.dispute && !job.members && control("extend", "Extend", input("text", "Shards in all")),
     control("share", "Share", input("text", "An analyst's name")),
     ...others));
 }

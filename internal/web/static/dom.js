@@ -43,7 +43,7 @@ export function input(type, label, value = "") {
 /**
  * A form has no listener of its own, since a refresh keeps the element that it finds. It says all that it
  * will do, so it acts on what the screen shows, and a refresh replaces it when that changes.
- * @param {{action: string, job?: string, value?: string}} deed
+ * @param {{action: string, job?: string, noun?: string, name?: string, value?: string}} deed
  * @param {Child[]} caption its button's
  * @param {Child} [field]
  * @returns {HTMLElement}

@@ -1,9 +1,9 @@
-// One job, with its results.
+// One job with its results, or one set with its jobs.
 
 import { call, prefix } from "./api.js";
 import { controls } from "./controls.js";
-import { card, chart, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
-import { lastList, outlook, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
+import { card, chart, count, element, foreign, link, table, tile, when } from "./dom.js";
+import { jobCount, jobTable, lastList, noun, outlook, percentDone, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
@@ -20,7 +20,7 @@ let cached = { job: "", previews: { outputs: [] } };
 
 /** @type {(job: Job) => Promise<Previews>} */
 async function previewsOf(job) {
-  if (job.state === "failed" || job.state === "cancelled") return { outputs: [] };
+  if (job.members || job.state === "failed" || job.state === "cancelled") return { outputs: [] };
   const [name, key] = [`${job.job} ${job.state}`, `${job.ended ?? Math.floor(performance.now() / provisionalMs)}`];
   if (cached.job !== name) cached = { job: name, previews: { outputs: [], missing: "The outputs are on their way." } };
   const entry = cached;
@@ -60,7 +60,7 @@ function notices(job, previews) {
       (dispute.source ? `of job ${dispute.source}, on which it rests, ` : "") +
       "gave another answer when run again, so this result may be wrong. Export it as evidence and replay that, or submit it again."),
     job.stopped_as && element("p.notice.warning", "This job was stopped early. Its work is kept in ", jobLink(job.stopped_as), "."),
-    job.state === "failed" && element("p.notice.problem", "The job failed: ", foreign(job.failure)),
+    job.state === "failed" && element("p.notice.problem", `The ${noun(job)} failed: `, foreign(job.failure)),
     job.state === "screened" && element("p.notice.warning",
       "This result is screened, not sealed. ", element("code", `tidepool seal ${job.job}`), " buys the missing votes."),
     previews.missing && element("p.notice.warning", previews.missing),
@@ -73,8 +73,9 @@ function notices(job, previews) {
 function facts(job) {
   /** @type {[string, import("./dom.js").Child][]} */
   const all = [
-    ["Job", element("code", job.job)],
-    ["Contract hash", element("code", job.contract_hash)],
+    [job.members ? "Id" : "Job", element("code", job.job)],
+    ["Part of", job.set && jobLink(job.set)],
+    ["Contract hash", job.contract_hash && element("code", job.contract_hash)],
     ["Result hash", job.result_hash && element("code", job.result_hash)],
     ["Extends", job.extends && jobLink(job.extends)],
     ["Submitted", `${when(job.submitted)} by ${job.analyst}`],
@@ -106,14 +107,18 @@ export async function jobView(id, analyst) {
     element("div.title", link(lastList, "← All jobs"), element("h1", foreign(title(job)), stateBadges(job)), downloads),
     element("div.stack", ...notices(job, previews)),
     element("div.tiles",
-      tile("Progress", percent(shardsDone(job), job.shards), progressBar(job), element("small", outlook(job))),
+      tile("Progress", percentDone(job), progressBar(job), element("small", outlook(job))),
       tile("Shards done", count(shardsDone(job)), element("small", `of ${count(job.shards)}`)),
-      tile("Runs a shard", runsPerShard(job), element("small", `${count(job.runs)} runs`)),
+      job.members
+        ? tile("Jobs ended", count(job.members.ended), element("small", `of ${jobCount(job.members)}`))
+        : tile("Runs a shard", runsPerShard(job), element("small", `${count(job.runs)} runs`)),
       tile("Assurance", job.assurance)),
     element("div.stack", job.analyst === analyst && controls(job)),
     card("Record", facts(job)),
     element("div.stack",
-      job.log && card(`The end of shard ${job.failed_shard}'s log`, element("div.log", element("pre", job.log))),
+      job.members?.jobs && card("Its jobs", jobTable(job.members.jobs, analyst)),
+      job.members?.earlier && card("Earlier jobs that are unfinished", jobTable(job.members.earlier, analyst)),
+      job.log && card(`The end of ${job.members ? "the failing shard" : `shard ${job.failed_shard}`}'s log`, element("div.log", element("pre", job.log))),
       ...previews.outputs.map(outputCard)),
   ];
 }

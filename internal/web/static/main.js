@@ -32,7 +32,7 @@ async function build(account) {
   if (job) return jobView(job, account.name);
   const [fleet, middle] = await Promise.all([
     call("/fleet"),
-    account.role === "operator" ? operatorCards(address) : jobList(address),
+    account.role === "operator" ? operatorCards(address) : jobList(address, account.name),
   ]);
   return [fleetFigures(fleet), ...middle, fleetMakeUp(fleet)];
 }
@@ -155,16 +155,16 @@ byId("view").addEventListener("click", (event) => {
 byId("view").addEventListener("submit", async (event) => {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
-  const { action = "", job: id = "", value = String(new FormData(form).get("value") ?? "").trim() } = form.dataset;
+  const { action = "", job: id = "", noun = "job", name, value = String(new FormData(form).get("value") ?? "").trim() } = form.dataset;
   if (action === "search") {
     location.hash = listAddress(currentAddress(), { search: value });
     return;
   }
   // By the time of the answer, the analyst may have tried something else, or left the job.
   notify("failure", "");
-  const deed = `"${form.querySelector("button")?.textContent}" on job ${id}`;
+  const deed = `"${form.querySelector("button")?.textContent}" on ${noun} ${id}`;
   try {
-    const job = await act(deed, action, id, value);
+    const job = await act(deed, action, id, value, name ? `the ${noun} "${name}"` : `this ${noun}`);
     form.reset();
     if (job && currentAddress().get("job") === id) location.hash = `job=${job.job}`;
     refresh();

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A listFilter is what a list of jobs is asked for.
+type listFilter struct {
+	reader        string
+	state         client.State
+	label, search string
+	// set, unless it is zero, keeps the list to its jobs. foldsSets has one row stand for all the jobs of a set.
+	set       uint64
+	foldsSets bool
+}
+
+func readListFilter(c *call) (f listFilter, err error) {
+	f = listFilter{
+		reader: c.account.Name, state: client.State(c.parameter("state")), label: c.parameter("label"), search: strings.ToLower(c.parameter("search")),
+	}
+	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, f.state) {
+		return f, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", f.state)
+	}
+	if name := c.parameter("set"); name == "" {
+		f.foldsSets = c.parameter("sets") == "true"
+	} else if f.set, err = ledger.ParseJobName(name); err != nil || f.set == 0 {
+		return f, invalid("set is %.40q, which is no id of a study or a sweep", name)
+	}
+	return f, nil
+}
+
+func (f listFilter) finds(id uint64, settings *schema.Settings) bool {
+	contains := func(word string) bool { return strings.Contains(strings.ToLower(word), f.search) }
+	return (f.label == "" || slices.Contains(settings.Labels, f.label)) &&
+		(f.search == "" || contains(ledger.JobName(id)) || contains(settings.Name) || slices.ContainsFunc(settings.Labels, contains))
+}
+
+func (f listFilter) takesJob(j *ledger.Job) bool {
+	return (f.state == "" || stateOf(j) == f.state) && (f.set == 0 || j.Order().Set == f.set) && f.finds(j.ID(), j.Settings())
+}
+
+func (f listFilter) takesSet(v setView) bool {
+	findsMember := func(j *ledger.Job) bool { return mayRead(f.reader, j) && f.finds(j.ID(), j.Settings()) }
+	return (f.state == "" || v.state() == f.state) && (f.finds(v.set.ID(), v.set.Record().Settings) || slices.ContainsFunc(v.set.Jobs(), findsMember))
+}
+
+// newestOf returns the job at whose place in a list a set's row stands.
+func newestOf(set *ledger.Set, reader string) *ledger.Job {
+	for _, j := range slices.Backward(set.Jobs()) {
+		if mayRead(reader, j) {
+			return j
+		}
+	}
+	return nil
+}
+
+func (s *server) listJobs(c *call) (any, error) {
+	after, size, badPage := c.paging()
+	filter, badFilter := readListFilter(c)
+	if err := cmp.Or(badPage, badFilter); err != nil {
+		return nil, err
+	}
+	left, err := read(s, func(l *ledger.Ledger) (int, error) {
+		older, err := jobsBefore(l, c.account.Name, after)
+		return len(older), err
+	})
+	list := client.JobPage{Jobs: []client.Job{}}
+	if err != nil || left == 0 {
+		return list, err
+	}
+	var recalled []recollection
+	var last uint64
+	// add is for the row that stands at a job's place.
+	add := func(j *ledger.Job, view func() client.Job) {
+		if len(list.Jobs) == size {
+			list.Next = ledger.JobName(last)
+			return
+		}
+		row := view()
+		row.Log, last = "", j.ID()
+		if list.Jobs = append(list.Jobs, row); row.Members == nil {
+			recalled = append(recalled, recall(j, row))
+		}
+	}
+	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		left--
+		switch j := l.Jobs()[left]; {
+		case !mayRead(filter.reader, j):
+		case !filter.foldsSets || !mayReadWhole(filter.reader, l.SetOf(j)):
+			if filter.takesJob(j) {
+				add(j, func() client.Job { return s.viewJob(l, j, d, filter.reader) })
+			}
+		case j == newestOf(l.SetOf(j), filter.reader):
+			if v := newSetView(l.SetOf(j), filter.reader); filter.takesSet(v) {
+				add(j, func() client.Job { return s.viewSet(l, d, v) })
+			}
+		}
+		return list.Next == "" && left > 0
+	})
+	return list, cmp.Or(err, s.checkMemory(recalled...))
+}
+
+// jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
+// A page ends at a job's name, since a serial number would tell how busy other analysts are.
+func jobsBefore(l *ledger.Ledger, analyst, name string) ([]*ledger.Job, error) {
+	if name == "" {
+		return l.Jobs(), nil
+	}
+	id, _ := ledger.ParseJobName(name)
+	last := l.Job(id)
+	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
+		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
+	}
+	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial(), func(j *ledger.Job, serial uint64) int { return cmp.Compare(j.Serial(), serial) })
+	return l.Jobs()[:at], nil
+}

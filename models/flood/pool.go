@@ -1,0 +1,165 @@
+package flood
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// Pool runs one study's jobs on a pool, as a set in which each job's label is its place.
+// The pool knows which of them it has computed before, and which are spoilt.
+type Pool struct {
+	Client   *client.Client
+	Progress Progress
+	// Name is the study's.
+	Name string
+
+	first     sync.Once
+	set       string
+	notOpened error
+	// sources has the jobs that have ended. A study's later jobs are made from them, and so rest on them.
+	mu      sync.Mutex
+	sources []jobfile.Source
+}
+
+// submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
+var submitTurns = semaphore.NewWeighted(4)
+
+// keyNote, beside the jobs' folders, has the key of their set. It is written before the pool hears of that.
+const keyNote = "set.key"
+
+// Set returns the id of the study's set, or nothing if no job has been run.
+func (p *Pool) Set() string { return p.set }
+
+// Complete tells the pool that the study has run all its jobs.
+func (p *Pool) Complete(ctx context.Context) (err error) {
+	if p.set != "" {
+		_, err = p.Client.Change(ctx, p.set, client.Change{Complete: true})
+	}
+	return err
+}
+
+// Run implements Runner.
+func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
+	// The first job goes alone, and uploads the kernel for all.
+	submitted := false
+	p.first.Do(func() {
+		if p.notOpened = p.open(ctx, job); p.notOpened == nil {
+			submitted, err = true, p.submit(ctx, job, false)
+		}
+	})
+	if p.notOpened != nil {
+		return p.notOpened
+	}
+	if !submitted {
+		err = p.submit(ctx, job, false)
+	}
+	if err != nil {
+		return err
+	}
+	computedBefore := job.Result.State.Ended()
+	if err = p.wait(ctx, job); err == nil && computedBefore && job.CheckRows() != nil { // the last run stopped at that
+		if err = p.submit(ctx, job, true); err == nil {
+			err = p.wait(ctx, job)
+		}
+	}
+	if err == nil {
+		p.addSource(job.Result)
+	}
+	return err
+}
+
+// open begins a run of the study's set, with the group and assurance that all its jobs have.
+func (p *Pool) open(ctx context.Context, first *Job) error {
+	dir := filepath.Dir(filepath.Dir(first.Path))
+	key, err := setKey(filepath.Join(dir, keyNote))
+	if err != nil {
+		return err
+	}
+	set, err := p.Client.OpenSet(ctx, client.NewSet{
+		Kind: client.Study, Key: key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
+		Labels: []string{"flood"}, Jobs: looseJobs(dir),
+	})
+	p.set = set.ID
+	return worthRepeating(err)
+}
+
+func setKey(note string) (string, error) {
+	saved, err := os.ReadFile(note)
+	if key := strings.TrimSpace(string(saved)); key != "" || err != nil && !errors.Is(err, os.ErrNotExist) {
+		return key, err
+	}
+	key := rand.Text()
+	return key, atomicfile.Write(note, []byte(key), 0o644)
+}
+
+// looseJobs returns those that release 0.5.0 or an earlier one submitted from a results folder. As members, they too are kept to the study's group.
+func looseJobs(dir string) (ids []string) {
+	folders, _ := os.ReadDir(dir)
+	for _, folder := range folders {
+		noted, _ := os.ReadFile(filepath.Join(dir, folder.Name(), "job.id"))
+		ids = append(ids, strings.Fields(string(noted))...)
+	}
+	return ids
+}
+
+func worthRepeating(err error) error {
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+		return fmt.Errorf("%w; run the study again, which repeats no job", unknown.Err)
+	}
+	return err
+}
+
+func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
+	if err := submitTurns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer submitTurns.Release(1)
+	options := client.SubmitOptions{Set: p.set, Place: job.Label, Afresh: afresh, Labels: []string{"flood"}, Sources: p.sourcesSoFar()}
+	if job.Result, err = p.Client.Submit(ctx, job.File, options); err == nil && job.Result.WorkKept {
+		job.Result, err = p.Client.Change(ctx, job.Result.ID, client.Change{Paused: new(false), Timeout: job.File.Timeout.String()})
+	}
+	return worthRepeating(err)
+}
+
+func (p *Pool) wait(ctx context.Context, job *Job) error {
+	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) { p.Progress.tell(job, now.Progress(), now.Waiting) })
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; the study stays on the pool, and running it again picks it up, or `tidepool job cancel %s` ends it", err, p.set)
+	case result.WorkKept:
+		return fmt.Errorf("job %s failed: %s. Its work is kept: raise pool.timeout, and run the study again", result.ID, result.Failure)
+	case result.Dispute != nil:
+		return fmt.Errorf("job %s is DISPUTED, so results from it may be wrong; run the study again to compute it afresh", result.ID)
+	case result.Err() != nil:
+		return result.Err()
+	}
+	job.Result = result
+	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended
+	return nil
+}
+
+func (p *Pool) addSource(job client.Job) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.sources) < client.MaxRestsOn {
+		p.sources = append(p.sources, job.AsSource())
+	}
+}
+
+func (p *Pool) sourcesSoFar() []jobfile.Source {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sources
+}
