@@ -48,11 +48,13 @@ var kinds = []kind{
 	{"long-absence", oneCoordinator, stayAway},
 	{"hung-transfer", oneCoordinator, hangTransfers},
 	{"full-disk", oneCoordinator, fillDisk},
+	{"wrong-clock", oneCoordinator, setClocks},
 	{"unused-restore", oneCoordinator, leaveRestore},
 
 	{"gateway-kill", someGateways, kill},
 	{"gateway-pause", someGateways, pause},
 	{"gateway-empty-disk", someGateways, loseDisk},
+	{"gateway-wrong-clock", someGateways, setClocks},
 	{"gateway-cut-off", someGateways, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
 
 	{"device-rollback", wholePool, func(s *strike) error { return goBack(s, rollBack) }},
@@ -89,6 +91,16 @@ func kill(s *strike) error {
 	s.hold()
 	s.victims.each((*server).start)
 	return nil
+}
+
+// setClocks restarts its victims on other clocks. Those stay as they are through later faults, restores included.
+func setClocks(s *strike) error {
+	if s.Detail = "no clock can be changed on this processor"; canShiftClocks {
+		by := pick(s.random, []time.Duration{-10 * time.Hour, 10 * time.Hour, time.Minute})
+		s.victims.each(func(victim *server) { victim.clockError.Store(int64(by)) })
+		s.Detail = "by " + by.String()
+	}
+	return kill(s)
 }
 
 func pause(s *strike) error {

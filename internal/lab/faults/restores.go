@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"time"
 
@@ -19,8 +20,10 @@ import (
 func (s *strike) onHost(host *server, args ...string) (string, error) {
 	var output strings.Builder
 	command := exec.CommandContext(s.ctx, s.program, append(args, "--config", s.plan.Folder(host.Name))...)
-	command.Stdout, command.Stderr = &output, &output
-	if err := command.Start(); err != nil {
+	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, endWithParent()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := startWithClockError(command, time.Duration(host.clockError.Load())); err != nil {
 		return "", err
 	}
 	host.command.Store(command.Process)

@@ -25,6 +25,8 @@ type server struct {
 	running atomic.Pointer[process]
 	// command is an operator's, while one runs on its host.
 	command atomic.Pointer[os.Process]
+	// clockError is a time.Duration, by which the date is wrong for whatever starts on its host.
+	clockError atomic.Int64
 	mu      sync.Mutex // keeps a restart after a crash from undoing a kill
 }
 
@@ -64,7 +66,7 @@ func (s *server) run(argv []string) {
 	go func() {
 		runtime.LockOSThread() // Linux takes the starting thread for the parent
 		defer runtime.UnlockOSThread()
-		if err := command.Start(); err != nil {
+		if err := startWithClockError(command, time.Duration(s.clockError.Load())); err != nil {
 			started <- err
 			return
 		}

@@ -5,10 +5,14 @@ package faults
 import (
 	"net"
 	"os"
+	"os/exec"
 	"syscall"
+	"time"
 )
 
-const canStrike = false
+const canStrike, canShiftClocks = false, false
+
+func startWithClockError(command *exec.Cmd, _ time.Duration) error { return command.Start() }
 
 func endWithParent() *syscall.SysProcAttr  { return nil }
 func freeze(*os.Process)                   {}
