@@ -1,13 +1,13 @@
 # The log's files, and the store
 
 All figures: one shared 32-core virtual machine at a load of about 45, ext4, three alternating runs of each design.
-Both losing designs are in `internal/replica/engines_test.go`.
+Both losing designs are in `internal/replica/kv/engines_test.go`.
 
 ## The log
 
 It takes up to 100 MB/s, is synced for every commit, and is deleted soon after. It must also run in the simulator, and tell a torn write from damage.
 
-`go test ./internal/replica -run '^$' -bench LogEngine -benchtime 2000x` appends and syncs 500 KB at a time, and keeps the last 128 MB.
+`go test ./internal/replica/kv -run '^$' -bench LogEngine -benchtime 2000x` appends and syncs 500 KB at a time, and keeps the last 128 MB.
 
 | | MB/s | Median | p99 | Worst | Bytes written for one |
 |---|---|---|---|---|---|

@@ -9,6 +9,9 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/ballast"
+	"github.com/tidepool-compute/tidepool/internal/replica/link"
 )
 
 // A Host runs a [Node] on a real disk, clock and network. It is a [Log], and the
@@ -16,7 +19,7 @@ import (
 type Host struct {
 	cfg  Config
 	node *Node
-	fs   *patientFS
+	fs   *ballast.FS
 	lock io.Closer
 
 	// ctx ends, with the cause, when the host stops.
@@ -25,7 +28,9 @@ type Host struct {
 
 	wake     [LaneCount]chan struct{}
 	failures chan func()
-	links    links
+	links    *link.Links[Message]
+	// entering keeps anyone from becoming busy once the host has stopped.
+	entering sync.Mutex
 	// busy counts the goroutines that use the node's files.
 	busy      sync.WaitGroup
 	closeOnce sync.Once
@@ -44,16 +49,16 @@ func Open(cfg Config, machine Machine) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{failures: make(chan func(), 16), ended: make(chan struct{})}
-	h.links.queues, h.links.incoming = map[linkKey]chan Message{}, map[string]int{}
 	if h.lock, err = cfg.lockDir(); err != nil {
 		return nil, err
 	}
 	h.ctx, h.stop = context.WithCancelCause(context.Background())
-	h.fs = &patientFS{FS: cfg.FS, ballast: newBallast(cfg.FS, cfg.Dir), logDir: cfg.logDir(), stop: h.ctx.Done(), warn: func(err error) {
+	h.fs = ballast.New(cfg.FS, cfg.Dir, cfg.logDir(), h.ctx.Done(), func(err error) {
 		cfg.Logger.Warn("this coordinator stores nothing until there is room", "error", err)
-	}}
+	})
 	cfg.FS = h.fs
 	h.cfg = cfg
+	h.links = h.newLinks()
 	for lane := range h.wake {
 		h.wake[lane] = make(chan struct{}, 1)
 	}
@@ -102,12 +107,12 @@ func (h *Host) finishRequests() {
 
 // Run takes part in the group until ctx ends, which is no error, or the disk fails.
 func (h *Host) Run(ctx context.Context) error {
-	h.fs.running.Store(true)
+	h.fs.Opened()
 	for lane := range LaneCount {
 		h.spawn(func() { h.work(lane) })
 	}
 	h.spawn(h.scrub)
-	h.spawn(func() { h.fs.ballast.keepFilled(h.ctx) })
+	h.spawn(func() { h.fs.KeepFilled(h.ctx) })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for {
@@ -146,8 +151,8 @@ func (h *Host) work(lane Lane) {
 
 // enter counts the caller as busy, unless the host has stopped.
 func (h *Host) enter() bool {
-	h.links.mu.Lock()
-	defer h.links.mu.Unlock()
+	h.entering.Lock()
+	defer h.entering.Unlock()
 	if h.ctx.Err() != nil {
 		return false
 	}
@@ -172,9 +177,9 @@ func (h *Host) Close() error {
 	const patience = 10 * time.Second
 	h.closeOnce.Do(func() {
 		h.node.Stop()
-		h.links.mu.Lock()
+		h.entering.Lock()
 		h.stop(errStopped)
-		h.links.mu.Unlock()
+		h.entering.Unlock()
 		closed := make(chan error, 1)
 		go func() {
 			h.busy.Wait()
@@ -207,8 +212,8 @@ func (h *Host) Store() Reader { return h.node.Store() }
 // Status says how this member sees the group.
 func (h *Host) Status() Status {
 	status := h.node.Status()
-	if err := h.fs.waiting.Load(); err != nil {
-		status.Behind, status.Why = true, fmt.Sprintf("it stores nothing until there is room: %v", *err)
+	if err := h.fs.Waiting(); err != nil {
+		status.Behind, status.Why = true, fmt.Sprintf("it stores nothing until there is room: %v", err)
 	}
 	return status
 }

@@ -7,11 +7,15 @@
 // A [Node] is the whole protocol, recovery included, without goroutines, clocks
 // or sockets. A [Host] runs a Node on a real disk and network. The caller
 // supplies a [Machine], and changes it only by proposing entries to the [Log].
+//
+// What touches the world is in the packages below this one: wal has the log's files, kv the
+// store, ballast the way with a full disk, and link the connections between members.
 package replica
 
 import (
 	"errors"
 
+	"github.com/tidepool-compute/tidepool/internal/replica/kv"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -20,7 +24,7 @@ const MaxEntryBytes = 4 << 20
 
 var (
 	// ErrNotFound means that the store has no such key.
-	ErrNotFound = errors.New("not found")
+	ErrNotFound = kv.ErrNotFound
 	// ErrNotLeader means that the request had no effect, and never will.
 	ErrNotLeader = errors.New("this coordinator is not the leader")
 	// ErrUnknown means that leadership was lost while the request was under way.
@@ -35,22 +39,6 @@ var (
 	// ErrNoStore means that this member has no store that it may serve.
 	ErrNoStore = errors.New("this coordinator has not caught up")
 )
-
-// A Reader reads the store.
-type Reader interface {
-	// Get returns a copy of the key's value, or ErrNotFound.
-	Get(key []byte) ([]byte, error)
-	// Scan visits the keys with the prefix in ascending order, until visit
-	// fails. The slices are valid only during the visit.
-	Scan(prefix []byte, visit func(key, value []byte) error) error
-}
-
-// A Writer changes the store, in the order of the calls. It copies its arguments.
-type Writer interface {
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeletePrefix(prefix []byte)
-}
 
 // A Machine is the replicated state. Its methods, and the done callbacks of
 // proposals, are never called concurrently with one another.

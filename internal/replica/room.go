@@ -1,6 +1,10 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/ballast"
+)
 
 // A member builds a snapshot beside its own store, which holds what it has acknowledged. If both do
 // not fit, it gives up its disk as if that were damaged. The group then admits it under a new id,
@@ -41,7 +45,7 @@ func (g *roomGuard) admit(bytes int) error {
 // fits allows for a compaction to copy what is flushed, and leaves the log a segment.
 func (g *roomGuard) fits() bool {
 	usage, unknown := g.cfg.FS.GetDiskUsage(g.cfg.Dir)
-	return unknown != nil || usage.AvailBytes >= 2*g.unflushed+min(uint64(g.cfg.Sizes.Segment), usage.TotalBytes/ballastShare)
+	return unknown != nil || usage.AvailBytes >= 2*g.unflushed+min(uint64(g.cfg.Sizes.Segment), usage.TotalBytes/ballast.Share)
 }
 
 func (n *Node) makeRoom() {

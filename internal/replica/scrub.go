@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/replica/kv"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -45,7 +46,7 @@ func (h *Host) checkStore(pace func(bytes int) error) error {
 		return ErrNoStore
 	}
 	defer store.release()
-	err := store.Store.(*pebbleStore).checkFiles(func(bytes int) error { // a host opens no other kind
+	err := store.Store.(*kv.Pebble).CheckFiles(func(bytes int) error { // a host opens no other kind
 		if h.node.served.Load() != store {
 			return ErrNoStore // or its files could not be deleted
 		}

@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidepool-compute/tidepool/internal/replica/kv"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -57,7 +58,7 @@ func OpenSurvivor(cfg Config, dir string) (*Source, error) {
 	} else if !slices.ContainsFunc([]error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}, func(e error) bool { return errors.Is(err, e) }) {
 		return nil, err
 	}
-	cfg.FS = ReadOnlyFS{cfg.FS}
+	cfg.FS = kv.ReadOnlyFS{FS: cfg.FS}
 	s.Unusable = s.openFolder(cfg)
 	return s, nil
 }

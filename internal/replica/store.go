@@ -1,32 +1,32 @@
 package replica
 
-// A Store is the key-value store under a machine. It is safe for concurrent use.
-// A crash loses only the newest batches, and none from before a Flush. Errors
-// that mean wrong data on disk wrap [ErrDamaged].
-type Store interface {
-	Reader
-	NewBatch() Batch
-	// Flush makes every committed batch durable.
-	Flush() error
-	// View freezes the store as it is now.
-	View() View
-	Close() error
-}
+import "github.com/tidepool-compute/tidepool/internal/replica/kv"
 
-// A Batch is a set of changes that become visible together.
-type Batch interface {
-	Writer
-	Commit() error
-}
-
-// A View is a store at one moment.
-type View interface {
-	Reader
-	Close() error
-}
+// These are as in package kv, so that a machine and a simulator need only this one.
+type (
+	// A Reader reads the store.
+	Reader = kv.Reader
+	// A Writer changes the store.
+	Writer = kv.Writer
+	// A Store is the key-value store under a machine.
+	Store = kv.Store
+	// A Batch is a set of changes that become visible together.
+	Batch = kv.Batch
+	// A View is a store at one moment.
+	View = kv.View
+)
 
 // OpenStore opens the store in dir, which must exist unless create is set.
 type OpenStore func(dir string, create bool) (Store, error)
+
+// openPebble opens a real store. failed hears once if its background work fails.
+func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store, error) {
+	store, err := kv.Open(kv.Config{FS: cfg.FS, Dir: dir, FlushBytes: cfg.Sizes.Flush}, create, failed)
+	if err != nil {
+		return nil, err
+	}
+	return store, nil
+}
 
 // The machine's keys are stored behind one byte, which leaves room for the checkpoint's.
 var checkpointKey = []byte{0}

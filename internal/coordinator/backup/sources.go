@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/replica/kv"
 )
 
 // A source is a backup file or a data folder, with its objects.
@@ -63,7 +64,7 @@ func (s source) giveTo(ctx context.Context, in *intake) error {
 }
 
 func (s source) giveFromFolder(ctx context.Context, in *intake) error {
-	folder, err := objects.OpenFolder(replica.ReadOnlyFS{FS: vfs.Default}, s.Path)
+	folder, err := objects.OpenFolder(kv.ReadOnlyFS{FS: vfs.Default}, s.Path)
 	if err != nil {
 		return err
 	}

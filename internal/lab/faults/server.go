@@ -27,7 +27,7 @@ type server struct {
 	command atomic.Pointer[os.Process]
 	// clockError is a time.Duration, by which the date is wrong for whatever starts on its host.
 	clockError atomic.Int64
-	mu      sync.Mutex // keeps a restart after a crash from undoing a kill
+	mu         sync.Mutex // keeps a restart after a crash from undoing a kill
 }
 
 type process struct {

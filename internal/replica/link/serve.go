@@ -1,4 +1,4 @@
-package replica
+package link
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 )
 
 // ServeHTTP takes one stream from a peer.
-func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (l *Links[M]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := r.URL.Path
 	if path != controlPath && path != entriesPath && path != snapshotPath {
 		http.NotFound(w, r)
@@ -18,17 +18,12 @@ func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this coordinator speaks "+protocol, http.StatusUpgradeRequired)
 		return
 	}
-	if !h.enter() {
-		http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	defer h.busy.Done()
 	raw, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	conn := h.own(raw, buffered.Reader)
+	conn := l.own(raw, buffered.Reader)
 	defer conn.Close()
 	const response = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
 	if _, err := fmt.Fprintf(conn, response, protocol); err != nil {
@@ -36,9 +31,9 @@ func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	go conn.pulse()
 	if path == snapshotPath {
-		h.receiveSnapshot(conn)
+		l.receiveSnapshot(conn)
 	} else {
-		h.receiveMessages(conn)
+		l.receiveMessages(conn)
 	}
 }
 
@@ -55,32 +50,32 @@ func (c *peerConn) pulse() {
 
 // receiveMessages takes a peer for lost once the last of its streams has ended,
 // since a message still on its way would undo that.
-func (h *Host) receiveMessages(conn *peerConn) {
+func (l *Links[M]) receiveMessages(conn *peerConn) {
 	var buffer bytes.Buffer
-	m, err := readMessage(conn.reader, &buffer)
+	m, err := l.cfg.Read(conn.reader, &buffer)
 	if err != nil {
 		return
 	}
-	from := m.From
-	h.countStreams(from, +1)
-	for ; err == nil; m, err = readMessage(conn.reader, &buffer) {
-		h.node.Step(m)
+	from := l.cfg.Sender(m)
+	l.countStreams(from, +1)
+	for ; err == nil; m, err = l.cfg.Read(conn.reader, &buffer) {
+		l.cfg.Receive(m)
 	}
-	if h.countStreams(from, -1) == 0 {
-		h.node.Lost(from)
+	if l.countStreams(from, -1) == 0 {
+		l.cfg.Lost(from)
 	}
 }
 
-func (h *Host) countStreams(from string, change int) int {
-	h.links.mu.Lock()
-	defer h.links.mu.Unlock()
-	h.links.incoming[from] += change
-	return h.links.incoming[from]
+func (l *Links[M]) countStreams(from string, change int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.incoming[from] += change
+	return l.incoming[from]
 }
 
-func (h *Host) receiveSnapshot(conn *peerConn) {
-	if err := h.node.ReceiveSnapshot(impatientReader{conn}); err != nil {
-		h.cfg.Logger.Info("took no snapshot", "error", err)
+func (l *Links[M]) receiveSnapshot(conn *peerConn) {
+	if err := l.cfg.ReceiveSnapshot(impatientReader{conn}); err != nil {
+		l.cfg.Logger.Info("took no snapshot", "error", err)
 		return
 	}
 	_, _ = conn.Write([]byte{pulseStored}) // if this is lost, Raft's answer says the same

@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"bytes"
@@ -16,9 +16,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
-// A pebbleStore has no write-ahead log of its own: the Raft log is that. So a
+// A Pebble is a [Store]. It has no write-ahead log of its own: the Raft log is that. So a
 // crash takes it back to its last flushed table, which is a whole number of batches.
-type pebbleStore struct {
+type Pebble struct {
 	pebbleReader
 	db      *pebble.DB
 	options *pebble.Options
@@ -42,7 +42,7 @@ func pebbleOptions(cfg Config) *pebble.Options {
 		fileBytes = 16 << 20
 	)
 	// There is room for keys and checkpoints too, so that the node flushes first, in its turn.
-	tableBytes := max(cfg.Sizes.Flush*5/4, 1<<20)
+	tableBytes := max(cfg.FlushBytes*5/4, 1<<20)
 	options := &pebble.Options{
 		FS:                 cfg.FS,
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -72,9 +72,9 @@ func pebbleOptions(cfg Config) *pebble.Options {
 	return options
 }
 
-// openPebble opens a store. failed hears once if its background work fails.
-func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store, error) {
-	s := &pebbleStore{stuck: make(chan struct{})}
+// Open opens a store, which must exist unless create is set. failed hears once if its background work fails.
+func Open(cfg Config, create bool, failed func(error)) (*Pebble, error) {
+	s, dir := &Pebble{stuck: make(chan struct{})}, cfg.Dir
 	var once sync.Once
 	fail := func(err error) {
 		once.Do(func() {
@@ -133,7 +133,7 @@ func failureListener(fail func(error)) *pebble.EventListener {
 	}
 }
 
-func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
+func (s *Pebble) open(dir string, options *pebble.Options) (err error) {
 	s.options, s.files = options, &summingFS{FS: options.FS, sums: map[string]*fileSum{}}
 	options.FS = s.files
 	if fs := guard(options, dir); options.ErrorIfNotExists {
@@ -156,7 +156,8 @@ func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
 	return nil
 }
 
-func (s *pebbleStore) Close() error {
+// Close implements [Store].
+func (s *Pebble) Close() error {
 	s.stopReclaiming()
 	s.reclaiming.Wait()
 	return s.db.Close()
@@ -202,9 +203,11 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 	select {}
 }
 
-func (s *pebbleStore) NewBatch() Batch { return pebbleBatch{s.db.NewBatch()} }
+// NewBatch implements [Store].
+func (s *Pebble) NewBatch() Batch { return pebbleBatch{s.db.NewBatch()} }
 
-func (s *pebbleStore) Flush() error {
+// Flush implements [Store].
+func (s *Pebble) Flush() error {
 	done, err := s.db.AsyncFlush()
 	if err != nil {
 		return pebbleError(s.dir, err)
@@ -222,7 +225,8 @@ func (s *pebbleStore) Flush() error {
 	}
 }
 
-func (s *pebbleStore) View() View { return pebbleReader{s.db.NewSnapshot(), s.dir} }
+// View implements [Store].
+func (s *Pebble) View() View { return pebbleReader{s.db.NewSnapshot(), s.dir} }
 
 // A pebbleBatch drops its changes' errors: only an indexed batch has any.
 type pebbleBatch struct{ batch *pebble.Batch }

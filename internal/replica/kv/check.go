@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"context"
@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// checkFiles reads every block of the store's files, as a scan would be answered from Pebble's cache.
+// CheckFiles reads every block of the store's files, as a scan would be answered from Pebble's cache.
 // pace hears of each read, and may wait. An error from it ends the check before the next file.
-func (s *pebbleStore) checkFiles(pace func(bytes int) error) error {
+func (s *Pebble) CheckFiles(pace func(bytes int) error) error {
 	paths, pin, err := s.pinFiles()
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func (s *pebbleStore) checkFiles(pace func(bytes int) error) error {
 }
 
 // pinFiles lists the tables and blob files, none of which is deleted until pin is closed.
-func (s *pebbleStore) pinFiles() (paths []string, pin io.Closer, err error) {
+func (s *Pebble) pinFiles() (paths []string, pin io.Closer, err error) {
 	for {
 		version := s.db.DebugCurrentVersion()
 		if pin, err = s.db.NewIter(nil); err != nil {
@@ -59,7 +59,7 @@ func (s *pebbleStore) pinFiles() (paths []string, pin io.Closer, err error) {
 	}
 }
 
-func (s *pebbleStore) checkTable(fs vfs.FS, path string) error {
+func (s *Pebble) checkTable(fs vfs.FS, path string) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err

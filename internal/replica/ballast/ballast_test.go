@@ -1,4 +1,4 @@
-package replica
+package ballast
 
 import (
 	"os"
@@ -17,7 +17,7 @@ type besiegedDisk struct {
 const besiegedSliceBytes = 64 << 10
 
 func (d *besiegedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	const total = besiegedSliceBytes * ballastSlices * ballastShare
+	const total = besiegedSliceBytes * ballastSlices * Share
 	return vfs.DiskUsage{TotalBytes: total, AvailBytes: uint64(d.free)}, nil
 }
 
@@ -59,7 +59,7 @@ func (f *besiegedFile) Write(data []byte) (int, error) { return f.WriteAt(data, 
 func TestNeitherTheStoreNorAnotherProgramTakesTheLogsBallast(t *testing.T) {
 	disk, stopped := &besiegedDisk{FS: vfs.NewMem()}, make(chan struct{})
 	close(stopped) // so that a write fails where it would wait
-	fs := &patientFS{FS: disk, ballast: &ballast{fs: disk, slices: ballastSlices}, logDir: "log", stop: stopped, warn: func(error) {}}
+	fs := &FS{FS: disk, ballast: &ballast{fs: disk, slices: ballastSlices}, logDir: "log", stop: stopped, warn: func(error) {}}
 	fs.running.Store(true)
 	table, _ := fs.Create("store/1.sst", vfs.WriteCategoryUnspecified)
 	for err := error(nil); err == nil; {
@@ -70,16 +70,5 @@ func TestNeitherTheStoreNorAnotherProgramTakesTheLogsBallast(t *testing.T) {
 		if _, err := segment.WriteAt(make([]byte, 1000), offset); err != nil {
 			t.Fatalf("after %d bytes: %v", offset, err)
 		}
-	}
-}
-
-func TestNoBlobFileIsRewrittenOnAFullDisk(t *testing.T) {
-	disk := &besiegedDisk{FS: vfs.NewMem(), free: 1 << 20}
-	policy := pebbleOptions(Config{FS: disk, Sizes: smallSizes}).Experimental.ValueSeparationPolicy
-	if policy().TargetGarbageRatio < 1 {
-		t.Error("a rewrite may start with 1 MiB free")
-	}
-	if disk.free = 32 << 20; policy().TargetGarbageRatio >= 1 {
-		t.Error("none may start with half of the disk free")
 	}
 }

@@ -1,12 +1,18 @@
-package replica
+// Package link carries messages and snapshots between the members of a group. It knows nothing of what they say.
+//
+// A member dials each peer, and upgrades HTTP/1.1 to a one-way stream of
+// messages. The peer sends back only a pulse.
+package link
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -15,10 +21,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-// PathPrefix is where a [Host] expects to be mounted. Let only coordinators in.
-//
-// A member dials each peer, and upgrades HTTP/1.1 to a one-way stream of
-// messages, each after its length (u32). The peer sends back only a pulse.
+// PathPrefix is where [Links] expect to be mounted. Let only coordinators in.
 const PathPrefix = "/replica/"
 
 const (
@@ -32,38 +35,65 @@ const (
 	pulseAlive, pulseStored = 0, 1
 	pulseInterval           = 250 * time.Millisecond
 	// After a partition TCP may back off for minutes, so a quiet link is dialled again.
-	linkTimeout   = 2 * time.Second
-	redialPause   = 50 * time.Millisecond
-	snapshotRetry = 500 * time.Millisecond
+	linkTimeout = 2 * time.Second
+	redialPause = 50 * time.Millisecond
 	// A link that has had nothing to send for this long is to a former member.
 	linkIdle = time.Minute
-	// Raft's own limit on messages in flight keeps a healthy link below this.
-	linkQueue = 2 * inflightMessages
 	// Small messages share one write, and one TLS record.
 	linkBufferBytes = 64 << 10
 )
 
 type linkKey struct{ address, path string }
 
-type links struct {
+// Config says how messages of the type M travel, and who gets them.
+type Config[M any] struct {
+	// TLS is for dialling. Without it, peers are dialled in the clear.
+	TLS    *tls.Config
+	Logger *slog.Logger
+	// Queue is how many messages may wait for one connection.
+	Queue int
+	// Patience is how long a peer may take over a MiB of a snapshot.
+	Patience time.Duration
+
+	// Append adds a message to a stream's bytes, and Read takes the next from them, with a buffer that it may use again.
+	Append func([]byte, M) ([]byte, error)
+	Read   func(io.Reader, *bytes.Buffer) (M, error)
+	Sender func(M) string
+
+	Receive         func(M)
+	ReceiveSnapshot func(io.Reader) error
+	// Lost hears that a sender's last stream has ended.
+	Lost func(sender string)
+}
+
+// Links are one member's connections. They are safe for concurrent use.
+type Links[M any] struct {
+	cfg Config[M]
+	ctx context.Context
+
 	mu       sync.Mutex
-	queues   map[linkKey]chan Message
+	queues   map[linkKey]chan M
 	incoming map[string]int // streams, by the peer's name
 }
 
-// send drops the message if the link is full or down, and Raft sends it again.
-func (h *Host) send(address string, m Message) {
+// New returns links that close when ctx ends.
+func New[M any](ctx context.Context, cfg Config[M]) *Links[M] {
+	return &Links[M]{cfg: cfg, ctx: ctx, queues: map[linkKey]chan M{}, incoming: map[string]int{}}
+}
+
+// Send drops the message if the link is full or down. No other kind waits behind a bulky one.
+func (l *Links[M]) Send(address string, m M, bulky bool) {
 	key := linkKey{address, controlPath}
-	if m.Bulk() {
+	if bulky {
 		key.path = entriesPath
 	}
-	h.links.mu.Lock()
-	defer h.links.mu.Unlock()
-	queue := h.links.queues[key]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	queue := l.queues[key]
 	if queue == nil {
-		queue = make(chan Message, linkQueue)
-		h.links.queues[key] = queue
-		go h.keepLink(key, queue)
+		queue = make(chan M, l.cfg.Queue)
+		l.queues[key] = queue
+		go l.keepLink(key, queue)
 	}
 	select {
 	case queue <- m:
@@ -71,18 +101,18 @@ func (h *Host) send(address string, m Message) {
 	}
 }
 
-func (h *Host) keepLink(key linkKey, queue chan Message) {
+func (l *Links[M]) keepLink(key linkKey, queue chan M) {
 	var failing bool
 	for {
 		select {
 		case first := <-queue:
-			conn, err := h.dial(key)
+			conn, err := l.dial(key)
 			if err == nil {
 				failing = false
-				err = h.pump(conn, first, queue)
+				err = l.pump(conn, first, queue)
 			}
-			if err != nil && !failing && key.path == controlPath && h.ctx.Err() == nil {
-				h.cfg.Logger.Info("cannot reach a peer", "address", key.address, "error", err)
+			if err != nil && !failing && key.path == controlPath && l.ctx.Err() == nil {
+				l.cfg.Logger.Info("cannot reach a peer", "address", key.address, "error", err)
 			}
 			failing = true
 			for len(queue) > 0 {
@@ -90,18 +120,18 @@ func (h *Host) keepLink(key linkKey, queue chan Message) {
 			}
 			time.Sleep(redialPause)
 		case <-time.After(linkIdle):
-			h.links.mu.Lock()
-			delete(h.links.queues, key)
-			h.links.mu.Unlock()
+			l.mu.Lock()
+			delete(l.queues, key)
+			l.mu.Unlock()
 			return
-		case <-h.ctx.Done():
+		case <-l.ctx.Done():
 			return
 		}
 	}
 }
 
 // pump sends messages until the link breaks or falls idle.
-func (h *Host) pump(conn *peerConn, m Message, queue chan Message) error {
+func (l *Links[M]) pump(conn *peerConn, m M, queue chan M) error {
 	defer conn.Close()
 	broken := make(chan error, 1)
 	go func() { broken <- conn.followPulse() }()
@@ -110,7 +140,7 @@ func (h *Host) pump(conn *peerConn, m Message, queue chan Message) error {
 	var buffer []byte
 	for {
 		var err error
-		if buffer, err = appendSized(buffer, m); err != nil {
+		if buffer, err = l.cfg.Append(buffer, m); err != nil {
 			return err
 		}
 		if len(queue) == 0 || len(buffer) >= linkBufferBytes {
@@ -137,9 +167,9 @@ type peerConn struct {
 	release func() bool
 }
 
-func (h *Host) own(conn net.Conn, reader *bufio.Reader) *peerConn {
+func (l *Links[M]) own(conn net.Conn, reader *bufio.Reader) *peerConn {
 	owned := &peerConn{Conn: conn, reader: reader}
-	owned.release = context.AfterFunc(h.ctx, func() { _ = owned.abort() })
+	owned.release = context.AfterFunc(l.ctx, func() { _ = owned.abort() })
 	return owned
 }
 
@@ -170,12 +200,12 @@ func (c *peerConn) followPulse() error {
 	}
 }
 
-func (h *Host) dial(key linkKey) (*peerConn, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, linkTimeout)
+func (l *Links[M]) dial(key linkKey) (*peerConn, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, linkTimeout)
 	defer cancel()
 	dial := new(net.Dialer).DialContext
-	if h.cfg.TLS != nil {
-		config := h.cfg.TLS.Clone()
+	if l.cfg.TLS != nil {
+		config := l.cfg.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"}
 		dial = (&tls.Dialer{Config: config}).DialContext
 	}
@@ -183,7 +213,7 @@ func (h *Host) dial(key linkKey) (*peerConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := h.own(raw, bufio.NewReader(raw))
+	conn := l.own(raw, bufio.NewReader(raw))
 	if err := conn.upgrade(key); err != nil {
 		conn.Close()
 		return nil, err
@@ -212,37 +242,23 @@ func (c *peerConn) upgrade(key linkKey) error {
 	return nil
 }
 
-func (h *Host) sendSnapshot(address string, s *Snapshot) {
-	send := func() {
-		err := h.streamSnapshot(address, s)
-		if err != nil {
-			wait.For(h.ctx, snapshotRetry) // Raft tries again as soon as it is told
-		}
-		s.Finish(err)
-	}
-	if !h.spawn(send) {
-		go s.Finish(errStopped)
-	}
-}
-
-// streamSnapshot does not go by the peer's pulse alone, which goes on while its disk hangs.
+// SendSnapshot returns once the peer has stored what stream writes. It does not go by the peer's pulse alone, which goes on while its disk hangs.
 // All the while, the snapshot keeps this member's old files from being deleted.
-func (h *Host) streamSnapshot(address string, s *Snapshot) error {
-	conn, err := h.dial(linkKey{address, snapshotPath})
+func (l *Links[M]) SendSnapshot(address string, stream func(io.Writer) error) error {
+	conn, err := l.dial(linkKey{address, snapshotPath})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	defer h.BeginTransfer()()
 	stored := make(chan error, 1)
 	go func() { stored <- conn.followPulse() }()
-	if err := s.Stream(&wait.Impatient{To: conn, SetDeadline: conn.SetWriteDeadline, Patience: h.cfg.Patience}); err != nil {
+	if err := stream(&wait.Impatient{To: conn, SetDeadline: conn.SetWriteDeadline, Patience: l.cfg.Patience}); err != nil {
 		return err
 	}
 	select {
 	case err := <-stored:
 		return err
-	case <-time.After(h.cfg.Patience):
+	case <-time.After(l.cfg.Patience):
 		return errors.New("the peer has it all, but has not stored it")
 	}
 }

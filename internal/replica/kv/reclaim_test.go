@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"math/rand/v2"
@@ -13,11 +13,12 @@ import (
 // A tightFS says that it has so many bytes free.
 type tightFS struct {
 	vfs.FS
-	free atomic.Uint64
+	free  atomic.Uint64
+	total uint64
 }
 
 func (fs *tightFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: fs.free.Load()}, nil
+	return vfs.DiskUsage{AvailBytes: fs.free.Load(), TotalBytes: fs.total}, nil
 }
 
 func bytesIn(t *testing.T, fs vfs.FS, dir string) (total int64) {
@@ -44,8 +45,8 @@ func checkReclaimingDespite(t *testing.T, event string) {
 	const dir, valueBytes, values, littleRoom = "/store", 64 << 10, 64, 1 << 20
 	fs := &tightFS{FS: vfs.NewMem()}
 	fs.free.Store(littleRoom)
-	open := func(create bool) Store {
-		store, err := openPebble(Config{FS: fs, Sizes: defaultSizes}, dir, create, func(err error) { t.Error(err) })
+	open := func(create bool) *Pebble {
+		store, err := Open(Config{FS: fs, Dir: dir, FlushBytes: usualFlush}, create, func(err error) { t.Error(err) })
 		must(t, err)
 		return store
 	}
@@ -54,21 +55,21 @@ func checkReclaimingDespite(t *testing.T, event string) {
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
 	for job := range byte(2) {
 		batch := store.NewBatch()
-		batch.Set(checkpointKey, nil)
+		batch.Set([]byte{0}, nil)
 		for number := range byte(values) {
 			_, _ = random.Read(value)
-			batch.Set([]byte{machineSpace, job, number}, value)
+			batch.Set([]byte{1, job, number}, value)
 		}
 		must(t, batch.Commit())
 		if job == 1 || event != "a shared file" {
 			must(t, store.Flush())
 		}
 	}
-	must(t, compactAll(t, store.(*pebbleStore)))
+	must(t, compactAll(t, store))
 	view := store.View()
 	batch := store.NewBatch()
-	batch.DeletePrefix([]byte{machineSpace, 0})
-	batch.Set(checkpointKey, nil)
+	batch.DeletePrefix([]byte{1, 0})
+	batch.Set([]byte{0}, nil)
 	must(t, batch.Commit())
 	if event == "an open view" {
 		time.Sleep(time.Minute)
@@ -95,6 +96,18 @@ func checkReclaimingDespite(t *testing.T, event string) {
 	if used := bytesIn(t, fs, dir); used > values*valueBytes*11/10 {
 		t.Errorf("%d bytes of values take %d", values*valueBytes, used)
 	}
-	_, err := store.Get([]byte{machineSpace, 1, 0})
+	_, err := store.Get([]byte{1, 1, 0})
 	must(t, err)
+}
+
+func TestNoBlobFileIsRewrittenOnAFullDisk(t *testing.T) {
+	disk := &tightFS{FS: vfs.NewMem(), total: 64 << 20}
+	disk.free.Store(1 << 20)
+	policy := pebbleOptions(Config{FS: disk, FlushBytes: smallFlush}).Experimental.ValueSeparationPolicy
+	if policy().TargetGarbageRatio < 1 {
+		t.Error("a rewrite may start with 1 MiB free")
+	}
+	if disk.free.Store(32 << 20); policy().TargetGarbageRatio >= 1 {
+		t.Error("none may start with half of the disk free")
+	}
 }

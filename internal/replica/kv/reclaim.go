@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"bytes"
@@ -22,7 +22,7 @@ const reclaimInterval = 20 * time.Second
 func deletedKey(prefix []byte) []byte { return append([]byte{deletedSpace}, prefix...) }
 
 // keepReclaiming gives back the disk of deleted prefixes, in at most a tenth of the time.
-func (s *pebbleStore) keepReclaiming(ctx context.Context, options *pebble.Options) {
+func (s *Pebble) keepReclaiming(ctx context.Context, options *pebble.Options) {
 	for pause := reclaimInterval; wait.For(ctx, pause); {
 		start := time.Now()
 		err := s.reclaim(ctx, options.FS)
@@ -35,7 +35,7 @@ func (s *pebbleStore) keepReclaiming(ctx context.Context, options *pebble.Option
 	}
 }
 
-func (s *pebbleStore) reclaim(ctx context.Context, fs vfs.FS) error {
+func (s *Pebble) reclaim(ctx context.Context, fs vfs.FS) error {
 	var prefixes [][]byte
 	err := s.Scan(deletedKey(nil), func(key, _ []byte) error {
 		prefixes = append(prefixes, bytes.Clone(key[1:]))
@@ -59,7 +59,7 @@ func (s *pebbleStore) reclaim(ctx context.Context, fs vfs.FS) error {
 
 // canReclaim wants no open view, which would keep what is deleted, and room for a copy
 // of a few tables, without which a compaction would use up the log's ballast.
-func (s *pebbleStore) canReclaim(fs vfs.FS) bool {
+func (s *Pebble) canReclaim(fs vfs.FS) bool {
 	const fewTables = 256 << 20
 	metrics := s.db.Metrics()
 	usage, unknown := fs.GetDiskUsage(s.dir)
@@ -72,7 +72,7 @@ func (s *pebbleStore) canReclaim(fs vfs.FS) bool {
 func (c Config) garbageRatio() float64 {
 	const usual, never = 0.2, 1
 	const fewFilesBytes, smallDiskShare = 256 << 20, 16
-	if usage, unknown := c.FS.GetDiskUsage(c.Dir); unknown == nil && usage.AvailBytes < min(fewFilesBytes, usage.TotalBytes/smallDiskShare) {
+	if usage, unknown := c.FS.GetDiskUsage(c.FS.PathDir(c.Dir)); unknown == nil && usage.AvailBytes < min(fewFilesBytes, usage.TotalBytes/smallDiskShare) {
 		return never
 	}
 	return usual

@@ -1,7 +1,8 @@
-package replica
+package kv
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // These benchmarks keep the designs that lost beside the ones that were chosen.
@@ -45,7 +48,7 @@ func (fs *countingFS) report(b *testing.B, payload int) {
 
 func openBenchPebble(b *testing.B, edit func(*pebble.Options)) (*pebble.DB, *countingFS) {
 	fs := &countingFS{FS: vfs.Default}
-	options := pebbleOptions(Config{FS: fs, Sizes: defaultSizes})
+	options := pebbleOptions(Config{FS: fs, FlushBytes: usualFlush})
 	options.Logger = pebbleLogger{func(err error) { b.Error(err) }}
 	edit(options)
 	db, err := pebble.Open(b.TempDir(), options)
@@ -69,10 +72,12 @@ func BenchmarkLogEngine(b *testing.B) {
 			}
 			latencies = append(latencies, time.Since(began))
 		}
-		reportLatencies(b, latencies)
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[(len(latencies)-1)*99/100].Seconds()*1000, "p99-ms")
+		b.ReportMetric(slices.Max(latencies).Seconds()*1000, "max-ms")
 	}
 	b.Run("segments", func(b *testing.B) {
-		log, _, err := Config{FS: vfs.Default, Dir: b.TempDir(), Sizes: defaultSizes}.openLog()
+		log, _, err := wal.Open(vfs.Default, b.TempDir(), wal.Limits{SegmentBytes: 32 << 20, CacheBytes: 64 << 20})
 		must(b, err)
 		defer log.Close()
 		must(b, log.Rotate(nil))
@@ -93,6 +98,7 @@ func BenchmarkLogEngine(b *testing.B) {
 
 // BenchmarkValueLayout stores 5 KB values under ascending keys, with checkpoints on either side of them.
 func BenchmarkValueLayout(b *testing.B) {
+	const valueBytes = 5 << 10
 	for name, edit := range map[string]func(*pebble.Options){
 		"blobs":  func(*pebble.Options) {},
 		"tables": func(o *pebble.Options) { o.Experimental.ValueSeparationPolicy = nil },

@@ -1,8 +1,10 @@
-package replica
+package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +16,29 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
-func openTestStore(dir string, sizes Sizes, create bool) (Store, error) {
-	return openPebble(Config{FS: vfs.Default, Sizes: sizes}, dir, create, func(error) {})
+const smallFlush, usualFlush = 256 << 10, 64 << 20
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// numbered returns the value with that number, which does not compress.
+func numbered(number uint64, size int) []byte {
+	value := make([]byte, size)
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], number)
+	_, _ = rand.NewChaCha8(seed).Read(value)
+	copy(value, seed[:8])
+	return value
+}
+
+func entryKey(value []byte) []byte { return append([]byte("e"), value[:8]...) }
+
+func openTestStore(dir string, flushBytes int, create bool) (*Pebble, error) {
+	return Open(Config{FS: vfs.Default, Dir: dir, FlushBytes: flushBytes}, create, func(error) {})
 }
 
 // storeValues writes and flushes values, both small ones and those that go to blob files.
@@ -75,13 +98,13 @@ func TestEveryReadGivesTheValueOrReportsDamage(t *testing.T) {
 		for name, harm := range harms {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				dir := t.TempDir()
-				store, err := openTestStore(dir, smallSizes, true)
+				store, err := openTestStore(dir, smallFlush, true)
 				must(t, err)
 				values := storeValues(t, store, 40)
 				harmFile(t, dir, pattern, harm)
 				checkValueOrDamage(t, store, values)
 				must(t, store.Close())
-				if store, err = openTestStore(dir, smallSizes, false); !errors.Is(err, ErrDamaged) {
+				if store, err = openTestStore(dir, smallFlush, false); !errors.Is(err, ErrDamaged) {
 					must(t, err)
 					checkValueOrDamage(t, store, values)
 					must(t, store.Close())
@@ -92,19 +115,19 @@ func TestEveryReadGivesTheValueOrReportsDamage(t *testing.T) {
 }
 
 // openTuned opens a new store with another policy for its blob files.
-func openTuned(t *testing.T, dir string, tune func(*pebble.Options, *pebble.ValueSeparationPolicy)) *pebbleStore {
-	options := pebbleOptions(Config{FS: vfs.Default, Sizes: smallSizes})
+func openTuned(t *testing.T, dir string, tune func(*pebble.Options, *pebble.ValueSeparationPolicy)) *Pebble {
+	options := pebbleOptions(Config{FS: vfs.Default, FlushBytes: smallFlush})
 	policy := options.Experimental.ValueSeparationPolicy()
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
 	options.Logger, options.EventListener = pebbleLogger{func(err error) { t.Error(err) }}, new(pebble.EventListener)
 	tune(options, &policy)
-	store := new(pebbleStore)
+	store := new(Pebble)
 	must(t, store.open(dir, options))
 	t.Cleanup(func() { must(t, store.Close()) })
 	return store
 }
 
-func compactAll(t *testing.T, store *pebbleStore) error {
+func compactAll(t *testing.T, store *Pebble) error {
 	return pebbleError(store.dir, store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 }
 
@@ -175,12 +198,12 @@ func TestCompactionReportsADamagedBlobFile(t *testing.T) {
 // Pebble takes its memory tables out of the cache's size.
 func TestCacheHasRoomBesideFullMemoryTables(t *testing.T) {
 	t.Parallel()
-	store, err := openTestStore(t.TempDir(), defaultSizes, true)
+	store, err := openTestStore(t.TempDir(), usualFlush, true)
 	must(t, err)
 	defer store.Close()
 	key := entryKey(storeValues(t, store, 60_000)[0])
 	_, err = store.Get(key)
-	if must(t, err); store.(*pebbleStore).db.Metrics().BlockCache.Size == 0 {
+	if must(t, err); store.db.Metrics().BlockCache.Size == 0 {
 		t.Error("a read left nothing in the cache")
 	}
 }
@@ -188,7 +211,7 @@ func TestCacheHasRoomBesideFullMemoryTables(t *testing.T) {
 // It holds the pool's secret, and an operator may have made the folder above it.
 func TestStoreIsPrivate(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "store")
-	store, err := openTestStore(dir, smallSizes, true)
+	store, err := openTestStore(dir, smallFlush, true)
 	must(t, err)
 	defer store.Close()
 	if info, err := os.Stat(dir); err != nil || info.Mode().Perm() != 0o700 {

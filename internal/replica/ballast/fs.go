@@ -1,6 +1,7 @@
-package replica
+package ballast
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -9,13 +10,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-// A patientFS turns a full disk into a slow one: what needs room takes it from the ballast, or waits for it.
+// An FS turns a full disk into a slow one: what needs room takes it from the ballast, or waits for it.
 // Nothing is acknowledged meanwhile, a leader hands over, and the coordinator
 // goes on by itself once there is room. A failed sync is never tried again,
 // since the kernel may have dropped the data.
-type patientFS struct {
+type FS struct {
 	vfs.FS
 	ballast *ballast
 	logDir  string
@@ -26,7 +29,31 @@ type patientFS struct {
 	warn    func(error)
 }
 
-func (fs *patientFS) retry(path string, attempt func() error) error {
+// New returns the file system for a data folder, whose log is in logDir. Nothing waits once stop is closed. warn hears when waiting begins.
+func New(under vfs.FS, data, logDir string, stop <-chan struct{}, warn func(error)) *FS {
+	return &FS{FS: under, ballast: newBallast(under, data), logDir: logDir, stop: stop, warn: warn}
+}
+
+// Opened says that the store is open. From then on half of the ballast is for the log alone.
+func (fs *FS) Opened() { fs.running.Store(true) }
+
+// KeepFilled takes the ballast back whenever there is room, until ctx ends.
+func (fs *FS) KeepFilled(ctx context.Context) {
+	const interval = time.Minute
+	for ok := true; ok; ok = wait.For(ctx, interval) {
+		fs.ballast.refill()
+	}
+}
+
+// Waiting returns the error that a write is waiting out, if one is.
+func (fs *FS) Waiting() error {
+	if err := fs.waiting.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (fs *FS) retry(path string, attempt func() error) error {
 	const pause = 100 * time.Millisecond
 	leaving := 0
 	if fs.running.Load() && !strings.HasPrefix(path, fs.logDir) {
@@ -54,7 +81,7 @@ func (fs *patientFS) retry(path string, attempt func() error) error {
 	}
 }
 
-func (fs *patientFS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+func (fs *FS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	if err := fs.retry(name, func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
@@ -62,44 +89,53 @@ func (fs *patientFS) open(name string, open func() (vfs.File, error)) (vfs.File,
 	return patientFile{file, fs, name}, nil
 }
 
-func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// Create implements [vfs.FS].
+func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
-func (fs *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+// Open implements [vfs.FS].
+func (fs *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 }
 
-func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+// OpenReadWrite implements [vfs.FS].
+func (fs *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (fs *patientFS) OpenDir(name string) (vfs.File, error) {
+// OpenDir implements [vfs.FS].
+func (fs *FS) OpenDir(name string) (vfs.File, error) {
 	return fs.open(name, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
-func (fs *patientFS) List(dir string) (names []string, err error) {
+// List implements [vfs.FS].
+func (fs *FS) List(dir string) (names []string, err error) {
 	err = fs.retry(dir, func() (err error) { names, err = fs.FS.List(dir); return err })
 	return names, err
 }
 
-func (fs *patientFS) Rename(from, to string) error {
+// Rename implements [vfs.FS].
+func (fs *FS) Rename(from, to string) error {
 	return fs.retry(to, func() error { return fs.FS.Rename(from, to) })
 }
 
-func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
+// MkdirAll implements [vfs.FS].
+func (fs *FS) MkdirAll(dir string, mode os.FileMode) error {
 	return fs.retry(dir, func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
-func (fs *patientFS) RemoveAll(dir string) error {
+// RemoveAll implements [vfs.FS].
+func (fs *FS) RemoveAll(dir string) error {
 	return fs.retry(dir, func() error { return fs.FS.RemoveAll(dir) })
 }
 
-func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }
+// Unwrap implements [vfs.FS].
+func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 
 type patientFile struct {
 	vfs.File
-	fs   *patientFS
+	fs   *FS
 	name string
 }
 

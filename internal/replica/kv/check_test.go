@@ -1,4 +1,4 @@
-package replica
+package kv
 
 import (
 	"bytes"
@@ -17,17 +17,17 @@ func TestACheckFindsDamageThatTheCacheHides(t *testing.T) {
 		for name, harm := range harms {
 			t.Run(pattern+" "+name, func(t *testing.T) {
 				dir := t.TempDir()
-				store, err := openTestStore(dir, smallSizes, true)
+				store, err := openTestStore(dir, smallFlush, true)
 				must(t, err)
 				values := storeValues(t, store, 40)
 				must(t, store.Close())
-				store, err = openTestStore(dir, smallSizes, false)
+				store, err = openTestStore(dir, smallFlush, false)
 				must(t, err)
 				defer store.Close()
 				checkValueOrDamage(t, store, values)
-				must(t, store.(*pebbleStore).checkFiles(unpaced))
+				must(t, store.CheckFiles(unpaced))
 				harmFile(t, dir, pattern, harm)
-				if err := store.(*pebbleStore).checkFiles(unpaced); !errors.Is(err, ErrDamaged) {
+				if err := store.CheckFiles(unpaced); !errors.Is(err, ErrDamaged) {
 					t.Errorf("got %v", err)
 				}
 			})
@@ -48,7 +48,7 @@ func TestASoundStorePassesItsCheckBesideTheWriter(t *testing.T) {
 				close(checked)
 				return
 			default:
-				if err := store.checkFiles(unpaced); err != nil {
+				if err := store.CheckFiles(unpaced); err != nil {
 					offer(checked, err)
 				}
 			}
@@ -66,7 +66,7 @@ func TestASoundStorePassesItsCheckBesideTheWriter(t *testing.T) {
 
 func TestACheckReadsEveryBlockOfATableWithOlderValues(t *testing.T) {
 	dir := t.TempDir()
-	store, err := openTestStore(dir, smallSizes, true)
+	store, err := openTestStore(dir, smallFlush, true)
 	must(t, err)
 	defer store.Close()
 	older := numbered(1, 500)
@@ -81,7 +81,7 @@ func TestACheckReadsEveryBlockOfATableWithOlderValues(t *testing.T) {
 		data[bytes.Index(data, older[100:120])] ^= 1
 		return os.WriteFile(path, data, 0o600)
 	})
-	if err := store.(*pebbleStore).checkFiles(unpaced); !errors.Is(err, ErrDamaged) {
+	if err := store.CheckFiles(unpaced); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,15 +1,12 @@
-package replica
+// Package ballast lets a coordinator outlast a full disk: it holds some room back, and has writes wait for more.
+package ballast
 
 import (
-	"context"
 	"errors"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // Ballast is disk space that a coordinator holds for the day when something else
@@ -27,8 +24,8 @@ type ballast struct {
 const (
 	ballastSlices     = 16
 	ballastSliceBytes = 4 << 20
-	// On a small disk, all the slices take no more than one part in ballastShare.
-	ballastShare = 64
+	// Share is such that on a small disk, all the slices take no more than one part in so many.
+	Share = 64
 )
 
 func (b *ballast) path(slice int) string { return b.fs.PathJoin(b.dir, strconv.Itoa(slice)) }
@@ -42,15 +39,8 @@ func newBallast(fs vfs.FS, data string) *ballast {
 	return b
 }
 
-func (b *ballast) keepFilled(ctx context.Context) {
-	const interval = time.Minute
-	for ok := true; ok; ok = wait.For(ctx, interval) {
-		b.refill()
-	}
-}
-
 func sliceBytes(usage vfs.DiskUsage) uint64 {
-	return min(ballastSliceBytes, usage.TotalBytes/ballastShare/ballastSlices)
+	return min(ballastSliceBytes, usage.TotalBytes/Share/ballastSlices)
 }
 
 // claim sets a slice's worth of room aside for a file, from an offset on. Without it the file only waits sooner.
