@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,12 +31,12 @@ func RestoreIn(env Env, cfg Config, from Salvage, first ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	entries, err := from.entries()
+	entries, former, err := from.entries()
 	if err != nil {
 		return err
 	}
 	return from.Store.withRecords(func(chunks *chunkReader) error {
-		return cfg.restore(env, from.Store.at, chunks, append(entries, first...))
+		return cfg.restore(env, from.Store.at, former, chunks, append(entries, first...))
 	})
 }
 
@@ -86,7 +85,7 @@ func (c Config) hasRest() bool {
 	return c.RestFolder != "" && len(files) > 0
 }
 
-func (c Config) restore(env Env, at checkpoint, chunks *chunkReader, entries [][]byte) error {
+func (c Config) restore(env Env, at checkpoint, former map[string]string, chunks *chunkReader, entries [][]byte) error {
 	lock, err := c.beginRestore()
 	if err != nil {
 		return err
@@ -104,7 +103,7 @@ func (c Config) restore(env Env, at checkpoint, chunks *chunkReader, entries [][
 		Group: newID(env.Rand), ID: newID(env.Rand), Store: newID(env.Rand), AdmittedAt: at.Applied.Index,
 		Term: at.Applied.Term, Commit: at.Applied.Index,
 	}
-	at.Roster = c.restoredRoster(at, s.ID)
+	at.Roster = c.restoredRoster(at, former, s.ID)
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
@@ -189,9 +188,8 @@ func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
 	return log.Append(entries, encodeState(s, nil))
 }
 
-func (c Config) restoredRoster(from checkpoint, id uint64) Roster {
-	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: from.Roster.addresses(), Replaces: c.Replaces}
-	maps.Copy(roster.Former, from.Roster.Former) // it may be a staged restore itself
+func (c Config) restoredRoster(from checkpoint, former map[string]string, id uint64) Roster {
+	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces}
 	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
 	for name, address := range c.Peers {
 		if name != c.Name {

@@ -115,3 +115,26 @@ func TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatTellsOfNoTimeline(t *testing
 	g.start(m)
 	g.converge()
 }
+
+// The store comes from a backup, so only the log knows of the later changes.
+func TestARestoreKnowsTheMembersThatItsLogHasAddedAndRemoved(t *testing.T) {
+	g := startGroup(t, 1)
+	m := g.members[0]
+	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), "removed", "127.0.0.1:1") }))
+	var backup bytes.Buffer
+	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
+	must(t, g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), "removed") }))
+	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), "added", "127.0.0.1:2") }))
+	g.stop(m)
+	store, err := OpenBackup("backup", &backup)
+	must(t, err)
+	log, err := OpenSurvivor(m.cfg, m.cfg.Dir)
+	must(t, err)
+	defer log.Close()
+	m.cfg.Dir = t.TempDir()
+	must(t, Restore(m.cfg, Salvage{Store: store, Log: log}))
+	g.start(m)
+	if former := m.host().Holding().Former[0]; former["added"] == "" || former["removed"] != "" {
+		t.Errorf("it takes the members for %v", former)
+	}
+}

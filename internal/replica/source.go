@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -199,17 +200,29 @@ func (s *Source) readsWell() bool {
 	return s.Unusable == nil
 }
 
-// entries leaves changes of roster empty, so that the other entries keep their indexes.
-func (s Salvage) entries() ([][]byte, error) {
+// entries leaves changes of roster empty, so that the other entries keep their indexes. It returns the
+// group's addresses apart, by name: those of the last roster that is known to be committed, and of any later one.
+func (s Salvage) entries() (data [][]byte, members map[string]string, err error) {
+	at := s.Store.at
+	members = at.Roster.addresses()
+	maps.Copy(members, at.Roster.Former) // it may be a staged restore itself
 	if s.Log.log == nil {
-		return nil, nil
+		return nil, members, nil
 	}
-	entries, err := s.Log.log.Entries(s.Store.at.Applied.Index+1, s.Log.end().Index+1, math.MaxUint64)
-	data := make([][]byte, len(entries))
+	entries, err := s.Log.log.Entries(at.Applied.Index+1, s.Log.end().Index+1, math.MaxUint64)
+	data = make([][]byte, len(entries))
 	for i, e := range entries {
 		if e.GetType() == pb.EntryNormal {
 			data[i] = e.GetData()
+			continue
 		}
+		if _, err := at.noteChange(e); err != nil {
+			return nil, nil, err
+		}
+		if e.GetIndex() <= s.Log.state.Commit {
+			clear(members)
+		}
+		maps.Copy(members, at.Roster.addresses())
 	}
-	return data, err
+	return data, members, err
 }
