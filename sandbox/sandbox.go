@@ -14,13 +14,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
-	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
-	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
 // Engine names a WebAssembly compiler. The choice changes speed, never an answer.
@@ -99,27 +95,4 @@ func hostError(cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrHost, cause)
-}
-
-// ReserveMemory is for a caller that runs a program of its own on wazero, and not a kernel. The one module that
-// it starts with the returned context gets a memory that grows in place to 4 GiB, and takes only what is touched.
-func ReserveMemory(ctx context.Context) (reserved context.Context, release func(), err error) {
-	memory, err := linear.Reserve(4 << 30)
-	if err != nil {
-		return nil, nil, err
-	}
-	return engine.Lend(ctx, memory, 4<<30/contract.PageBytes), memory.Release, nil
-}
-
-// ForWazero is for such a caller too. It returns a module that computes the same,
-// and is free of what wazero is known to miscompile on this processor.
-func ForWazero(module []byte) ([]byte, error) {
-	m, err := wasm.Decode(module)
-	if err == nil {
-		err = rewrite.ForWazero(m, runtime.GOARCH)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the module %w", err)
-	}
-	return m.Encode(), nil
 }

@@ -21,3 +21,6 @@ func CompileWasmtime(*wasm.Module) ([]byte, error) { return nil, errNoWasmtime }
 
 // OpenWasmtime needs cgo.
 func OpenWasmtime([]byte) (Kernel, error) { return nil, errNoWasmtime }
+
+// CompileWide needs cgo.
+func CompileWide(*wasm.Module) (Trusted, error) { return nil, errNoWasmtime }

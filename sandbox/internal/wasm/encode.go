@@ -81,7 +81,7 @@ func (m *Module) Encode() []byte {
 	if m.HasStopMemory {
 		memories = append(memories, Limits{Min: 1, Max: 1})
 	}
-	c = appendSection(c, memorySection, memories, Code.limits)
+	c = appendSection(c, memorySection, memories, m.memory)
 	c = appendSection(c, globalSection, m.Globals, Code.global)
 	c = appendSection(c, exportSection, m.Exports, Code.export)
 	if m.Start != nil {
@@ -92,7 +92,7 @@ func (m *Module) Encode() []byte {
 		c = c.Bytes(dataCountSection).sized(Code{}.u32(uint32(len(m.Data))))
 	}
 	c = appendSection(c, codeSection, m.Functions, Code.body)
-	return appendSection(c, dataSection, m.Data, Code.data)
+	return appendSection(c, dataSection, m.Data, m.data)
 }
 
 func (c Code) signature(s Signature) Code {
@@ -105,6 +105,14 @@ func (c Code) importedFunction(i Import) Code {
 }
 
 func (c Code) limits(l Limits) Code { return c.Bytes(1).u32(l.Min).u32(l.Max) }
+
+func (m *Module) memory(c Code, l Limits) Code {
+	const wideWithMax = 5
+	if m.WideMemory {
+		return c.Bytes(wideWithMax).u32(l.Min).u32(l.Max)
+	}
+	return c.limits(l)
+}
 
 func (c Code) global(g Global) Code {
 	var mutability byte
@@ -135,11 +143,15 @@ func (c Code) element(e Element) Code {
 	return appendList(c.Bytes(kind), e.Functions, entry)
 }
 
-func (c Code) data(d Data) Code {
+func (m *Module) data(c Code, d Data) Code {
 	if d.Mode == Passive {
 		return c.Bytes(segmentInactive).sized(d.Bytes)
 	}
-	return c.Bytes(0).I32(int32(d.Offset)).Op(End).sized(d.Bytes)
+	offset := Code{}.I32(int32(d.Offset))
+	if m.WideMemory {
+		offset[0] = byte(I64Const)
+	}
+	return c.Bytes(0).Bytes(offset...).Op(End).sized(d.Bytes)
 }
 
 func (c Code) body(f Function) Code {

@@ -85,6 +85,8 @@ type Module struct {
 	CountsData bool
 	// HasStopMemory makes Encode add a second memory, of one page. Decode refuses such a module.
 	HasStopMemory bool
+	// WideMemory makes Encode give the memory addresses of 64 bits. Decode refuses that too.
+	WideMemory bool
 
 	referable map[uint32]bool // the functions that ref.func may name
 }

@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/experimental"
-	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -31,51 +28,51 @@ func (m Method) program() ([]byte, error) {
 	return zstd.DecodeTo(nil, packed)
 }
 
-var (
-	engine = sync.OnceValue(func() wazero.Runtime {
-		r := wazero.NewRuntime(context.Background())
-		wasi_snapshot_preview1.MustInstantiate(context.Background(), r)
-		return r
-	})
-	compilers sync.Map // by Method
-)
+var compilers sync.Map // by Method and width
 
 // compiled takes some seconds, once for each method.
-func (m Method) compiled() (wazero.CompiledModule, error) {
-	compile, _ := compilers.LoadOrStore(m, sync.OnceValues(func() (wazero.CompiledModule, error) {
+func (m Method) compiled(wide bool) (sandbox.Trusted, error) {
+	compile, _ := compilers.LoadOrStore([2]any{m, wide}, sync.OnceValues(func() (sandbox.Trusted, error) {
 		module, err := m.program()
-		if err == nil {
-			module, err = sandbox.ForWazero(module)
-		}
 		if err != nil {
 			return nil, err
 		}
-		return engine().CompileModule(experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0)), module)
+		return sandbox.CompileTrusted(module, wide)
 	}))
-	return compile.(func() (wazero.CompiledModule, error))()
+	return compile.(func() (sandbox.Trusted, error))()
 }
+
+// On WebAssembly, Go gives function n the address 0x1000_0000 + n<<16, which a heap of over 256 MiB also has. Package reflect
+// keeps such addresses as pointers, and so a collection during a template can die of "a bad pointer in Go heap". The
+// collector ignores addresses that it never had, so the heap goes on after the last function's. A test moves it past 4 GiB.
+var heapStart uint64 = 0x3900_0000
 
 // run runs the method's program to its end, with two of our folders as its givenFolder and scratchFolder.
 func (m Method) run(ctx context.Context, given, scratch string, args []string, stdin io.Reader, stdout io.Writer) error {
-	code, err := m.compiled()
-	if err != nil {
-		return err
-	}
-	ctx, release, err := sandbox.ReserveMemory(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
 	var log bytes.Buffer
-	folders := wazero.NewFSConfig().WithReadOnlyDirMount(given, givenFolder).WithDirMount(scratch, scratchFolder)
-	instance, err := engine().InstantiateModule(ctx, code, wazero.NewModuleConfig().WithName("").WithArgs(append([]string{"driver"}, args...)...).
-		WithFSConfig(folders).WithEnv("TMPDIR", scratchFolder).WithEnv("GOMEMLIMIT", "2560MiB").
-		WithSysNanotime().WithSysNanosleep().WithStdin(stdin).WithStdout(stdout).WithStderr(&log))
-	if err == nil {
-		return instance.Close(ctx)
+	s := system{
+		args: append([]string{"driver"}, args...), environment: []string{"TMPDIR=" + scratchFolder, fmt.Sprint("HEAP_START=", heapStart)},
+		stdin: stdin, stdout: stdout, stderr: &log, folders: [2]string{given, scratch},
 	}
-	if strings.Contains(log.String(), "out of memory") {
-		return fmt.Errorf("this study of method %d takes more than 3 GiB to rebuild; use release %s for it", m.Number, m.Release)
+	defer s.close()
+	start := func(wide bool) error {
+		program, err := m.compiled(wide)
+		if err != nil {
+			return err
+		}
+		return program(s.host(ctx))
+	}
+	err := start(true)
+	if s.started.IsZero() { // this build lacks the engine for a wide memory, or this process may not reserve one
+		whyNarrow := err
+		s.environment = append(s.environment, "GOMEMLIMIT=2560MiB")
+		if err = start(false); strings.Contains(log.String(), "out of memory") {
+			return fmt.Errorf("this study of method %d takes more than 3 GiB to rebuild, which is all that it can have here (%w); "+
+				"use the program for Linux or Windows, or release %s", m.Number, whyNarrow, m.Release)
+		}
+	}
+	if errors.Is(err, exit(0)) {
+		return nil
 	}
 	cause, _, _ := strings.Cut(log.String(), "\n")
 	return fmt.Errorf("the program of method %d stopped: %s (%w)", m.Number, cause, err)

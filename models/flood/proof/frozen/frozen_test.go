@@ -2,11 +2,13 @@ package frozen
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -25,26 +27,39 @@ func command(t *testing.T, dir string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func buildProgram(t *testing.T, m Method) []byte {
-	source, here := t.TempDir(), filepath.Join(must(os.Getwd()), "testdata")
-	for _, need := range [][]string{{"go", "version"}, {"git", "cat-file", "-e", m.commit}} {
-		output, err := command(t, ".", need...).CombinedOutput()
-		if err != nil && !*update {
-			t.Skipf("it needs %s and the repository's history: %s", toolchain, output)
+func run(t *testing.T, dir string, args ...string) string {
+	output, err := command(t, dir, args...).Output()
+	if failure, ok := errors.AsType[*exec.ExitError](err); ok {
+		t.Fatalf("%v: %v: %s", args, err, failure.Stderr)
+	}
+	return strings.TrimSpace(string(must(output, err)))
+}
+
+// patchedGo returns a copy of the toolchain. An overlay would not do, since Go allows none on a toolchain that it has fetched.
+func patchedGo(t *testing.T) (root string) {
+	root = t.TempDir()
+	original := run(t, ".", "go", "env", "GOROOT")
+	for _, name := range []string{"bin", "pkg", "lib", "VERSION", "go.env"} {
+		if err := os.Symlink(filepath.Join(original, name), filepath.Join(root, name)); err != nil {
+			t.Fatal(err)
 		}
 	}
-	run := func(dir string, args ...string) {
-		if output, err := command(t, dir, args...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v: %s", args, err, output)
-		}
+	if err := os.CopyFS(filepath.Join(root, "src"), os.DirFS(filepath.Join(original, "src"))); err != nil {
+		t.Fatal(err)
 	}
-	run("../../../..", "git", "archive", "-o", filepath.Join(source, "release.tar"), m.commit, ":!sandbox", ":!compute")
-	run(source, "tar", "-xf", "release.tar")
-	run(source, "git", "apply", filepath.Join(here, "every-method.patch"), filepath.Join(here, fmt.Sprintf("method%d.patch", m.Number)))
+	run(t, root, "git", "apply", must(filepath.Abs("testdata/go.patch")))
+	return root
+}
+
+func buildProgram(t *testing.T, goRoot string, m Method) []byte {
+	source, here := t.TempDir(), must(filepath.Abs("testdata"))
+	run(t, "../../../..", "git", "archive", "-o", filepath.Join(source, "release.tar"), m.commit, ":!sandbox", ":!compute")
+	run(t, source, "tar", "-xf", "release.tar")
+	run(t, source, "git", "apply", filepath.Join(here, "every-method.patch"), filepath.Join(here, fmt.Sprintf("method%d.patch", m.Number)))
 	if err := os.CopyFS(source, os.DirFS(filepath.Join(here, "added"))); err != nil {
 		t.Fatal(err)
 	}
-	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid= -checklinkname=0", "-o", "program.wasm", "./driver")
+	run(t, source, "env", "GOTOOLCHAIN=local", "GOROOT="+goRoot, filepath.Join(goRoot, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid= -checklinkname=0", "-o", "program.wasm", "./driver")
 	return must(os.ReadFile(filepath.Join(source, "program.wasm")))
 }
 
@@ -57,8 +72,14 @@ func must[T any](value T, err error) T {
 
 func TestProgramsMatchTheirSources(t *testing.T) {
 	tier.Long(t)
+	for _, need := range [][]string{{"go", "version"}, {"git", "cat-file", "-e", Methods[0].commit}} {
+		if output, err := command(t, ".", need...).CombinedOutput(); err != nil && !*update {
+			t.Skipf("it needs %s and the repository's history: %s", toolchain, output)
+		}
+	}
+	goRoot := patchedGo(t)
 	for _, m := range Methods {
-		fresh := buildProgram(t, m)
+		fresh := buildProgram(t, goRoot, m)
 		if *update {
 			encoder := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
 			if err := os.WriteFile(m.programFile(), encoder.EncodeAll(fresh, nil), 0o644); err != nil {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"log"
 	"os"
-	"path/filepath"
 
 	"github.com/tidepool-compute/tidepool/models/flood/proof"
 )
@@ -58,9 +57,8 @@ func verify(path string) (verdict, error) {
 	if err != nil {
 		return verdict{}, err
 	}
-	unpacked, _ := filepath.Glob(filepath.Join(os.TempDir(), "tidepool-verify-*"))
 	results, err := json.Marshal(opened.Results)
-	return verdict{Results: results, RawFiles: opened.RawFiles, Figures: opened.Figures, Jobs: unpacked[0]}, err
+	return verdict{Results: results, RawFiles: opened.RawFiles, Figures: opened.Figures, Jobs: opened.Dir()}, err
 }
 
 var located = map[string]string{}

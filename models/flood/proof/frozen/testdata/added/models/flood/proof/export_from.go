@@ -34,3 +34,6 @@ func ExportFrom(path, name string, locate func(string) string, resultsDir, jobsD
 	}
 	return len(loaded.Sources), errors.Join(pack(file, results, jobs), file.Close())
 }
+
+// Dir returns the folder in which the jobs were unpacked.
+func (s *Study) Dir() string { return s.dir }
