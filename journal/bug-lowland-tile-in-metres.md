@@ -55,6 +55,8 @@ On level ground no fix is possible: a tile that covers one side of the grid is, 
 It finds no more on real land, and refuses more sound land with no way past the refusal. So it was not kept.
 The check as it stands also refuses some of those made-up terraces: unrounded, 5 of the 2,000 and 50 of the 400. It refused none of 1,200 shifted and rounded copies of Muncie and Charleston.
 
+**Listing the tiles** [ends it](terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid.
+
 **Cost.** About 0.07 s for each million cells.
 
 **Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.

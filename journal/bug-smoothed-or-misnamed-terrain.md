@@ -15,6 +15,6 @@ Open.
 - A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.
 - The outflow's slope could be compared with the bed's. But it is an energy slope that is often fitted, and a factor of three is usual.
 
-A fix needs a fact from outside the grid, such as one gauged level with its flow, and that would be a new input which every study must give.
+A fix needs a fact from outside the grid. A study can now [give such facts](terrain-and-evidence.md), and both terrains are then refused. One that gives none says "not calibrated", and still has the bug.
 
 **Test.** `TestKnownBug_smoothed_or_misnamed_terrain`, which is expected to fail.

@@ -35,6 +35,8 @@ type Plan struct {
 	Trials []*Job
 	// LeftOut is nil if every building is priced.
 	LeftOut *LeftOut
+	// Calibration is nil if the study has no evidence. Its jobs are among the Trials.
+	Calibration *Calibration
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
@@ -68,6 +70,7 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 		return nil, err
 	}
 	results := summarise(plan.Study, plan)
+	results.Calibration = plan.Calibration
 	results.addWhatIsNotPriced(plan)
 	return results, nil
 }
@@ -89,6 +92,9 @@ type planner struct {
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
 	solved, err := p.layCells(ctx, plan)
+	if err == nil {
+		err = p.calibrate(ctx, plan, solved)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -41,8 +41,9 @@ type Results struct {
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
 
-	LeftOut *LeftOut       `json:"left_out,omitempty"`
-	Unread  []study.Unread `json:"unread_columns,omitempty"`
+	Calibration *Calibration   `json:"calibration,omitempty"`
+	LeftOut     *LeftOut       `json:"left_out,omitempty"`
+	Unread      []study.Unread `json:"unread_columns,omitempty"`
 }
 
 // Scenario is the results of the baseline, or of one scenario.

@@ -187,16 +187,8 @@ func (f *OneFlood) readGrids(job *Job, s *study.Study, site *sim.Site, layout *s
 }
 
 func (f *OneFlood) read(points []study.Point, bed []float64, unit float64) {
-	var count, sum, squares float64
 	for _, point := range points {
-		depth := f.Depths.At(point.Cell)
-		reading := Reading{Name: point.Name, Level: bed[point.Cell]/unit + depth, Depth: depth}
-		if off := reading.Level - point.Observed; !math.IsNaN(off) {
-			reading.Observed, count, sum, squares = &point.Observed, count+1, sum+off, squares+float64(off*off)
-		}
-		f.Points = append(f.Points, reading)
+		f.Points = append(f.Points, readingAt(point, bed[point.Cell]/unit, f.Depths.At(point.Cell)))
 	}
-	if count > 0 {
-		f.Misfit = &Misfit{int(count), sum / count, math.Sqrt(squares / count)}
-	}
+	f.Misfit = misfitOf(f.Points)
 }

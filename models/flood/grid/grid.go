@@ -31,6 +31,14 @@ type Field struct {
 // Field returns the grid as a field.
 func (g *Grid) Field() Field { return Field{g.Frame, func(cell int) float64 { return g.Values[cell] }} }
 
+// At returns a cell's value, which is missing beyond the grid.
+func (g *Grid) At(column, row int) float64 {
+	if column < 0 || column >= g.Columns || row < 0 || row >= g.Rows {
+		return math.NaN()
+	}
+	return g.Values[row*g.Columns+column]
+}
+
 // Cells returns how many there are.
 func (f Frame) Cells() int { return f.Columns * f.Rows }
 

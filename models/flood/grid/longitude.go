@@ -8,7 +8,7 @@ func (b Bounds) TurnsToward(longitude float64) float64 {
 	if b.West <= longitude && longitude <= b.East {
 		return 0
 	}
-	return float64(360 * math.Round(((b.West+b.East)/2-longitude)/360))
+	return float64(360 * math.Round((float64((b.West+b.East)/2)-longitude)/360))
 }
 
 // CountLongitudesAs gives a raster in degrees the longitudes that lie nearest to some bounds.
@@ -17,6 +17,6 @@ func (r *Raster) CountLongitudesAs(other Bounds) {
 	if r.Overlaps(other) {
 		return
 	}
-	r.place.x += other.TurnsToward((r.West + r.East) / 2)
+	r.place.x += other.TurnsToward(float64((r.West + r.East) / 2))
 	r.Bounds = r.place.bounds(r.Columns, r.Rows)
 }

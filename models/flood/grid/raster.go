@@ -31,6 +31,7 @@ type Raster struct {
 	blockColumns, blockRows int
 	readBlock               func(block int, visit rowVisitor) error
 	tiff                    *tiffCells // nil for an ASCII grid
+	whole                   *Grid      // if it is in memory already
 }
 
 // A rowVisitor is given each row of a block, from the top, and may ask for its values.
@@ -46,6 +47,11 @@ func (b Bounds) String() string {
 // Distance returns how far outside a point lies along either axis, or 0.
 func (b Bounds) Distance(x, y float64) float64 {
 	return max(b.West-x, x-b.East, b.South-y, y-b.North, 0)
+}
+
+// Union returns the least rectangle that holds two.
+func (b Bounds) Union(other Bounds) Bounds {
+	return Bounds{min(b.West, other.West), min(b.South, other.South), max(b.East, other.East), max(b.North, other.North)}
 }
 
 // Overlaps reports whether two rectangles have a point in common.
@@ -64,7 +70,7 @@ func (e *ConvertError) Error() string { return e.Problem }
 // Raster returns the grid as a raster.
 func (g *Grid) Raster() *Raster {
 	return &Raster{
-		Columns: g.Columns, Rows: g.Rows, Bounds: g.Bounds(),
+		Columns: g.Columns, Rows: g.Rows, Bounds: g.Bounds(), whole: g,
 		place: placing{x: g.West, xByColumn: g.CellSize, y: g.North(), yByRow: -g.CellSize}, blockColumns: g.Columns, blockRows: 1,
 		readBlock: func(row int, visit rowVisitor) error {
 			visit(0, func(column int) float64 { return g.Values[row*g.Columns+column] })
@@ -82,8 +88,11 @@ func (r *Raster) blocksAcross() int { return ceilDiv(r.Columns, r.blockColumns) 
 
 func (r *Raster) blocks() int { return r.blocksAcross() * ceilDiv(r.Rows, r.blockRows) }
 
-// Read returns every cell. They must be square, not turned, and at most MaxCells.
+// Read returns every cell, and not a copy if the raster is a grid's. They must be square, not turned, and at most MaxCells.
 func (r *Raster) Read() (*Grid, error) {
+	if r.whole != nil {
+		return r.whole, nil
+	}
 	if r.place.turned() {
 		return nil, &ConvertError{"the grid is rotated", warp + " -ot Float32 -dstnodata -9999"}
 	}

@@ -23,6 +23,8 @@ func main() {
 		depths, tiles := sim.SolveSplit(*read[sim.Site](sim.SiteInput), read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard())))
 		kernel.WriteF64(sim.DepthsOutput, depths...)
 		kernel.WriteF64(sim.TilesOutput, tiles...)
+	case len(args) == 1 && args[0] == sim.Observed:
+		kernel.WriteF64(sim.DepthsOutput, read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput)).Depths()...)
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -34,7 +36,7 @@ func main() {
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 

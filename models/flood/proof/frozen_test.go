@@ -32,6 +32,7 @@ import (
 
 var (
 	freeze  = flag.Bool("freeze", false, "write the exports of the newest method, as its release is made")
+	large   = flag.Bool("large", false, "also export a study that takes 7 GB")
 	onArm64 = flag.Bool("arm64", false, "also rebuild the frozen exports on an emulated arm64")
 )
 
@@ -157,6 +158,18 @@ func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 	}
 }
 
+// Empty lines make a terrain's text as long as that of 130 million cells, which release 0.4.0 took, and change no result.
+func TestAStudyOfOver4GiBIsExported(t *testing.T) {
+	if !*large {
+		t.Skip("it needs -large; package frozen tests such addresses on small studies")
+	}
+	parts := exporttest.Unpack(t, frozenExports(t, 2).Get("coast.zip"))
+	site := studyAndResultsOf(parts).Append("terrain.asc", strings.Repeat(strings.Repeat(" ", 998)+"\r\n", 1_070_000))
+	if _, err := exportAgain(t, io.Discard, site, parts); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
@@ -250,6 +263,8 @@ func samples(t *testing.T) []sample {
 		{"river.zip", river.Append("study.toml", scenario), 0},
 		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002"), 0},
 		{"coast.zip", brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 2").Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
+		{"evidence.zip", brook.New().Replace("study.toml", `file = "terrain.asc"`, "tiles = [{ file = 'terrain.asc' }]\nsurvey = 'marks.csv'").Replace("study.toml", "[flows]", "[flows]\nsizes = 4").
+			Append("study.toml", "[[observed]]\nsize = 1\npoints = 'marks.csv'\n").Append("marks.csv", "x,y,ground_m,observed_m\n850,850,103.4,103.3\n").Append("buildings.csv", "barge,850,450,,HOME,0,1,1\n"), 0},
 		{"levees.zip", brook.Leveed(), 100},
 		{"estuary.zip", brook.Estuary(), 100},
 	}

@@ -30,6 +30,8 @@ const (
 	Split  = "split"
 	Fast   = "fast"
 	Full   = "full"
+
+	Observed = "observed" // solves an Event for a row of DepthsOutput
 )
 
 // The kernel's inputs.

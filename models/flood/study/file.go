@@ -30,6 +30,9 @@ type File struct {
 		ElevationUnit string `toml:"elevation_unit"`
 		CRS           string `toml:"crs"`
 		Blocks        *bool  `toml:"blocks"`
+
+		Tiles  []tileFile `toml:"tiles"`
+		Survey string     `toml:"survey"`
 	} `toml:"terrain"`
 
 	Buildings struct {
@@ -68,7 +71,8 @@ type File struct {
 		DurationHours    *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
-	Maps *mapsFile `toml:"maps"`
+	Maps     *mapsFile      `toml:"maps"`
+	Observed []observedFile `toml:"observed"`
 
 	Sea  *seaFile  `toml:"sea"`
 	Rain *rainFile `toml:"rain"`

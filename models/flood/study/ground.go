@@ -66,12 +66,7 @@ func (l *loader) plotsOn(terrain *hydro.Terrain) ([]sim.Plot, error) {
 		return nil, err
 	}
 	for row, plot := range plots {
-		lowest, highest := math.Inf(1), math.Inf(-1)
-		for cell := range around(l.Frame, plot.Cell) {
-			if bed := terrain.Bed[cell]; bed < hydro.Wall {
-				lowest, highest = min(lowest, bed), max(highest, bed)
-			}
-		}
+		lowest, highest := l.heightsAround(terrain, plot.Cell)
 		if gap := max(lowest-plot.Ground, plot.Ground-highest); gap > maxGroundGap+terrain.CellSize/50 || plot.Ground == 0 && gap > seaLevelSlack {
 			unit := l.grounds.unit
 			return nil, l.inventory.Errorf(row, "%s is %.6g, but the terrain around building %q lies between %.1f and %.1f; correct it, or empty it to use the terrain",
@@ -127,16 +122,28 @@ func (l *loader) checkGroundsAsAWhole(beds []float64, cellMetres float64) error 
 	if gap := median(apart); gap > maxTypicalGap+cellMetres/50 {
 		return fmt.Errorf("%s: %s is typically %.0f %s from the terrain; check both units and the datum", name, column, gap/unit.SI, unit.Name)
 	}
-	slices.Sort(above)
-	shift, side := median(above), "above"
-	if shift < 0 {
-		side = "below"
-	}
-	if oneSided := above[len(above)/4] > 0 || above[len(above)*3/4] < 0; oneSided && math.Abs(shift) > maxCommonShift+cellMetres/200 {
+	if shift, found := commonShift(above, cellMetres); found {
 		return fmt.Errorf("%s: %s is typically %.2f %s %s the terrain, as if they had two vertical datums; shift one to the other's, or remove the column to use the terrain",
-			name, column, math.Abs(shift)/unit.SI, unit.Name, side)
+			name, column, math.Abs(shift)/unit.SI, unit.Name, sideOf(shift))
 	}
 	return nil
+}
+
+// commonShift finds whether most of some differences in height lie to one side, by more than two surveys of one place do.
+func commonShift(metres []float64, cellMetres float64) (shift float64, found bool) {
+	if len(metres) <= fewGrounds {
+		return 0, false
+	}
+	slices.Sort(metres)
+	shift, oneSided := metres[len(metres)/2], metres[len(metres)/4] > 0 || metres[len(metres)*3/4] < 0
+	return shift, oneSided && math.Abs(shift) > maxCommonShift+cellMetres/200
+}
+
+func sideOf(shift float64) string {
+	if shift < 0 {
+		return "below"
+	}
+	return "above"
 }
 
 func degreesHint(b Building) string {

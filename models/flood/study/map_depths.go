@@ -41,11 +41,11 @@ func (l *loader) onMaps(c *columns) (err error) {
 		if c.err != nil {
 			return c.err
 		}
-		if l.grounds.column == "" && l.file.Terrain.File == "" {
+		if l.grounds.column == "" && l.file.terrainName() == "" {
 			return errors.New("maps of levels need the ground: give the buildings a column ground_ft or ground_m, or give a [terrain]")
 		}
 	}
-	if l.file.Terrain.File != "" {
+	if l.file.terrainName() != "" {
 		if err := l.sampleTerrain(c); err != nil {
 			return err
 		}
@@ -93,12 +93,12 @@ func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
 	if err != nil {
 		return err
 	}
-	return l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
+	return l.baselineTerrain(unit, func(r *grid.Raster) (err error) {
 		if r.System, err = systemOf("terrain.crs", f.CRS, r); err != nil {
 			return err
 		}
 		l.alignLongitudes(r)
-		return cmp.Or(l.checkHeights(r, f.File, grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
+		return cmp.Or(l.checkHeights(r, l.file.terrainName(), grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
 	})
 }
 
@@ -122,7 +122,7 @@ func (l *loader) sampleTerrain(c *columns) error {
 	}
 	for row, ground := range l.grounds.metres {
 		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
-			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/l.grounds.unit.SI, l.grounds.unit.Name, l.file.Terrain.File)
+			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/l.grounds.unit.SI, l.grounds.unit.Name, l.file.terrainName())
 		}
 		l.grounds.metres[row] = orElse(ground, beds[row])
 	}

@@ -82,7 +82,7 @@ func (l *loader) depthsAround(r *grid.Raster, buildings []int, xs, ys []float64)
 		return depths, nil
 	}
 	beds := slices.Repeat([]float64{math.NaN()}, len(xs))
-	if l.file.Terrain.File != "" {
+	if l.file.terrainName() != "" {
 		err = l.onTerrain(func(terrain *grid.Raster, unit Unit) (err error) {
 			beds, err = terrain.Sample(xs, ys)
 			converted(beds, unit, metre)

@@ -113,7 +113,7 @@ func (l *loader) mapFrame() (err error) {
 			if l.inDegrees() {
 				r.CountLongitudesAs(all)
 			}
-			all = grid.Bounds{West: min(all.West, r.West), South: min(all.South, r.South), East: max(all.East, r.East), North: max(all.North, r.North)}
+			all = all.Union(r.Bounds)
 			if cell = min(cell, r.CellSize()); l.System == nil {
 				return l.adoptSystem("maps.crs", f.CRS, r)
 			}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -49,37 +50,45 @@ type Point struct {
 // in the study's unit of heights, or else in any column observed_ft or observed_m.
 func (s *Study) ReadPoints(path, observed string) ([]Point, error) {
 	l := &loader{Study: s, file: new(File), folder: &folder{locate: func(name string) string { return name }}}
-	c, at, err := l.readPlaces("--points", path)
+	l.baseline = s.Scenarios[0]
+	points, _, err := l.readPointsOf("--points", path, observed, "observed")
+	return points, err
+}
+
+// readPointsOf also returns the column that it read: the one that is named, or else any whose name is stem and a unit.
+func (l *loader) readPointsOf(key, path, observed, stem string) ([]Point, string, error) {
+	c, at, err := l.readPlaces(key, path)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	t, unit := c.Table, s.Height
+	s, t, unit := l.Study, c.Table, l.Height
 	if observed != "" && !t.Has(observed) {
-		return nil, fmt.Errorf("%s has no column %q", path, observed)
+		return nil, "", fmt.Errorf("%s has no column %q", path, observed)
 	}
-	if column, stated, found := lengthColumn(t, "observed"); observed == "" && found {
+	if column, stated, found := lengthColumn(t, stem); observed == "" && found {
 		observed, unit = column, stated
-		c.checkUnitsAgree("observed", heightRounding)
+		c.checkUnitsAgree(stem, heightRounding)
 	}
 	names, levels := c.optionalTexts("name", "id"), slices.Repeat([]float64{math.NaN()}, t.Len())
 	if observed != "" {
+		c.fail(checkUnit(crs.HeightsIn(fmt.Sprintf("the column %q of %s", observed, path), observed), "its name to "+stem+"_ft or "+stem+"_m", unit))
 		levels = converted(c.optional(observed, unit.about(waterLevel.least), unit.about(waterLevel.most)), unit, s.Height)
 	}
 	if c.err != nil {
-		return nil, c.err
+		return nil, "", c.err
 	}
 	points := make([]Point, t.Len())
 	for i := range points {
 		column, row, inside := s.Frame.Locate(at.xs[i], at.ys[i])
 		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i]}
-		if !inside || s.Scenarios[0].Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
-			return nil, t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
+		if !inside || l.baseline.Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
+			return nil, "", t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
 		}
 		if names[i] == "" {
 			points[i].Name = t.Place(i)
 		}
 	}
-	return points, nil
+	return points, observed, nil
 }
 
 // SizeOf returns a flood's size, given in the study's unit, in metres or cubic metres a second.

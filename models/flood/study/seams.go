@@ -58,7 +58,8 @@ func (s surface) checkSeams() error {
 	for _, sweep := range sweeps {
 		if first, last, found := sweep.findSeam(); found {
 			return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
-				"as if a tile were in metres and the next in feet; convert one of them", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
+				"as if a tile were in metres and the next in feet; "+
+				"list the tiles in terrain.tiles, each with its elevation_unit, or this grid alone if the land is really so", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
 		}
 	}
 	return nil

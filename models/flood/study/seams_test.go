@@ -33,7 +33,7 @@ func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
 				}
 				g.Values = append(g.Values, height)
 			}
-			if err := (surface{g, metre, 10}).check(); (err != nil) != strings.HasPrefix(name, "tile") {
+			if err := (surface{g, metre, 10}).checkSeams(); (err != nil) != strings.HasPrefix(name, "tile") {
 				t.Errorf("seed %d, %s: %v", seed, name, err)
 			}
 		}

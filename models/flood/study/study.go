@@ -74,6 +74,8 @@ type Study struct {
 	PeakUnit            Unit     // of the gauge's record, if there is one
 	PeakNotes           []string // what became of the peaks that the USGS flagged
 	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
+	Surveyed            []Point
+	Observed            []ObservedFlood
 	Unread              []Unread
 	Sources             []Source // the study file first
 }
@@ -129,9 +131,9 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
+			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.dams, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 	})
 }
 

@@ -1,7 +1,6 @@
 package study
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -23,7 +22,7 @@ type surface struct {
 	cellMetres float64
 }
 
-func (s surface) check() error {
+func (s surface) checkValues() error {
 	least, most := s.unit.widened(minElevation), s.unit.widened(maxElevation)
 	if cell := slices.IndexFunc(s.Values, func(v float64) bool { return v < least || v > most }); cell >= 0 {
 		return s.refuse(cell, "is no elevation")
@@ -31,7 +30,7 @@ func (s surface) check() error {
 	if err := s.checkMarkers(); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkRange(), s.checkSeams())
+	return s.checkRange()
 }
 
 func (s surface) refuse(cell int, why string) error {

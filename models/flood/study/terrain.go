@@ -35,7 +35,7 @@ func (l *loader) terrain() (err error) {
 	if l.elevation, err = lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit)); err != nil {
 		return err
 	}
-	return l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
+	return l.baselineTerrain(l.elevation, func(r *grid.Raster) (err error) {
 		if err := l.adoptSystem("terrain.crs", f.CRS, r); err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (l *loader) terrain() (err error) {
 		if l.MapScale, err = scaleOf(l.System, r.Bounds); err != nil {
 			return err
 		}
-		l.Frame, l.baseline.Site.River.Terrain, err = l.terrainOf(f.File, r)
+		l.Frame, l.baseline.Site.River.Terrain, err = l.terrainOf(l.file.terrainName(), r)
 		return err
 	})
 }
@@ -127,7 +127,11 @@ func (l *loader) terrainOf(name string, r *grid.Raster) (grid.Frame, hydro.Terra
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	cellMetres := l.Length.toSI(g.CellSize) / l.MapScale
-	if err := (surface{g, l.elevation, cellMetres}).check(); err != nil {
+	land := surface{g, l.elevation, cellMetres}
+	if err = land.checkValues(); err == nil && !l.file.unitsAreGiven() { // a seam is only a guess
+		err = land.checkSeams()
+	}
+	if err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	for i, value := range g.Values {
@@ -143,7 +147,7 @@ func (l *loader) onFrame(key, name string, use func(*grid.Raster) error) error {
 		f := l.Frame
 		apart := max(math.Abs(r.West-f.West), math.Abs(r.East-f.East()), math.Abs(r.South-f.South), math.Abs(r.North-f.North()))
 		if r.Columns != f.Columns || r.Rows != f.Rows || apart/f.CellSize > slackCells {
-			return errors.New("it must have the same cells as " + l.file.Terrain.File)
+			return errors.New("it must have the same cells as " + l.file.terrainName())
 		}
 		return cmp.Or(l.checkSamePlane(r), use(r))
 	})

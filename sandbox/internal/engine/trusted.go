@@ -52,12 +52,12 @@ func CompileNarrow(m *wasm.Module) (Trusted, error) {
 		}
 		defer memory.Release()
 		var stop error
-		ctx := context.WithValue(Lend(ctx, memory, 4<<30/wasm.PageBytes), hostKey{}, Host(func(function string, memory []byte, args []uint64) (result uint32, _ error) {
+		ctx := context.WithValue(Lend(ctx, memory, 4<<30/wasm.PageBytes), hostKey{}, func(function string, memory []byte, args []uint64) (result uint32, _ error) {
 			if result, stop = host(function, memory, args); stop != nil {
 				panic(stop) // which is how wazero is stopped
 			}
 			return result, nil
-		}))
+		})
 		instance, err := r.InstantiateModule(ctx, code, wazero.NewModuleConfig().WithName(""))
 		if err != nil {
 			return cmp.Or(stop, err)

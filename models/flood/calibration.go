@@ -1,0 +1,108 @@
+package flood
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// In metres. A solved flood may miss its observed levels on average by a foot, which can double a loss, and by
+// what the marks' own error leaves in their mean. See journal/terrain-and-evidence.md.
+const maxBias, markError, maxRMSE = 0.3, 0.3, 0.75
+
+// Calibration compares a study with facts from outside its terrain. Its heights are in Unit.
+type Calibration struct {
+	Unit   string `json:"unit"`
+	Survey *Fit   `json:"survey,omitempty"`
+	Floods []Fit  `json:"floods,omitempty"`
+}
+
+// Fit is one observed flood as the solver gives it, or the terrain at the surveyed points.
+type Fit struct {
+	Name     string `json:"name"`
+	Misfit   `json:"misfit"`
+	Readings []Reading `json:"points"`
+}
+
+// fitOf takes the water, in metres, at each point of a terrain.
+func fitOf(name string, s *study.Study, points []study.Point, depths []float64) Fit {
+	fit, bed := Fit{Name: name}, s.Scenarios[0].Site.River.Terrain.Bed
+	for i, point := range points {
+		fit.Readings = append(fit.Readings, readingAt(point, bed[point.Cell]/s.Height.SI, depths[i]/s.Height.SI))
+	}
+	fit.Misfit = *misfitOf(fit.Readings)
+	return fit
+}
+
+// calibrate solves each observed flood on the solver's cells, and refuses a study that misses one. That comes before all its other floods.
+func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study) error {
+	s := p.study
+	if len(s.Surveyed)+len(s.Observed) == 0 {
+		return nil
+	}
+	c, jobs := &Calibration{Unit: s.Height.Name}, make([]*Job, len(s.Observed))
+	if len(s.Surveyed) > 0 {
+		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed))))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, flood := range s.Observed {
+		site := solved.Scenarios[0].Site
+		site.Plots = nil
+		for _, point := range flood.Points {
+			spot := plan.Scenarios[0].layout.Spot(point.Cell)
+			site.Plots = append(site.Plots, sim.Plot{Spot: spot, Ground: spot.Bed})
+		}
+		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &site, Outputs: map[string]output{
+			sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+		}}
+		group.Go(func() (err error) {
+			jobs[i], err = p.writeAndRun(ctx, "observed"+strconv.Itoa(i+1), file, map[string][]byte{sim.EventInput: sim.Encode(&flood.Event)})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, flood := range s.Observed {
+		fit := fitOf(flood.Name, s, flood.Points, jobs[i].Result.Outputs[sim.DepthsOutput].Floats(0)[1:])
+		unit, mostBias := s.Height, maxBias+markError/math.Sqrt(float64(fit.Points))
+		if math.Abs(fit.Bias)*unit.SI > mostBias || fit.RMSE*unit.SI > maxRMSE {
+			return fmt.Errorf("observed flood %q contradicts the study: the solver's levels differ from it by %+.2f %s on average, with an RMSE of %.2f, and the limits are %.2f and %.2f. "+
+				"Check the terrain's unit and datum, that it shows the channel and the levees, and the roughness; flood solve --points compares each point",
+				flood.Name, fit.Bias, unit.Name, fit.RMSE, mostBias/unit.SI, maxRMSE/unit.SI)
+		}
+		c.Floods = append(c.Floods, fit)
+	}
+	plan.Calibration, plan.Trials = c, append(plan.Trials, jobs...)
+	return nil
+}
+
+func readingAt(point study.Point, ground, depth float64) Reading {
+	reading := Reading{Name: point.Name, Level: ground + depth, Depth: depth}
+	if !math.IsNaN(point.Observed) {
+		reading.Observed = &point.Observed
+	}
+	return reading
+}
+
+// misfitOf returns nil if nothing was observed.
+func misfitOf(readings []Reading) *Misfit {
+	var count, sum, squares float64
+	for _, reading := range readings {
+		if reading.Observed != nil {
+			off := reading.Level - *reading.Observed
+			count, sum, squares = count+1, sum+off, squares+float64(off*off)
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	return &Misfit{int(count), sum / count, math.Sqrt(squares / count)}
+}

@@ -1,0 +1,119 @@
+package flood
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/muncie"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// calibrated runs a study only as far as its observed floods.
+func calibrated(t *testing.T, path string) (*Calibration, error) {
+	s, err := study.Load(path, nil)
+	if err != nil {
+		return nil, err
+	}
+	p, plan := planner{s, t.TempDir(), Local{}}, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
+	solved, err := p.layCells(t.Context(), plan)
+	if err == nil {
+		err = p.calibrate(t.Context(), plan, solved)
+	}
+	return plan.Calibration, err
+}
+
+func TestAnObservedFloodIsReadAsFloodSolveReadsIt(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	for _, subgrid := range []string{"1", "3"} {
+		site := func(level float64) string {
+			return brook.Fine(3).Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = "+subgrid).Append("study.toml", "[[observed]]\nsize = 150\npoints = 'marks.csv'\n").
+				Append("marks.csv", fmt.Sprintf("name,x,y,observed_m\nbridge,850,450,%v\nunread,450,450,\n", level)).Write(t)
+		}
+		s, err := study.Load(site(102), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Points, t.TempDir(), Local{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		level := one.Points[0].Level
+		if c, err := calibrated(t, site(level-0.4)); err != nil || c.Floods[0].Points != 1 || math.Abs(c.Floods[0].Bias-0.4) > 0.001 {
+			t.Errorf("subgrid = %s: %+v, %v", subgrid, c, err)
+		}
+		if _, err := calibrated(t, site(level+0.7)); !strings.Contains(fmt.Sprint(err), "differ from it by -0.70 m") {
+			t.Errorf("subgrid = %s: %v", subgrid, err)
+		}
+	}
+}
+
+// The levels of HEC-RAS stand in for high-water marks, and the levees' own cells for a survey of their crests.
+func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	site := brook.Site{"marks.csv": read("muncie/testdata/ras_sections.csv")}
+	for _, name := range []string{muncie.StudyFile, "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc"} {
+		site[name] = read(filepath.Join("muncie/data", name))
+	}
+	g, _ := grid.Parse("", []byte(site.Replace("buildings.csv", "ground_ft", "unread")["terrain.asc"]))
+	site["crests.csv"] = "x,y,ground_ft\n"
+	for i, line := range strings.Split(strings.TrimSpace(read("muncie/data/levees.csv")), "\n")[1:] {
+		var x, y float64
+		if _, err := fmt.Sscan(strings.Join(strings.Split(line, ",")[1:], " "), &x, &y); err != nil {
+			t.Fatal(err)
+		}
+		if column, row, _ := g.Locate(x, y); i%10 == 0 {
+			site.Append("crests.csv", fmt.Sprintf("%v,%v,%v\n", x, y, g.At(column, row)))
+		}
+	}
+	plain := site[muncie.StudyFile]
+	for name, height := range map[string]func(column, row int) float64{
+		"sound":     g.At,
+		"in metres": func(column, row int) float64 { return 0.3048 * g.At(column, row) },
+		"smoothed": func(column, row int) (sum float64) {
+			count := 0.0
+			for i := range 9 {
+				if value := g.At(column-1+i%3, row-1+i/3); !math.IsNaN(value) {
+					sum, count = sum+value, count+1
+				}
+			}
+			return sum/count + 0*g.At(column, row)
+		},
+	} {
+		var terrain bytes.Buffer
+		_ = grid.Field{Frame: g.Frame, At: func(cell int) float64 { return height(cell%g.Columns, cell/g.Columns) }}.Write(&terrain) // a buffer takes anything
+		site["terrain.asc"] = terrain.String()
+		for want, text := range map[string]string{
+			"crests.csv:":           strings.Replace(plain, "[terrain]", "[terrain]\nsurvey = 'crests.csv'", 1),
+			"contradicts the study": plain + "[[observed]]\nsize = 10000\npoints = 'marks.csv'\ncolumn = 'wse_10000'\n",
+		} {
+			site[muncie.StudyFile] = text
+			c, err := calibrated(t, site.Write(t))
+			if name == "sound" && err != nil || name != "sound" && !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("%s: %v, want %q", name, err, want)
+			}
+			if err == nil && c.Survey == nil {
+				t.Logf("%s: %+v", name, c.Floods[0].Misfit)
+			} else if err != nil {
+				t.Logf("%s: %.200v", name, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
+)
+
+// describeCalibration says how well the study fits facts from outside its terrain, or that it was compared with none.
+func describeCalibration(c *flood.Calibration) Fact {
+	c = cmp.Or(c, &flood.Calibration{})
+	text := "This study is not calibrated: it was compared with no observed flood, and a foot of water can double a loss."
+	if len(c.Floods) > 0 {
+		points, squares := 0, 0.0
+		for _, fit := range c.Floods {
+			points, squares = points+fit.Points, squares+float64(float64(fit.RMSE*fit.RMSE)*float64(fit.Points))
+		}
+		text = fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.Plural(len(c.Floods), "observed flood", ""), math.Sqrt(squares/float64(points)), c.Unit)
+	}
+	if c.Survey != nil {
+		text += fmt.Sprintf(" Its terrain fits %s with an RMSE of %.2f %s.", english.Plural(c.Survey.Points, "surveyed height", ""), c.Survey.RMSE, c.Unit)
+	}
+	return Fact{"Calibration", text}
+}
+
+// A fitRow is one flood's fit, or the survey's, with the point that fits worst.
+type fitRow struct {
+	flood.Fit
+	Worst    string
+	WorstOff float64
+}
+
+// Fits is the rows of the page's table.
+func (p page) Fits() (rows []fitRow) {
+	fits := p.Calibration.Floods
+	if survey := p.Calibration.Survey; survey != nil {
+		fits = append(slices.Clip(fits), *survey)
+	}
+	off := func(r flood.Reading) float64 { return r.Level - *r.Observed }
+	for _, fit := range fits {
+		worst := slices.MaxFunc(fit.Readings, func(a, b flood.Reading) int { return cmp.Compare(math.Abs(off(a)), math.Abs(off(b))) })
+		rows = append(rows, fitRow{fit, worst.Name, off(worst)})
+	}
+	return rows
+}

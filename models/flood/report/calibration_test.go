@@ -1,0 +1,25 @@
+package report_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+)
+
+func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
+	t.Parallel()
+	if page := write(t, run(t, brook.Mapped("depth")))("report.html"); !strings.Contains(page, "not calibrated") {
+		t.Error("a study without evidence does not say so")
+	}
+	site := brook.New().Replace("study.toml", "[terrain]", "[terrain]\nsurvey = 's.csv'").Append("s.csv", "x,y,ground_m\n850,450,101.3\n").
+		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,103.1\n")
+	page := write(t, run(t, site))("report.html")
+	for text, want := range map[string]bool{
+		"not calibrated": false, "fits 1 level of 1 observed flood with an RMSE of 0.30 m": true, "1 surveyed height with an RMSE of 0.10 m": true, "&lt;May&gt;": true, "0.30 at hill": true,
+	} {
+		if strings.Contains(page, text) != want {
+			t.Errorf("the page should have %q: %v", text, want)
+		}
+	}
+}

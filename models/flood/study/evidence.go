@@ -1,0 +1,144 @@
+package study
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+// A smoothed terrain, or one in the wrong unit, is the true terrain of some other valley. Only a fact from outside the grid
+// can show it: a height that was surveyed, or the level of a flood that was seen. See journal/terrain-and-evidence.md.
+
+const (
+	// maxSurveyGap, in metres, is how far a surveyed height may lie beyond those of its cell and the eight around it.
+	// A large cell gets a hundredth of its side too.
+	maxSurveyGap = 0.5
+	// maxObservedFloods each cost a job.
+	maxObservedFloods = 20
+)
+
+// observedFile is a table [[observed]] of a study file.
+type observedFile struct {
+	Name     string   `toml:"name"`
+	Points   string   `toml:"points"`
+	Column   string   `toml:"column"`
+	Size     *float64 `toml:"size"`
+	Sea      *float64 `toml:"sea"`
+	Rain     *float64 `toml:"rain"`
+	Breaches []string `toml:"breaches"`
+}
+
+// ObservedFlood is a flood of the baseline's site whose levels are known.
+type ObservedFlood struct {
+	Name   string
+	Event  sim.Event
+	Points []Point // each with its level
+}
+
+// evidence reads the surveyed heights and the observed floods.
+func (l *loader) evidence() error {
+	if l.file.Terrain.Survey != "" {
+		if err := l.survey(); err != nil {
+			return err
+		}
+	}
+	if len(l.file.Observed) > maxObservedFloods {
+		return fmt.Errorf("%d observed floods are more than the limit of %d", len(l.file.Observed), maxObservedFloods)
+	}
+	for i, f := range l.file.Observed {
+		f.Name = cmp.Or(f.Name, fmt.Sprint(i+1))
+		flood, err := l.observedFlood(f)
+		if err != nil {
+			return fmt.Errorf("observed flood %q: %w", f.Name, err)
+		}
+		l.Observed = append(l.Observed, flood)
+	}
+	return nil
+}
+
+// readHeights reads places that have a height, in a named column or else in one that starts with stem.
+func (l *loader) readHeights(key, name, column, stem string) ([]Point, error) {
+	points, column, err := l.readPointsOf(key, name, column, stem)
+	if err != nil {
+		return nil, err
+	}
+	if points = slices.DeleteFunc(points, func(p Point) bool { return math.IsNaN(p.Observed) }); len(points) == 0 {
+		return nil, fmt.Errorf("%s has no value in a column %[2]s_ft or %[2]s_m", name, stem)
+	}
+	stated := crs.HeightsIn(fmt.Sprintf("the column %q of %s", column, name), column)
+	return points, l.checkDatum(name, stated)
+}
+
+// survey refuses a terrain that the surveyed heights contradict.
+func (l *loader) survey() (err error) {
+	name, terrain := l.file.Terrain.Survey, &l.baseline.Site.River.Terrain
+	if l.Surveyed, err = l.readHeights("terrain.survey", name, "", "ground"); err != nil {
+		return err
+	}
+	var above []float64
+	for _, p := range l.Surveyed {
+		above = append(above, l.elevation.toSI(p.Observed)-terrain.Bed[p.Cell])
+	}
+	if shift, found := commonShift(above, terrain.CellSize); found {
+		return fmt.Errorf("%s: its heights typically lie %s %s the terrain; check the unit and the vertical datum of both, and that the terrain was not smoothed",
+			name, l.height(math.Abs(shift)), sideOf(shift))
+	}
+	for _, p := range l.Surveyed {
+		lowest, highest := l.heightsAround(terrain, p.Cell)
+		if height := l.elevation.toSI(p.Observed); max(lowest-height, height-highest) > maxSurveyGap+terrain.CellSize/100 {
+			return fmt.Errorf("%s: %q was surveyed at %s, but the terrain around it lies between %s and %s; it may have been smoothed, or have another unit there",
+				name, p.Name, l.height(height), l.height(lowest), l.height(highest))
+		}
+	}
+	return nil
+}
+
+// heightsAround returns the range of a cell and the eight around it.
+func (l *loader) heightsAround(terrain *hydro.Terrain, middle int) (lowest, highest float64) {
+	lowest, highest = math.Inf(1), math.Inf(-1)
+	for cell := range around(l.Frame, middle) {
+		if bed := terrain.Bed[cell]; bed < hydro.Wall {
+			lowest, highest = min(lowest, bed), max(highest, bed)
+		}
+	}
+	return lowest, highest
+}
+
+func (l *loader) observedFlood(f observedFile) (flood ObservedFlood, err error) {
+	draws := &l.baseline.Site.Draws
+	flood = ObservedFlood{Name: f.Name, Event: sim.Event{Roughness: draws.Roughness.Mode, Length: draws.Length.Mode, Shift: draws.Shift.Mode, Infiltration: draws.Infiltration.Mode}}
+	if f.Size == nil {
+		return flood, fmt.Errorf("give its size, which is its peak %s in %s", l.SizeName(), l.Flow.Name)
+	}
+	if flood.Event.Size, err = l.SizeOf(*f.Size); err != nil {
+		return flood, err
+	}
+	for _, companion := range []struct {
+		origin Origin
+		peak   *float64
+	}{{Sea, f.Sea}, {Rain, f.Rain}} {
+		if companion.peak != nil {
+			err = cmp.Or(err, l.SetCompanion(&flood.Event, companion.origin, *companion.peak))
+		} else if slices.Index(l.Origins, companion.origin) > 0 {
+			err = cmp.Or(err, fmt.Errorf("each year draws the %[1]s too, so give the peak that it had as the key %[1]s", companion.origin))
+		}
+	}
+	if err = cmp.Or(err, l.Breach(&flood.Event, &l.baseline, f.Breaches)); err != nil {
+		return flood, err
+	}
+	flood.Points, err = l.readHeights("points", f.Points, f.Column, "observed")
+	return flood, err
+}
+
+func (l *loader) refuseEvidenceOfMaps() error {
+	if l.file.Terrain.Survey != "" {
+		return errors.New("terrain.survey is for the solver, which [maps] replaces; give the buildings their own grounds")
+	}
+	return nil
+}
