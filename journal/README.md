@@ -119,6 +119,8 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
 | | [frozen-method](frozen-method.md) | How does an old study still verify, once the model has changed? |
+| | [frozen-beyond-4-gib](frozen-beyond-4-gib.md) | How does WebAssembly hold a study of 100 million cells? |
+| | [terrain-and-evidence](terrain-and-evidence.md) | What shows that a terrain is wrong, if it looks sound? |
 | | [buildings-in-the-water](buildings-in-the-water.md) | Which buildings cannot be flooded every year, and what is done with them? |
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |

@@ -1,5 +1,7 @@
 # Keeping an old flood method
 
+The limit of 3 GiB below was [later lifted](frozen-beyond-4-gib.md).
+
 ## The problem
 
 `flood verify` must rebuild a study of release 0.3.0 byte for byte, for ever, even one that is now refused. Method 2 changes the loader, the planner, the kernel's
