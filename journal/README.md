@@ -37,6 +37,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
 | | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
 | | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
+| | [second-engine](second-engine.md) | How is a miscompile that the whole fleet shares found, without a gain for colluders? |
 | | [noisy-fleets](noisy-fleets.md) | How does a job end when every machine is wrong now and then? |
 | | [results-on-results](results-on-results.md) | What must a job that builds on another wait for? |
 | | [runaway-speeds](runaway-speeds.md) | Why did speeds drift, and what else could? |

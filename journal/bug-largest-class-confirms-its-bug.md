@@ -1,6 +1,6 @@
 # The largest class confirms its own bug
 
-Earlier work knew this ([the-referee](the-referee.md)). It stays open. A class with 90% of the machines, wrong on one shard, sealed 100 wrong jobs of 100. The honest machines of the other class were the ones marked. Under the last rules it sealed 40 of 40.
+Earlier work knew this ([the-referee](the-referee.md)). The usual cause, a miscompile, is now found by [a second engine](second-engine.md). What stays open is a bug that shows on every engine of the class, as one of its processor would, and a miscompile that misses the sample. A class with 90% of the machines, wrong on one shard, sealed 100 wrong jobs of 100. The honest machines of the other class were the ones marked. Under the last rules it sealed 40 of 40.
 
 That class now needs three votes, which helps only if some of it is sound. We then built the rule that a large class may not confirm itself either, in two strengths, and ran each in the fleet simulator.
 
@@ -25,7 +25,7 @@ Two more were weighed on paper.
 **What no vote can tell.** Take two classes that disagree on a shard. The votes are the same whether the large class or the small one has the bug, so any rule that seals is wrong in one of the two cases.
 On a fleet of one class there is not even a dissent. It takes knowledge from outside: a replay on another kind of machine, or `vouched = true` with vouched machines of another class.
 
-So no fix is possible on one class. On a mixed fleet the argument rules out only that every job ends rightly. A rule can still refuse to seal, and the full rule above sealed none of those wrong jobs.
+So votes alone can mend nothing on one class. On a mixed fleet the argument rules out only that every job ends rightly. A rule can still refuse to seal, and the full rule above sealed none of those wrong jobs.
 There the bug stays open because that attempt caused other bugs, among them six times the colluders' wins.
 
 `TestKnownBug_largest_class_confirms_its_bug` shows it.

@@ -134,6 +134,7 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
 		Maker: hello.Maker, Cached: hello.Cached,
 	}
+	presence.Engine, presence.Engines = enginesOf(hello)
 	t.dispatcher.Attach(t.config.Uptime(), w, presence, held)
 	t.onAttach(s)
 }

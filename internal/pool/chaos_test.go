@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -23,13 +24,18 @@ import (
 // books must balance after every step, progress must not fall, and a follower
 // that keeps loading its checkpoints must have the leader's digests, and store the same bytes.
 // Once the agents behave, every job must end.
-func FuzzAgents(f *testing.F) {
+func FuzzAgents(f *testing.F) { fuzzAgents(f, false) }
+
+// FuzzAgentsWithEngines is the same with trials of engines, one of which may be faulty.
+func FuzzAgentsWithEngines(f *testing.F) { fuzzAgents(f, true) }
+
+func fuzzAgents(f *testing.F, engines bool) {
 	tier.Long(f)
 	for seed := range uint64(100) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		c := newChaos(t, seed)
+		c := newChaos(t, seed, engines)
 		for range 600 {
 			c.step()
 			c.check()
@@ -75,15 +81,20 @@ type chaos struct {
 	random, clock *rand.Rand
 	// mischief is the chance that an answer is not simply right.
 	mischief float64
+	// faulty, if it is an engine, is wrong on the blocks that start at a multiple of five.
+	faulty   quorum.Engine
 	ballot   []*schema.Vote
 	accepted map[uint64]uint64
 }
 
-func newChaos(t *testing.T, seed uint64) *chaos {
+func newChaos(t *testing.T, seed uint64, engines bool) *chaos {
 	rules := ledger.Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60, RecountBudget: int(seed % 3 * 4)}
 	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
 	c.clock = rand.New(rand.NewPCG(seed, 1))
 	c.mischief, c.tuning.SearchShare = 0.3*c.random.Float64(), 1
+	if c.engines = engines; engines {
+		c.faulty = quorum.Engine(seed / 3 % 3)
+	}
 	c.onApply = func(command *schema.Command) {
 		if c.random.IntN(20) == 0 {
 			c.follower.reload()
@@ -102,8 +113,11 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 
 func (c *chaos) join(workers int) {
 	for range workers {
-		number := len(c.ids)
-		c.connection("attach", c.enrol(fmt.Sprint("worker", number), fmt.Sprint("owner", number-c.random.IntN(4)/3), false).ID())
+		number, class := len(c.ids), ""
+		if c.engines {
+			class = []string{"", "", ".wazero", "", ".wazero", ".old"}[c.random.IntN(6)]
+		}
+		c.connection("attach", c.enrol(fmt.Sprint("worker", number, class), fmt.Sprint("owner", number-c.random.IntN(4)/3), false).ID())
 	}
 }
 
@@ -126,7 +140,7 @@ func (c *chaos) step() {
 		c.dispatcher.Release(c.now, id, lease.Job, lease.Span)
 	case roll < 46:
 		capacity := dispatch.Capacity{Slots: c.random.IntN(4), MemoryBytes: c.random.Uint64N(1 << 20)}
-		c.dispatcher.Attach(c.now, c.ledger.Worker(id), dispatch.Presence{Capacity: capacity}, []dispatch.Lease{c.anyLease(id), c.anyLease(id)})
+		c.dispatcher.Attach(c.now, c.ledger.Worker(id), c.presence(id, capacity), []dispatch.Lease{c.anyLease(id), c.anyLease(id)})
 	case roll < 54:
 		c.send(id, c.anyLease(id))
 	case len(c.holds[id]) > 0:
@@ -179,6 +193,9 @@ func (c *chaos) anyLease(id ledger.WorkerID) (lease dispatch.Lease) {
 
 func (c *chaos) send(id ledger.WorkerID, lease dispatch.Lease) {
 	answer := answerOf("right")
+	if c.faulty != quorum.NoEngine && c.engineOf(id, lease) == c.faulty && lease.Span.Start%5 == 0 {
+		answer = answerOf("miscompiled")
+	}
 	if c.random.Float64() < c.mischief {
 		answer = answerOf([]string{"wrong", "wrong", "worse", fmt.Sprint("fails=", lease.Span.Start+c.random.Uint64N(2))}[c.random.IntN(4)])
 		if answer.Abstains = c.random.IntN(3) == 0; answer.Failure != nil && c.random.IntN(4) == 0 {
@@ -188,7 +205,7 @@ func (c *chaos) send(id ledger.WorkerID, lease dispatch.Lease) {
 	answer.Lease, answer.Seconds, answer.LongestSeconds = lease, c.anySeconds(), c.anySeconds()
 	v := c.dispatcher.Answer(c.now, id, answer)
 	if v == nil {
-		if answer.Abstains {
+		if j := c.ledger.Job(lease.Job); answer.Abstains || c.engines && j != nil && j.Sealed() { // the answer to a check is no vote
 			c.letGo(id, lease.Job, lease.Span)
 		}
 		return

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -38,6 +39,8 @@ type rig struct {
 	proposals []*schema.Command
 	// mixed makes each worker a class of its own, so that any two may be a quorum.
 	mixed bool
+	// engines has workers say which they have. Those of the class "wazero" lack wasmtime, and those of "old" can be assigned none.
+	engines bool
 	// onApply, if set, sees each command before the ledger does.
 	onApply func(*schema.Command)
 }
@@ -210,11 +213,7 @@ func (r *rig) connection(verb string, id ledger.WorkerID) {
 	capacity := dispatch.Capacity{Slots: 1, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
 	switch verb {
 	case "attach":
-		_, class, _ := strings.Cut(r.ledger.Worker(id).Name(), ".")
-		if r.mixed {
-			class = fmt.Sprint(id)
-		}
-		r.dispatcher.Attach(r.now, r.ledger.Worker(id), dispatch.Presence{Capacity: capacity, Platform: class}, slices.Clone(r.holds[id]))
+		r.dispatcher.Attach(r.now, r.ledger.Worker(id), r.presence(id, capacity), slices.Clone(r.holds[id]))
 	case "detach":
 		r.dispatcher.Detach(r.now, id)
 	case "pause":
@@ -222,6 +221,30 @@ func (r *rig) connection(verb string, id ledger.WorkerID) {
 	case "forget":
 		r.holds[id] = nil
 	}
+}
+
+func (r *rig) presence(id ledger.WorkerID, capacity dispatch.Capacity) dispatch.Presence {
+	_, class, _ := strings.Cut(r.ledger.Worker(id).Name(), ".")
+	p := dispatch.Presence{Capacity: capacity, Platform: class}
+	if r.mixed {
+		p.Platform = fmt.Sprint(id)
+	}
+	portable := quorum.EngineSet(0).With(quorum.Wazero).With(quorum.Interpreter)
+	switch {
+	case !r.engines:
+	case class == "wazero":
+		p.Engine, p.Engines = quorum.Wazero, portable
+	case class == "old":
+		p.Engine = quorum.Wasmtime
+	default:
+		p.Engine, p.Engines = quorum.Wasmtime, portable.With(quorum.Wasmtime)
+	}
+	return p
+}
+
+// engineOf returns the one that a worker runs a lease on.
+func (r *rig) engineOf(id ledger.WorkerID, lease dispatch.Lease) quorum.Engine {
+	return cmp.Or(lease.Engine, r.presence(id, dispatch.Capacity{}).Engine)
 }
 
 // answer uses the worker's latest ticket for the span, whether or not that lease has ended.
@@ -274,6 +297,12 @@ func (r *rig) wait(duration time.Duration) {
 
 func (r *rig) Lease(id ledger.WorkerID, lease dispatch.Lease) {
 	r.write(id, "lease", lease.Span)
+	if lease.Engine != quorum.NoEngine {
+		r.sent[len(r.sent)-1] += fmt.Sprint(" on ", lease.Engine)
+		if p, _, _ := r.dispatcher.Presence(id); !p.Engines.Has(lease.Engine) {
+			r.t.Fatalf("worker %d is assigned %v, which it lacks", id, lease.Engine)
+		}
+	}
 	r.letGo(id, lease.Job, lease.Span)
 	r.holds[id], r.issued[id] = append(r.holds[id], lease), append(r.issued[id], lease)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -38,9 +39,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //
 //	lead                          a new leader takes over, and start lets it give out work
 //	mixed                         makes each worker a class of its own
+//	engines                       has workers say which they have, by their class: see rig.engines
 //	attach|detach|pause WORKER…   forget WORKER loses its leases first
 //	answer WORKER SPAN VALUE [twice]   a value of times-out abstains
-//	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named
+//	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named; so may an ENGINE be, or WORKER/ENGINE
 //	release WORKER SPAN, wait SECONDS, skip HOURS, why
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
@@ -168,6 +170,8 @@ func (s *script) dispatch(verb string, args []string) {
 		s.lead()
 	case "mixed":
 		s.mixed = true
+	case "engines":
+		s.engines = true
 	case "start":
 		s.dispatcher.Start(s.now)
 	case "attach", "detach", "pause", "forget":
@@ -329,6 +333,11 @@ func describeJob(j *ledger.Job) string {
 	if j.Failure() != nil {
 		text += fmt.Sprintf(", at shard %d: %q", j.Failure().GetShard(), j.Failure().Text)
 	}
+	for _, e := range quorum.Engines() {
+		if j.FaultyEngines().Has(e) {
+			text += fmt.Sprint(", distrusts ", e)
+		}
+	}
 	if j.WorkKept() {
 		text += ", work kept"
 	}
@@ -355,10 +364,13 @@ func (s *script) work(lies []string) {
 		for _, w := range s.ledger.Workers() {
 			if leases := s.holds[w.ID()]; len(leases) > 0 && s.isAttached(w.ID()) {
 				value := "right"
-				if at := slices.IndexFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, w.Name()+"=") }); at >= 0 {
-					value = strings.TrimPrefix(lies[at], w.Name()+"=")
+				engine := s.engineOf(w.ID(), leases[0]).String()
+				for _, lie := range slices.Backward(lies) {
+					if who, what, _ := strings.Cut(lie, "="); who == w.Name() || who == engine || who == w.Name()+"/"+engine {
+						value = what
+					}
 				}
-				s.answer(w.ID(), leases[0].Span, value, 1)
+				s.answerLease(w.ID(), leases[0], value, 1)
 				quiet = 0
 			}
 		}
