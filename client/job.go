@@ -52,6 +52,10 @@ type Job struct {
 	// OutputsHash tells whether sealing has changed a screened job's outputs. Nobody has signed it.
 	OutputsHash contract.Hash `json:"outputs_hash,omitzero"`
 
+	// TwoVoteShards counts a sealed job's shards that still rest on two votes. It falls as idle machines give them a third.
+	// It is nil if the pool does not know, as for an old job that release 0.5.0 had archived.
+	TwoVoteShards *uint64 `json:"two_vote_shards,omitempty"`
+
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
@@ -129,7 +133,7 @@ func Computed(name string, c *contract.Contract, root *reduce.Value) Job {
 
 // Progress returns the shards that are done, by the job's own assurance.
 func (j Job) Progress() uint64 {
-	if j.Assurance == "screening" {
+	if j.Assurance == "screening" || j.Assurance == "paired" {
 		return j.Screened
 	}
 	return j.Accepted

@@ -107,7 +107,7 @@ func (c *Client) Stop(ctx context.Context, id string, stop Stop) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/stop", body: stop})
 }
 
-// Seal raises a screening job to standard assurance, and buys only the missing votes.
+// Seal raises a screening or paired job to standard assurance, and buys only the missing votes.
 func (c *Client) Seal(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/seal"})
 }

@@ -137,8 +137,8 @@ func (s Spec) Outline() *contract.Contract {
 }
 
 func (j *Job) checkLabels() error {
-	if !slices.Contains([]string{"screening", "standard", "strict"}, j.Assurance) {
-		return fmt.Errorf(`assurance is %.40q, but must be "screening", "standard" or "strict"`, j.Assurance)
+	if !slices.Contains([]string{"screening", "paired", "standard", "strict"}, j.Assurance) {
+		return fmt.Errorf(`assurance is %.40q, but must be "screening", "paired", "standard" or "strict"`, j.Assurance)
 	}
 	if j.Timeout < 0 {
 		return fmt.Errorf("timeout is %v, but must be positive", j.Timeout)

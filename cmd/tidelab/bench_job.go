@@ -54,7 +54,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, standard or strict")
+	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, paired, standard or strict")
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
 	flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
 	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")

@@ -57,6 +57,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "DISPUTED", job.Dispute.String())
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
+	writeTwoVotes(w, job.TwoVoteShards)
 	if job.OneClassShards > 0 {
 		writeField(w, "one class", fmt.Sprintf("%s shards were checked on only one kind of processor, system and engine, and %s of those on one maker's processors",
 			count(job.OneClassShards), count(job.OneMakerShards)))

@@ -80,7 +80,7 @@ func newWaitCommand() *cobra.Command {
 }
 
 func newSealCommand() *cobra.Command {
-	return poolCommand("seal JOB", "Buy the votes that a screening job lacks, so that it can be sealed",
+	return poolCommand("seal JOB", "Buy the votes that a screening or paired job lacks, and seal it",
 		"tidepool seal 5f0c2a9be1d4773a && tidepool wait 5f0c2a9be1d4773a",
 		askAbout((*client.Client).Seal, writeJob))
 }

@@ -128,6 +128,11 @@ func (s *server) cancelJob(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) sealJob(c *call, job snapshot) (any, error) {
+	if job.view.State == client.Screened {
+		if err := s.check(func(l *ledger.Ledger) error { return checkOpenJobs(l, job.view.Analyst, 1) }); err != nil {
+			return nil, err
+		}
+	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Seal{Seal: job.id}})
 }
 

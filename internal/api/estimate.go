@@ -71,6 +71,8 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 	switch {
 	case assurance == schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
+	case assurance == schema.Assurance_ASSURANCE_PAIRED:
+		runs = quorum.Trusted
 	case assurance == schema.Assurance_ASSURANCE_STRICT || draw.Budget(job.Shards, fleet.Agents, int(share*float64(fleet.Slots))) == 0:
 		runs = quorum.Full
 	}

@@ -153,7 +153,7 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 	}
 	switch job.State {
 	case client.Sealed:
-		job.ResultHash = contract.Hash(j.Result().Hash)
+		job.ResultHash, job.TwoVoteShards = contract.Hash(j.Result().Hash), twoVoteShards(l, j)
 	case client.Failed:
 		job.WorkKept = j.WorkKept()
 		job.Failure, job.Log, _ = strings.Cut(string(j.Failure().Text), "\n")

@@ -63,7 +63,7 @@ func parseAssurance(name string) (schema.Assurance, error) {
 			return assurance, nil
 		}
 	}
-	return 0, invalid(`assurance is %.40q, but must be "screening", "standard" or "strict"`, name)
+	return 0, invalid(`assurance is %.40q, but must be "screening", "paired", "standard" or "strict"`, name)
 }
 
 // columnsFor returns the names that a submission gives its outputs' columns.

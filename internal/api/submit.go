@@ -145,14 +145,22 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 
 // bookJobs is [server.bookRoom] for some new jobs, which it also refuses if their analyst would have too many.
 func (s *server) bookJobs(l *ledger.Ledger, analyst string, jobs int, bytes uint64) (release func(), err error) {
+	if err := checkOpenJobs(l, analyst, jobs); err != nil {
+		return nil, err
+	}
+	return s.bookRoom(l, analyst, bytes)
+}
+
+// checkOpenJobs leaves out screened jobs, since the ledger bounds their votes by itself.
+func checkOpenJobs(l *ledger.Ledger, analyst string, more int) error {
 	open := 0
 	for _, j := range l.OpenJobs() {
-		if j.Order().Analyst == analyst {
+		if j.Order().Analyst == analyst && j.Unfinished() {
 			open++
 		}
 	}
-	if open+jobs > maxOpenJobs {
-		return nil, refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, and %d is the limit: wait for, seal or delete some", open, maxOpenJobs)
+	if open+more > maxOpenJobs {
+		return refuse(http.StatusConflict, "you have %d jobs that are running, paused or out of time, and %d is the limit: wait for or cancel some", open, maxOpenJobs)
 	}
-	return s.bookRoom(l, analyst, bytes)
+	return nil
 }

@@ -1,7 +1,9 @@
 package fleetsim
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -49,4 +51,41 @@ func TestSealingAPairedJobUndoesMostOfThePlottersWins(t *testing.T) {
 	if sealed := riskOf(t, trial, jobs); paired.Wrong < jobs/10 || sealed.Wrong > paired.Wrong/3 || sealed.Stuck > 0 {
 		t.Errorf("paired: %+v\nand then sealed: %+v", paired, sealed)
 	}
+}
+
+// Paired jobs are asked to seal at any time, some after their votes are gone, while leaders and machines fail. All end sealed, and no progress falls.
+func FuzzSealingPairedJobs(f *testing.F) {
+	for seed := range int64(40) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed int64) {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		config := warmFleet(3+random.IntN(10), seed)
+		config.Fleet.Platforms, config.Durable, config.Rules.RecheckBlocks = 1+random.IntN(3), true, 1+random.IntN(300)
+		s := New(config)
+		s.every(time.Second, func() {
+			s.Suffer(random.IntN(config.Fleet.Agents), Mishap(random.IntN(int(Mishaps))), s.exponential(2*time.Second))
+			if random.IntN(15) == 0 {
+				s.FailOver()
+			}
+		})
+		var jobs []*Job
+		for range 4 {
+			j := s.Submit(Order{Shards: 1 + random.Uint64N(150), Assurance: schema.Assurance_ASSURANCE_PAIRED})
+			if jobs = append(jobs, j); random.IntN(4) == 0 {
+				s.After(3*time.Second+s.exponential(time.Second), func() { s.Do(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID}}) })
+			}
+			s.Finish(j)
+		}
+		for _, j := range jobs {
+			s.Run(5 * time.Second)
+			s.Seal(j)
+			if !s.Finish(j) || j.Wrong || !s.Ledger().Job(j.ID).Sealed() || j.Accepted != j.Shards {
+				t.Fatalf("job %d of %d shards is %v, with %d accepted", j.ID, j.Shards, s.Ledger().Job(j.ID).State(), j.Accepted)
+			}
+		}
+		if err := s.Ledger().CheckBooks(); err != nil {
+			t.Error(err)
+		}
+	})
 }

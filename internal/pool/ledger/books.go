@@ -65,8 +65,8 @@ func (l *Ledger) checkJob(j *Job) error {
 	if waived != j.waived || waived > j.Unsettled() {
 		return fmt.Errorf("job %d counts %d waived of %d unsettled, but has %d", j.ID(), j.waived, j.Unsettled(), waived)
 	}
-	if settled != j.settled || accepted != j.Accepted() {
-		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.Accepted(), settled, accepted)
+	if settled != j.settled || accepted != j.record.Accepted {
+		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.record.Accepted, settled, accepted)
 	}
 	return nil
 }

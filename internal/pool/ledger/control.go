@@ -114,7 +114,7 @@ func (l *Ledger) checkRaise(j *Job) error {
 	if j.record.Dispute != nil && l.RulesVersion() >= 3 {
 		return refuse("job %s rests on job %s, which is disputed, so it cannot be sealed", JobName(j.ID()), l.SourceName(j.record.Order.Analyst, j.record.Dispute.Job))
 	}
-	if j.record.VotesDropped {
+	if j.record.VotesDropped && l.RulesVersion() < 5 {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
 	if s := l.SetOf(j); s != nil && !s.allows(j.record.Order.Group) {
@@ -130,7 +130,9 @@ func (l *Ledger) raise(j *Job) {
 	if !j.mayHaveResult() { // the recount of another member of its set has ended it
 		return
 	}
-	if j.Paired() {
+	if j.record.VotesDropped {
+		l.startAgain(j)
+	} else if j.Paired() {
 		j.record.RaisedAt = l.index
 	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD

@@ -78,6 +78,7 @@ func (l *Ledger) buryNeedless(jobs []*Job) {
 
 // tidy ends a command. It fails the jobs whose sources have let them down, and lets go of the deleted jobs and the files whose last user the command has taken away.
 func (l *Ledger) tidy() {
+	l.forgetOldVoters()
 	l.failMisled()
 	for i := 0; i < len(l.fruitless); i++ {
 		l.buryNeedless(l.sourcesOf(l.fruitless[i]))

@@ -81,6 +81,7 @@ func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 	if j.Screening() {
 		book.end(j, schema.State_STATE_SCREENED)
 	} else {
+		book.oweThirdVotes(j)
 		book.oweEngineChecks(j)
 		book.end(j, schema.State_STATE_SEALED)
 	}
@@ -129,7 +130,7 @@ const mostIdleJobs = 3000
 
 // forgetOldestIdle bounds the votes that are kept for jobs which might be made to run again: those that
 // are screened, and those that timed out. The oldest lose their votes and their blocks' values, but
-// never the one that has just ended. A screened job keeps its outputs.
+// never the one that has just ended. A screened job keeps its outputs, and runs again if it is asked to seal.
 func (book *valueBook) forgetOldestIdle(newest *Job) {
 	blocks := newest.blocks
 	for _, j := range slices.Backward(slices.Clone(book.open)) {
@@ -142,7 +143,6 @@ func (book *valueBook) forgetOldestIdle(newest *Job) {
 			book.open = unlist(book.open, j)
 			book.dropValues(j)
 			book.dropVotes(j)
-			book.noteEnded(j)
 		default:
 			ended := j.record.Ended
 			j.record.WorkKept = false

@@ -76,7 +76,6 @@ func (c *clerk) IsInEarlySample(j *Job, span reduce.Block) bool {
 // oweEngineChecks picks the sample of a job that has just been sealed. Its own shards are divided into equal stretches, and
 // each has a window about as wide as a block. So the sample is spread over the whole job, and cannot fall short by chance.
 func (book *jobBook) oweEngineChecks(j *Job) {
-	book.oweThirdVotes(j)
 	if j.SecondEngine() == quorum.NoEngine {
 		return
 	}

@@ -156,7 +156,7 @@ func (j *Job) Submitted() int64 { return j.record.Submitted }
 func (j *Job) Ended() int64 { return j.record.Ended }
 
 // Accepted returns how many shards have reached a quorum. It never falls.
-func (j *Job) Accepted() uint64 { return j.record.Accepted }
+func (j *Job) Accepted() uint64 { return max(j.record.Accepted, j.record.AcceptedBefore) }
 
 // Screened returns how many shards have met the job's assurance. It never falls.
 func (j *Job) Screened() uint64 { return j.record.Screened }

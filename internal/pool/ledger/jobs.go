@@ -25,6 +25,7 @@ type jobBook struct {
 	open       []*Job // those that are running or screened
 	disputed   []*Job
 	recounting []*Job // those with recounts left
+	restarted  []*Job // by the command being applied
 	// recheckBlocks adds up that of every remembered job.
 	recheckBlocks int
 	// resident has the small sealed jobs that are not evicted, in no order.

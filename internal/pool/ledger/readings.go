@@ -28,7 +28,9 @@ func (j *Job) UnsealedSource() *Job {
 // hasBeenSealed is true even of a job that is buried.
 func (j *Job) hasBeenSealed() bool { return len(j.Result().GetHash()) > 0 }
 
-func (j *Job) neverSeals() bool { return !j.hasBeenSealed() && (!j.Open() || j.Deleted()) }
+func (j *Job) neverSeals() bool {
+	return !j.hasBeenSealed() && (!j.Open() && !j.isScreened() || j.Deleted())
+}
 
 // readingOf returns the hash of the outputs that an order has read of a source, or nil if that was sealed then.
 func readingOf(order *schema.Order, source uint64) []byte {

@@ -126,6 +126,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards = 0
+	r.AcceptedBefore = 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0
 	}

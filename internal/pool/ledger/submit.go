@@ -85,7 +85,7 @@ func (l *Ledger) start(j *Job) {
 // fulfils reports whether an earlier order gives all that a later one asks. A screening job may have been raised since.
 func fulfils(earlier, later *schema.Order) bool {
 	return slices.Equal(earlier.Contract, later.Contract) && earlier.Group == later.Group && (earlier.Vouched || !later.Vouched) &&
-		(earlier.Assurance == later.Assurance || later.Assurance == schema.Assurance_ASSURANCE_SCREENING)
+		(earlier.Assurance == later.Assurance || endsScreened(later.Assurance) && asksLess(later.Assurance, earlier.Assurance))
 }
 
 func differOnlyInShards(a, b *Job) bool {

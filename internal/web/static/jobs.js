@@ -6,7 +6,7 @@ import { badge, bar, card, count, duration, element, foreign, form, input, link,
 /** @typedef {import("./api.js").Job} Job */
 
 /** @type {(job: Job) => number} */
-export const shardsDone = (job) => (job.assurance === "screening" ? job.screened : job.accepted);
+export const shardsDone = (job) => (["screening", "paired"].includes(job.assurance) ? job.screened : job.accepted);
 
 /** @type {(job: Job) => HTMLElement} */
 export const stateBadges = (job) => element("span.badges", badge(job.state), job.dispute && badge("disputed"));

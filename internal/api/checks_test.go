@@ -1,0 +1,52 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// pairedShards is so many that a job has a risk budget.
+const pairedShards = 600
+
+func TestIdleMachinesGiveEachPairAThirdVote(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.join(paced(4, 0), "")
+	p.analyst.refused("operator", "pool", "idle-checks", "off")
+	p.operator.refused("on or off", "pool", "idle-checks", "never")
+	contains(t, p.operator.run("pool", "idle-checks", "off"), "idle checks")
+	job := p.analyst.finish(kernels.Job{Shards: pairedShards})
+	export := p.analyst.export(job.ID)
+	if check, stands := p.checkSeal(export); !stands || *job.TwoVoteShards == 0 || *check.TwoVoteShards != *job.TwoVoteShards {
+		t.Fatalf("%d shards rest on two votes, and the check says %+v", *job.TwoVoteShards, check)
+	}
+	contains(t, p.analyst.run("status", job.ID), "shards rest on two votes")
+
+	p.operator.run("pool", "idle-checks", "on")
+	checked := p.analyst.await(job.ID, func(job client.Job) bool { return *job.TwoVoteShards == 0 })
+	if check, stands := p.checkSeal(export); !stands || *check.TwoVoteShards+check.Rechecking > 0 || checked.Runs < job.Runs+*job.TwoVoteShards {
+		t.Errorf("after %d more runs, the check says %+v", checked.Runs-job.Runs, check)
+	}
+	contains(t, p.operator.run("audit-log"), "checks of sealed jobs off", "checks of sealed jobs on")
+}
+
+func TestAThirdVoteDisputesAWrongSealThoughNobodyWasBanned(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.operator.run("pool", "idle-checks", "off")
+	word := p.operator.run("invite", "create", "liars", "--uses", "3", "--owner-each")
+	profile := fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}
+	liars := must(fleet.Start(t.Context(), fleet.Config{Profile: profile, Invite: must(pki.ParseInvite(word)), Salt: []byte(word)}))
+	job := p.analyst.finish(kernels.Job{Shards: pairedShards})
+	liars.Stop()
+
+	p.join(fleet.Profile{Agents: 16, Seed: 1}, "")
+	p.operator.run("pool", "idle-checks", "on")
+	p.analyst.await(job.ID, func(job client.Job) bool { return job.Dispute != nil })
+	pooltest.Eventually(t, "a pair was caught", func() bool {
+		return len(must(p.operator.Workers(t.Context(), client.WorkerFilter{Standing: client.Caught})).Workers) >= 2
+	})
+}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// startAgain is for a screened job that is asked to seal after its votes were dropped. It keeps its id and its progress, and runs every shard anew.
+func (l *Ledger) startAgain(j *Job) {
+	l.dropResult(j)
+	r := j.record
+	r.VotesDropped, r.AcceptedBefore, r.Accepted, r.OneClassShards, r.TwoMakerShards = false, j.Accepted(), 0, 0, 0
+	r.ValueBytes, r.ValueShards, r.UnloggedBytes = 0, 0, 0
+	j.blocks, j.settled, j.waived, j.folded, j.onTwo = 0, 0, 0, 0, 0
+	j.resultBytes = reduce.RoomFor(j.contract, r.Order.ConcatBytes)
+	l.remembered, l.open, l.restarted = enlist(l.remembered, j), enlist(l.open, j), enlist(l.restarted, j)
+	l.linkSources(j)
+	if base := l.Job(r.Order.Extends); base != nil && !base.Deleted() {
+		screened := r.Screened
+		_ = l.inherit(j, base) // if it cannot, it runs those shards too
+		r.Screened = screened
+	}
+}
+
+// forgetOldVoters ends a command. A coordinator that has been restarted no longer lists the old votes of such jobs, and no rule may tell.
+func (l *Ledger) forgetOldVoters() {
+	if len(l.restarted) == 0 {
+		return
+	}
+	for _, w := range l.workers {
+		w.votedIn = slices.DeleteFunc(w.votedIn, func(page pageRef) bool {
+			_, found := slices.BinarySearchFunc(l.restarted, page.serial(), compareSerial)
+			return found
+		})
+	}
+	l.restarted = nil
+}
