@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
-"""The leader's host loses large frames, to and from everybody. It keeps its place, and nobody can submit a job.
+"""The leader's host loses large frames, to and from everybody. It must give way, so that a job can be submitted.
 
     quiet-leader-loses-large-packets.py BINARIES_FOLDER [--control] [--busy] [--gateway-only | --peers-only]
 
 The servers' network has jumbo frames. c1's switch port loses that setting, so its frames of over 2,000 bytes are lost.
 --control has another coordinator lead. --busy has a job running. --gateway-only spares the links between coordinators, and --peers-only that to the gateway.
---firewall is another fault: c1's host lets in no new connection, and keeps the open ones. It fails with --busy too.
+--firewall is another fault: c1's host lets in no new connection, and keeps the open ones.
+--cut-from-two is a third: c1 leads five, but cannot reach c2 and c3, and the disk of c4 has no room for objects.
 It needs `unshare -rmn`, `nsenter`, `ip` and `tc`.
 """
 import base64, hashlib, http.client, json, os, random, re, shutil, signal, socket, ssl, subprocess, sys, tempfile, threading, time, tomllib, zlib
 from pathlib import Path
 
 BIN, CONTROL, now = Path(sys.argv[1]).resolve(), "--control" in sys.argv, time.monotonic
+FIVE = "--cut-from-two" in sys.argv
 if "IN_NAMESPACES" not in os.environ:  # mounts and a loopback network of its own
     if not all(map(shutil.which, ("unshare", "nsenter", "ip", "tc"))) or subprocess.run(["unshare", "-rmn", "true"]).returncode:
         print("SETUP: it needs `unshare -rmn`, `nsenter`, `ip` and `tc`")
@@ -160,6 +162,7 @@ def main(pool):
     for words in ("link set lo up", "addr add 10.77.1.2/24 dev near1", "link set near1 up", "addr add 10.77.2.2/24 dev far2", "link set far2 up",
                   "route add 10.77.0.1 via 10.77.1.1", "route add 10.77.0.2 via 10.77.2.1"):
         do("ip " + words, outside)
+    do("ip addr add 10.77.0.3/24 dev near0"), do("ip route add 10.77.0.3 via 10.77.2.1", outside)
     pool.boot(agents=12, shard_time="20ms")
     for _ in range(20):
         if ((leader := pool.leader()) == "c1") != CONTROL:
@@ -174,7 +177,12 @@ def main(pool):
     (pool.dir / "job.toml").write_text('kernel = "k.wasm"\nseed = 1\nshards = 4\nargs = ["3", "99"]\n[inputs]\ndata = "data"\n' + "".join(
         f'[outputs.{name}]\ntype = "{kind}"\nreduce = "{how}"\nlength = {length}\n'
         for name, kind, how, length in (("each", "i64", "concat", 1), ("loss", "f64", "sum", 1), ("sums", "i64", "sum", 4), ("wide", "i64", "sum", 3))))
-    for device, where in [("far1", inside), ("near1", outside)] * ("--peers-only" not in sys.argv) + [("far0", inside), ("near0", [])] * ("--gateway-only" not in sys.argv):
+    devices = [("far1", inside), ("near1", outside)] * ("--peers-only" not in sys.argv) + [("far0", inside), ("near0", [])] * ("--gateway-only" not in sys.argv)
+    if FIVE:
+        devices = []
+        do(f"fallocate -l {shutil.disk_usage(pool.dir / 'c4').free - (30 << 20)} {pool.dir}/c4/filler")
+        do("ip route add blackhole 10.77.0.3/32", inside)
+    for device, where in devices:
         if "--firewall" not in sys.argv:
             do(f"tc qdisc add dev {device} root tbf rate 1gbit burst 2000 limit 1m", where)
         elif device.startswith("near"):  # drops each SYN on its way to c1
@@ -190,9 +198,10 @@ def main(pool):
             time.sleep(0.3)
         if tries[-1].get("state") == "sealed":
             return f"PASS: {now() - began:.0f} s after the fault, {pool.leader()} leads and a new job is sealed"
-    leaders = [json.loads(line)["leader"] for line in (pool.dir / "c2.log").read_text().splitlines() if '"new leader"' in line]
+    leaders = [json.loads(line)["leader"] for line in (pool.dir / "c1.log").read_text().splitlines() if '"new leader"' in line]
     return (f"FAIL: {len(tries)} submissions in {now() - began:.0f} s failed, and {leaders[-1]} still leads. The last: {tries[-1]}. "
             f"doctor: {str(pool.cli('doctor'))[:300]}")
 
 
-run(Pool(host=lambda name: {"c1": "10.77.0.1", "g1": "10.77.2.2"}.get(name, "10.77.0.2")), main)
+HOSTS = {"c1": "10.77.0.1", "g1": "10.77.2.2"} | dict.fromkeys(["c2", "c3"] * FIVE, "10.77.0.3")
+run(Pool(coordinators=5 if FIVE else 3, disk_mib=320 * FIVE, host=lambda name: HOSTS.get(name, "10.77.0.2")), main)

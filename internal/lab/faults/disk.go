@@ -60,10 +60,15 @@ func filesIn(dir string) (names []string, err error) {
 	return names, err
 }
 
+var (
+	storeFiles = []string{"store-*/*.sst", "store-*/*.blob", "store-*/MANIFEST-*"}
+	allFiles   = append([]string{"log/*.log", "log/*"}, storeFiles...)
+)
+
 // damageFile deletes one of a coordinator's files, flips a bit of it or zeroes a sector.
-func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
+func damageFile(random *rand.Rand, s *server, patterns []string) (path, how string, err error) {
 	var paths []string
-	for _, pattern := range shuffled(random, []string{"log/*.log", "log/*", "store-*/*.sst", "store-*/*.blob", "store-*/MANIFEST-*"}) {
+	for _, pattern := range shuffled(random, patterns) {
 		if paths, _ = filepath.Glob(filepath.Join(s.Data, pattern)); len(paths) > 0 {
 			break
 		}

@@ -62,6 +62,7 @@ var kinds = []kind{
 	{"growth", wholePool, grow},
 	{"restore", wholePool, restore},
 	{"kill-all", wholePool, killAll},
+	{"double-damage", wholePool, damageMost},
 	{"no-majority", wholePool, loseMajority},
 	{"forgotten-write", wholePool, forgetWrite},
 }
@@ -150,19 +151,14 @@ func damageInUse(s *strike) error {
 	})
 }
 
-// damage holds its victim until the file is gone or must have been read, since until then the disk counts as lost.
 func damage(s *strike, beforeStart func()) error {
 	victim := s.victims[0]
-	path, how, err := damageFile(s.random, victim)
+	path, how, err := damageFile(s.random, victim, allFiles)
 	s.Detail = how + " " + path
 	beforeStart()
 	damaged, _ := os.Stat(path)
 	victim.start()
-	for began := time.Now(); time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
-		if replaced(path, damaged) {
-			break
-		}
-	}
+	s.awaitReplacing(map[string]os.FileInfo{path: damaged})
 	return err
 }
 
@@ -180,11 +176,38 @@ func damageObjects(s *strike) (err error) {
 	}
 	s.Detail = fmt.Sprint(len(paths), " files")
 	victim.start()
+	s.awaitReplacing(spoilt)
+	wait.For(s.striking, refetchTime)
+	return err
+}
+
+// damageMost damages every coordinator but one, and that one lacks the last writes. Only one may lose its vote, so the others' logs stay sound.
+func damageMost(s *strike) (err error) {
+	sound := s.victims[0]
+	damaged := servers(shuffled(s.random, s.coordinators().without(sound)))
+	s.victims, s.Leader = s.coordinators(), false
+	sound.kill()
+	s.struck()
+	s.idle(0, 50*time.Millisecond) // any longer, and it could be older than these short logs: the pool would then rightly wait
+	damaged.each((*server).pause)
+	damaged.each((*server).kill)
+	spoilt, patterns := map[string]os.FileInfo{}, allFiles
+	for _, victim := range damaged {
+		path, how, damageErr := damageFile(s.random, victim, patterns)
+		spoilt[path], _ = os.Stat(path)
+		s.Detail, patterns, err = s.Detail+how+" "+path+"; ", storeFiles, errors.Join(err, damageErr)
+	}
+	s.outage()
+	s.victims.each((*server).start)
+	s.awaitReplacing(spoilt)
+	return err
+}
+
+// awaitReplacing waits until damaged files are gone or must have been read, since until then their disks count as lost.
+func (s *strike) awaitReplacing(spoilt map[string]os.FileInfo) {
 	for began := time.Now(); len(spoilt) > 0 && time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
 		maps.DeleteFunc(spoilt, replaced)
 	}
-	wait.For(s.striking, refetchTime)
-	return err
 }
 
 func replaced(path string, old os.FileInfo) bool {

@@ -11,10 +11,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
-func init() {
-	faults = append(faults, fault{"flaws found", (*sim).findFlaws}, fault{"damage on most", (*sim).damageMost})
-}
-
 // These faults damage files, but no promise. So they may strike most members at once, and the pool must still mend itself.
 
 // findFlaws has checks find damage that no reader meets, in any number of stores.

@@ -34,6 +34,8 @@ var faults = []fault{
 	{"copy taken", (*sim).takeCopy},
 	{"damaged file", (*sim).damage},
 	{"damage while running", (*sim).rot},
+	{"flaws found", (*sim).findFlaws},
+	{"damage on most", (*sim).damageMost},
 	{"damaged object", (*sim).rotObject},
 	{"weak memory", (*sim).weakenMemory},
 	{"hard order", (*sim).hardOrder},
