@@ -26,13 +26,14 @@ A damaged leader admits no disk but an empty one. Admission makes a coordinator 
 
 ## The log
 
-Frames have salted checksums, so reading can go on after a hole. The hole may have held a batch that replaced earlier entries, so all before it is dropped. The entries after it are right by themselves. If the store's checkpoint is among them, nothing is lost. A hole with no entry after it stays fatal, since the last entry or the vote may have been in it.
+Frames have salted checksums, so reading can go on after a hole. The hole may have held a batch that replaced earlier entries, so all before it is dropped. The entries after it are right by themselves. If the store's checkpoint is among them, nothing is lost. A hole in the last batch stays fatal, since the last entry or the vote may have been in it.
 
 The daily check now reads the log. It flushes the store, and drops the log up to the damage. A leader that cannot read an old entry for a follower sends a snapshot, where it used to give up its disk.
 
 ## What went wrong on the way
 
 - The checkpoint in the log can be much older than the store's. The first coordinator of a pool that had grown took itself for a pool of one, and stopped. An older script caught that, and the simulator had not. The checkpoint is now taken on through the committed entries first.
+- At first an entry had to follow a hole. One simulated seed in 15,000 flipped a bit just behind the last entry of a group that then elected nobody, and so stored only votes. Now a batch without entries says where the log ends.
 - A start at first wrote the shortened log's base into its new segment. One misread would then have cost those entries for good. The header keeps the old base until the next compaction.
 
 ## What was measured

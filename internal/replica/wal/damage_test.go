@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,9 +68,6 @@ func TestDamageCostsOnlyTheEntriesBeforeIt(t *testing.T) {
 			if m = m.after(l, found); !m.matches(l, found.State) {
 				t.Fatalf("seed %d, start %d: the log is not the end of what was written: %+v", seed, start, found)
 			}
-			if len(m.entries) > 0 {
-				must(t, check(l))
-			}
 			must(t, l.Rotate(found.State))
 			m = m.steps(t, random, l, 100+10*start, random.Uint64N(4))
 			survived++
@@ -117,5 +115,18 @@ func TestASectorThatCannotBeReadIsAHole(t *testing.T) {
 		if must(t, err); !strings.Contains(fmt.Sprint(found.Damage, found.Shortened), path) || fatal != (found.Damage != nil) || !fatal && !m.after(l, found).matches(l, found.State) {
 			t.Errorf("%s: %+v", path, found)
 		}
+	}
+}
+
+// Members that cannot elect a leader go on storing votes, and no entry.
+func TestAHoleAfterTheLastEntryCostsNothingIfAVoteFollows(t *testing.T) {
+	l, m := randomLog(t, rand.New(rand.NewPCG(1, 0)))
+	must(t, errors.Join(l.Rotate(nil), l.Append(nil, []byte("lost"))))
+	m.state = "kept"
+	must(t, errors.Join(l.Append(nil, []byte(m.state)), l.Close()))
+	rewrite(t, l.fs, l.path(l.header.Number), func(data []byte) []byte { return bytes.Replace(data, []byte("lost"), []byte("last"), 1) })
+	l, found, err := Open(l.fs, "/log", small)
+	if must(t, err); found.Shortened != nil || !m.matches(l, found.State) {
+		t.Errorf("%+v", found)
 	}
 }

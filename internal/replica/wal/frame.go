@@ -25,6 +25,7 @@ const (
 	kindSynced               // empty; proves that the batch before it reached the disk
 	kindContinued            // empty; proves that a later segment was made
 	kindNote                 // the caller's note, after the header
+	kindEnd                  // u64 index, u64 term of the last entry; starts a batch that has no entries
 )
 
 const entryHead = 1 + 8 + 8 + 1
@@ -62,6 +63,17 @@ func (f *framer) addEntry(e *pb.Entry) {
 	le.PutUint64(fields[8:], e.GetTerm())
 	fields[16] = byte(e.GetType())
 	f.add(kindEntry, fields[:], e.GetData())
+}
+
+func (f *framer) addEnd(last Position) {
+	f.add(kindEnd, le.AppendUint64(le.AppendUint64(nil, last.Index), last.Term))
+}
+
+func readEnd(body []byte) (last Position, ok bool) {
+	if len(body) != 1+8+8 || body[0] != kindEnd {
+		return last, false
+	}
+	return Position{le.Uint64(body[1:]), le.Uint64(body[9:])}, true
 }
 
 func (f *framer) end() int { return f.offset + len(f.buf) }

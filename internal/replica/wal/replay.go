@@ -13,7 +13,7 @@ import (
 // after a hole are right by themselves, and the first of them becomes the log's base, as if it had been compacted.
 type replay struct {
 	*Log
-	// damage is the last that was met, and inHole holds from then until an entry follows.
+	// damage is the last that was met, and inHole holds from then until a batch shows where the log ends.
 	damage error
 	inHole bool
 }
@@ -56,6 +56,7 @@ func (r *replay) readSegment(h header, limit uint64, finished bool) (tail, error
 
 	var state []byte
 	var batch []placed
+	var end *Position
 	offset, proven := headerBytes, 0
 	for offset < len(data) {
 		body, synced, ok := readFrame(data[offset:], offset, s.salt)
@@ -64,17 +65,22 @@ func (r *replay) readSegment(h header, limit uint64, finished bool) (tail, error
 				break
 			}
 			r.meetHole(damaged(path, "wrong checksum at byte %d", offset))
-			offset, batch = nextFrame(data, offset, s.salt), batch[:0]
+			offset, batch, end = nextFrame(data, offset, s.salt), batch[:0], nil
 			continue
 		}
 		proven = synced
 		size := frameHead + len(body)
+		if last, ok := readEnd(body); ok {
+			end = &last
+		}
 		switch entry, isEntry := readEntry(body); {
 		case isEntry:
 			batch = append(batch, placed{entry.GetIndex(), slot{entry.GetTerm(), s, uint32(offset), uint32(size), nil}})
 		case body[0] == kindState:
-			r.takeBatch(batch)
-			state, batch, s.bytes = body[1:], batch[:0], offset+size
+			if r.takeBatch(batch); end != nil && r.inHole {
+				r.closeHole(*end)
+			}
+			state, batch, end, s.bytes = body[1:], batch[:0], nil, offset+size
 		case body[0] == kindNote:
 			r.note = slices.Clone(body[1:])
 		case body[0] == kindContinued:
@@ -112,6 +118,16 @@ func (r *replay) takeBatch(batch []placed) {
 		// Entries after a gap followed compacted ones, and a later batch replaces them.
 		if e.index > r.base.Index && e.index <= r.last()+1 {
 			r.put(e.index, e.slot)
+		}
+	}
+}
+
+// closeHole takes the log's end as it was after a hole. If that is the last entry before the hole, the hole
+// has changed no entry: two Raft logs that share an entry share all before it.
+func (r *replay) closeHole(last Position) {
+	if r.inHole = false; last != r.end() {
+		if r.base, r.slots = r.header.Base, r.slots[:0]; last.Index > r.base.Index {
+			r.base = last
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package wal stores a Raft log, and a small state beside it, in checksummed
 // segment files. It tells a write torn by a power cut, which it drops, from
 // damage to what was synced. Damage costs the entries up to it, and is fatal only
-// if no entry follows it, since the last entry or state may then be gone. It also notices when its files
+// if no whole batch follows it, since the last entry or state may then be gone. It also notices when its files
 // are copies. It starts no goroutines, so a simulator can run it.
 //
 // One goroutine may write while others read. After [Open], the first write must
@@ -92,6 +92,13 @@ func (l *Log) LastIndex() (uint64, error) {
 }
 
 func (l *Log) last() uint64 { return l.base.Index + uint64(len(l.slots)) }
+
+func (l *Log) end() Position {
+	if len(l.slots) == 0 {
+		return l.base
+	}
+	return Position{l.last(), l.slot(l.last()).term}
+}
 
 func (l *Log) slot(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
 

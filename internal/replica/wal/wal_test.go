@@ -69,6 +69,9 @@ func (m model) step(random *rand.Rand, l *Log, term uint64) (model, error) {
 		dropped := random.IntN(len(m.entries) + 1)
 		m.base, m.entries = m.base+uint64(dropped), m.entries[dropped:]
 		return m, errors.Join(l.Compact(m.base, []byte(m.state)), l.RemoveUnused())
+	case choice == 4:
+		m.state = fmt.Sprint(term)
+		return m, l.Append(nil, []byte(m.state))
 	case choice < 8:
 		m.entries = m.entries[:random.IntN(len(m.entries)+1)]
 	}
@@ -173,7 +176,7 @@ func TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart(t *testing.T) {
 			must(t, errors.Join(err, check(l)))
 			rewrite(t, fs, path, func(data []byte) []byte { size = len(data); data[at] ^= 0x10; return data })
 			checked := check(l)
-			if _, found, _ := Open(fs, "/log", small); (cmp.Or(found.Damage, found.Shortened) == nil) != (checked == nil) {
+			if _, found, _ := Open(fs, "/log", small); cmp.Or(found.Damage, found.Shortened) != nil && checked == nil {
 				t.Fatalf("byte %d of %s: the check says %v, and a start %v", at, path, checked, found.Damage)
 			}
 		}

@@ -18,6 +18,9 @@ func (l *Log) Append(entries []*pb.Entry, state []byte) error {
 		l.out.addEntry(e)
 		slots[i] = slot{e.GetTerm(), current, uint32(start), uint32(l.out.end() - start), e}
 	}
+	if len(entries) == 0 {
+		l.out.addEnd(l.end())
+	}
 	l.out.add(kindState, state)
 	end := l.out.end()
 	if err := l.sync(); err != nil {
@@ -106,11 +109,12 @@ func (l *Log) Trim(index uint64, state []byte) error {
 func (l *Log) startSegment(base Position, kept []*segment, state []byte) error {
 	h := header{Number: l.header.Number + 1, FirstSegment: l.header.Number + 1, Base: base}
 	var previous *segment
+	last := base
 	if len(kept) > 0 {
-		previous = kept[len(kept)-1]
+		previous, last = kept[len(kept)-1], l.end()
 		h.FirstSegment, h.PreviousBytes = kept[0].number, uint64(previous.bytes)
 	}
-	if err := l.create(h, state); err != nil {
+	if err := l.create(h, last, state); err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -134,7 +138,7 @@ func (l *Log) startSegment(base Position, kept []*segment, state []byte) error {
 }
 
 // create makes a segment appear whole, or not at all.
-func (l *Log) create(h header, state []byte) (err error) {
+func (l *Log) create(h header, last Position, state []byte) (err error) {
 	if err := l.Close(); err != nil {
 		return err
 	}
@@ -151,6 +155,7 @@ func (l *Log) create(h header, state []byte) (err error) {
 	if l.note != nil {
 		l.out.add(kindNote, l.note)
 	}
+	l.out.addEnd(last)
 	l.out.add(kindState, state)
 	if err := errors.Join(l.write(), l.file.SyncData(), l.Close()); err != nil {
 		return err
