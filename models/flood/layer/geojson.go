@@ -224,5 +224,5 @@ func (g *geometry) point() (point, error) {
 			}
 		}
 	}
-	return centroid(polygons), nil
+	return placeOf(polygons), nil
 }

@@ -1,5 +1,5 @@
 // Package layer reads the features of a GeoJSON file, a GeoPackage or a Shapefile as a table, with
-// one point for each row: the feature's own, or the centroid of its footprint.
+// one point for each row: the feature's own, or one in its footprint.
 package layer
 
 import (
@@ -35,7 +35,7 @@ var errGeometry = errors.New("its geometry is neither a point nor a footprint")
 
 type point struct {
 	x, y float64
-	span [2]float64 // of the footprint whose centroid it is
+	span [2]float64 // of the footprint that it stands for
 }
 
 var nowhere = point{x: math.NaN(), y: math.NaN()}

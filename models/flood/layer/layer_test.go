@@ -40,7 +40,7 @@ func TestBothFormatsGiveTheSameLayer(t *testing.T) {
 		}
 		names, _ := l.Texts("name")
 		values, _ := l.SparseNumbers("value")
-		const want = "26916 [007 Müller yard wings lost] [1.234 NaN 3 NaN 5] [500001 500003 3 6.5 NaN] [4.400002e+06 4.400004e+06 2 1 NaN]"
+		const want = "26916 [007 Müller yard wings lost] [1.234 NaN 3 NaN 5] [500001 500003 3 8.5 NaN] [4.400002e+06 4.400004e+06 2 1 NaN]"
 		if got := fmt.Sprint(l.System.Code, names, values, l.X, l.Y); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", format, got, want)
 		}

@@ -77,7 +77,7 @@ func (r *reader) shape() point {
 		return r.point()
 	case 5, 15, 25: // polygons
 		r.take(boxBytes)
-		return centroid(polygonsOf(r.rings()))
+		return placeOf(polygonsOf(r.rings()))
 	}
 	r.failed = true
 	return nowhere
@@ -114,7 +114,7 @@ func polygonsOf(rings [][]point) []polygon {
 			outer = append(outer, polygon{ring})
 		}
 	}
-	if len(outer) > 0 { // a centroid does not care which has them
+	if len(outer) > 0 { // placeOf does not care which has them
 		outer[0] = append(outer[0], holes...)
 	}
 	return outer

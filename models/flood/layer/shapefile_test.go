@@ -22,7 +22,7 @@ func described(l *Layer) string {
 func TestAShapefileGivesTheSameFeatures(t *testing.T) {
 	for name, want := range map[string]string{
 		"points":     `[0 1 2] [007 Müller lost] ["1.234" "" "5"] [500001 500003 NaN] [4.400002e+06 4.400004e+06 NaN]`,
-		"footprints": `[0 1 2] [yard wings lost] ["3" "" "5"] [3 6.5 NaN] [2 1 NaN]`,
+		"footprints": `[0 1 2] [yard wings lost] ["3" "" "5"] [3 8.5 NaN] [2 1 NaN]`,
 	} {
 		shp, dbf := shapefile(t, name)
 		if l, err := ReadShapefile("f", shp, dbf, "CP850"); err != nil || described(l) != want {
@@ -34,7 +34,7 @@ func TestAShapefileGivesTheSameFeatures(t *testing.T) {
 func TestADeletedRecordIsLeftOut(t *testing.T) {
 	shp, dbf := shapefile(t, "footprints")
 	l, err := ReadShapefile("f", shp, bytes.Replace(dbf, []byte(" yard"), []byte("*yard"), 1), "")
-	if want := `[1 2] [wings lost] ["" "5"] [6.5 NaN] [1 NaN]`; err != nil || described(l) != want {
+	if want := `[1 2] [wings lost] ["" "5"] [8.5 NaN] [1 NaN]`; err != nil || described(l) != want {
 		t.Errorf("%v: %s", err, described(l))
 	}
 }

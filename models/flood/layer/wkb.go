@@ -70,9 +70,9 @@ func (r *reader) geometry() point {
 	case kind == wkbPoint, kind == wkbMultiPoint && r.word() == 1 && r.kind() == wkbPoint:
 		return r.point()
 	case kind == wkbPolygon, kind == wkbCurvePolygon:
-		return centroid([]polygon{r.polygon(kind)})
+		return placeOf([]polygon{r.polygon(kind)})
 	case kind == wkbMultiPolygon, kind == wkbMultiSurface:
-		return centroid(listOf(r, func() polygon { return r.polygon(r.kind()) }))
+		return placeOf(listOf(r, func() polygon { return r.polygon(r.kind()) }))
 	}
 	r.failed = true
 	return nowhere
