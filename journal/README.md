@@ -111,6 +111,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [reading-the-gis-formats](reading-the-gis-formats.md) | Do we read grids and projections as GDAL does? |
 | | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
 | | [flood-weirs-and-steps](flood-weirs-and-steps.md) | Why did a levee pass too much, and the loss depend on the size of the cells? |
+| | [flood-walls](flood-walls.md) | Where does a wall lie, and when can its benefit be believed? |
 | | [flood-subgrid](flood-subgrid.md) | How are fewer cells solved for the same answer, and how few? |
 | | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |

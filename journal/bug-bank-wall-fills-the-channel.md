@@ -1,14 +1,12 @@
 # A wall on a narrow river's bank filled its channel
 
-Mostly fixed, and open for a wall that is drawn past the middle of the channel's cells.
-
 **Found by** a tester of the clients.
 
 **How it showed.** A river was one cell of 30 m wide, and a wall's line lay 1 m inside that cell. Houses lost 12 to 18 times as much as with no wall, even behind it.
 
 **Cause.** A levee raises whole cells, and only the baseline was checked for dams, since a scenario may build one.
 
-**Fix.** A dam's line goes from one side of the river's lowest way to the other, and a bank's does not. A levee that does not cross is refused if the river must rise by over 1 m to get round it. `hydraulics.highest_dam` lets it pass, and so does listing the cells by their centres.
+**First fix, since deleted.** A dam's line goes from one side of the river's lowest way to the other, and a bank's does not. A levee that does not cross is refused if the river must rise by over 1 m to get round it. `hydraulics.highest_dam` lets it pass, and so does listing the cells by their centres.
 
 | Lines on Muncie, with cells of 80 ft | Refused |
 |---|---|
@@ -22,8 +20,8 @@ Mostly fixed, and open for a wall that is drawn past the middle of the channel's
 
 It also refuses a bridge whose opening the cells close. `TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet` had one, and now draws the same terrain with one line.
 
-**Still open.** A line that ends beyond the middle of the channel is taken for a dam, as are points that pass the middle anywhere. A channel under 1 m deep is not guarded.
+**What it left.** A line that ends beyond the middle of the channel is taken for a dam, as are points that pass the middle anywhere. A channel under 1 m deep is not guarded.
 
-**Cost.** That refusal, and one search for each inflow's lowest way in each scenario with a line.
+**Fix.** [Walls now lie on the faces between cells](flood-walls.md), and a channel one cell wide stays open while a wall leaves a tenth of it.
 
-**Test.** `TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot` fails without the fix. The tester's three cases are refused, and their controls pass. `TestKnownBug_bank_wall_fills_the_channel` is expected to fail.
+**Test.** `TestAWallBesideANarrowChannelLeavesItOpenAndADamDoesNot`.

@@ -1,7 +1,5 @@
 # A wall that is open at its ends spares the houses below a slope
 
-Open.
-
 **Found by** a tester of the clients.
 
 **How it shows.** Two houses stand on a plain that is one cell of 30 m wide, below a slope. A wall in their own cells, which water can go round, takes their losses from $5,900 a year to $200. On cells of 10 m it saves nothing.
@@ -14,4 +12,6 @@ By reading, it could also step over a dike behind the wall, and flood a house th
 
 Refusing every house whose next cell is higher would also refuse the 15 closed walls, whose answers are right.
 
-**Test.** `TestKnownBug_open_wall_spares_houses`, which is expected to fail.
+**Fix.** [Walls now lie on the faces between cells](flood-walls.md). A house in a strip that has no cell takes the water that reaches it at the lowest level, so the walk can step over no dike.
+
+**Test.** `TestAWallThatIsOpenAtAnEndSparesNoHouseBelowASlope`.

@@ -29,6 +29,9 @@ func writeLosses(w io.Writer, results *flood.Results) {
 	}
 	for _, s := range results.Scenarios[1:] {
 		d := s.Difference
+		if d == nil { // the headline has said why
+			continue
+		}
 		if d.Against != "" && d.Against != study.Baseline { // earlier methods name none
 			s.Name += ", against " + d.Against + ","
 		}
@@ -36,6 +39,9 @@ func writeLosses(w io.Writer, results *flood.Results) {
 			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
 		if d.Range != nil {
 			fmt.Fprint(w, cli.Line("; the record's length leaves "+money.Span(d.Range)))
+		}
+		if d.CellError >= 1 {
+			fmt.Fprint(w, cli.Line("; smaller cells could move it by "+money.Short(d.CellError)))
 		}
 		if mixed := report.Mixed(d); mixed != "" {
 			fmt.Fprint(w, "\n  ", cli.Line(mixed))

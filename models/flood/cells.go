@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
@@ -32,11 +33,11 @@ func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error)
 	}
 	plan.Cells, plan.Trials = &Cells{Subgrid: fitted}, trials
 
-	solved, firsts := new(*p.study), map[*float64]*ScenarioJobs{}
+	solved, firsts := new(*p.study), map[terrainKey]*ScenarioJobs{}
 	solved.Scenarios = slices.Clone(solved.Scenarios)
 	for i := range solved.Scenarios {
 		scenario, jobs := &p.study.Scenarios[i], &plan.Scenarios[i]
-		terrain := &scenario.Site.River.Terrain.Bed[0] // scenarios that leave it alone share it
+		terrain := keyOf(&scenario.Site.River.Terrain)
 		if first := firsts[terrain]; first != nil {
 			jobs.layout, jobs.subgrid, jobs.Trials = first.layout, first.subgrid, first.Trials
 		} else {
@@ -58,6 +59,19 @@ func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error)
 		site.River.Settings.Tuning = fitted.Tuning
 	}
 	return solved, nil
+}
+
+// A terrainKey is the same for the scenarios that leave a terrain alone, since they share its memory.
+type terrainKey struct {
+	bed   *float64
+	weirs *hydro.Weir
+}
+
+func keyOf(t *hydro.Terrain) terrainKey {
+	if len(t.Weirs) == 0 {
+		return terrainKey{bed: &t.Bed[0]}
+	}
+	return terrainKey{&t.Bed[0], &t.Weirs[0]}
 }
 
 func checkLinks(s *study.Study, scenario *study.Scenario, layout *subgrid.Layout) error {
@@ -85,7 +99,7 @@ type pilotJobs struct {
 }
 
 func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
-	job, err := p.solvePilots(ctx, p.prefix+label, site, pilots)
+	job, err := p.solvePilots(ctx, p.prefix+label, site, &p.study.Scenarios[0].Peaks, pilots)
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +113,11 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	return depths, nil
 }
 
-// solvePilots runs a pilot job on the baseline's peaks. It gives each flood's depths at the site's plots.
-func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (*Job, error) {
+// solvePilots runs a pilot job. It gives each flood's depths at the site's plots.
+func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, peaks *sim.Peaks, pilots sim.Pilots) (*Job, error) {
 	file := jobFile{Args: []string{sim.Probe}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
 	}}
-	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&p.study.Scenarios[0].Peaks), sim.PilotsInput: sim.Encode(&pilots)}
+	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(peaks), sim.PilotsInput: sim.Encode(&pilots)}
 	return p.writeAndRun(ctx, label, file, inputs)
 }

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -103,8 +104,19 @@ func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) 
 		}
 		return plan
 	}
-	const embankment = "[[scenario]]\nname = 'road'\nlevee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]\n"
-	plan := lay(brook.Fine(4).Append("study.toml", embankment))
+	site := brook.Fine(4).Append("road.csv", "x,y\n").Append("study.toml", `[[scenario]]
+name = "road"
+levee = [{ cells = "road.csv", raise = 3 }]
+[[scenario]]
+name = "wall"
+levee = [{ line = [[1130, 1], [1130, 899]], raise = 3 }]`)
+	for y := 12.5; y < 900; y += 25 {
+		site.Append("road.csv", fmt.Sprintln("1137.5,", y))
+	}
+	plan := lay(site)
+	if wall := plan.Scenarios[2].subgrid; wall == nil || wall.LevelError == plan.Cells.Subgrid.LevelError {
+		t.Errorf("with a wall across the river the cells are %+v", wall)
+	}
 	if road := plan.Scenarios[1].subgrid; road == nil || road.LevelError < 2*plan.Cells.Subgrid.LevelError {
 		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a road across the river", plan.Cells.Subgrid, road)
 	}

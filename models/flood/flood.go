@@ -37,6 +37,9 @@ type Plan struct {
 	LeftOut *LeftOut
 	// Calibration is nil if the study has no evidence. Its jobs are among the Trials.
 	Calibration *Calibration
+
+	asRead *study.Study      // with its sites on the terrain's cells
+	walls  map[int]wallTrial // by scenario
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
@@ -72,6 +75,7 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	results := summarise(plan.Study, plan)
 	results.Calibration = plan.Calibration
 	results.addWhatIsNotPriced(plan)
+	results.withholdUnsureChanges(plan)
 	return results, nil
 }
 
@@ -90,7 +94,7 @@ type planner struct {
 }
 
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
-	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
+	plan := &Plan{Study: p.study, asRead: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
 	solved, err := p.layCells(ctx, plan)
 	if err == nil {
 		err = p.calibrate(ctx, plan, solved)
@@ -148,6 +152,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			}
 			return p.measureSplit(ctx, plan)
 		})
+		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare) })
 	for i := range scenarios {

@@ -72,7 +72,10 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 	for _, job := range results.Jobs() {
 		labels = append(labels, job.Label)
 	}
-	if !slices.Equal(labels, []string{"split", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps", "levee-years", "wetter-maps", "wetter-years"}) || results.Sealed {
+	if !slices.Equal(labels, []string{
+		"split", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps",
+		"levee-whole_before", "levee-whole_after", "levee-halved_before", "levee-halved_after", "levee-years", "wetter-maps", "wetter-years",
+	}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
 	}
 }

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 const westToEast = anyRiver + `hydraulics = { duration_hours = 1, ramp_hours = 0.1 }
@@ -25,7 +28,7 @@ func stream(x, y float64) float64 {
 	return 11 - 0.002*x + 0.002*math.Abs(y-100)
 }
 
-func TestALeveeRaisesTheCellsOfItsLineAndPartsTheBuildings(t *testing.T) {
+func TestALeveeTakesNoCellAndPartsTheBuildings(t *testing.T) {
 	t.Parallel()
 	draw := rand.New(rand.NewPCG(1, 2))
 	for range 40 {
@@ -40,10 +43,8 @@ func TestALeveeRaisesTheCellsOfItsLineAndPartsTheBuildings(t *testing.T) {
 inflow = { edge = "west", from = 0, to = 100 }
 scenario = [{ name = "wall", levee = [{ line = [[1, %v], [399, %v]], crest = 20 }] }]`, west, east)), nil)
 		site := &s.Scenarios[1].Site
-		for x := 1.0; x < 399; x += 0.25 {
-			if column, row, _ := s.Frame.Locate(x, lineAt(x)); site.River.Terrain.Bed[row*20+column] != 20 {
-				t.Fatalf("the levee from y = %v to %v has left out the cell at x = %v", west, east, x)
-			}
+		if !slices.Equal(site.River.Terrain.Bed, s.Scenarios[0].Site.River.Terrain.Bed) {
+			t.Fatalf("the levee from y = %v to %v has changed a cell", west, east)
 		}
 		for i, depth := range site.Solve(20).Depths()[1:] {
 			if house := s.Buildings[i]; (depth > 0) != (house.Y < lineAt(house.X)) {
@@ -136,7 +137,7 @@ func narrowRiver(x, y float64) float64 {
 	return 10 + 0.002*math.Abs(y-105) - 0.001*x
 }
 
-func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
+func TestAWallBesideANarrowChannelLeavesItOpenAndADamDoesNot(t *testing.T) {
 	t.Parallel()
 	points := "x,y\n"
 	for x := 200; x < 700; x += 5 {
@@ -146,13 +147,20 @@ func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
 	for i := range 11 {
 		parts += fmt.Sprintf("430,%d,south\n430,%d,north\n%d,92,right\n", 101-10*i, 111+10*i, 300+10*i)
 	}
-	for levee, refused := range map[string]bool{
+	banks := points
+	for x := 203; x < 700; x += 5 {
+		banks += fmt.Sprintf("%d,92\n", x)
+	}
+	for levee, open := range map[string]bool{
 		"line = [[1, 119], [899, 119]]":                                                            true,
 		"line = [[195, 239], [195, 119], [705, 119], [705, 239]]":                                  true,
 		"line = [[195, 239], [195, 100], [705, 100], [705, 239]]":                                  true,
 		"line = [[1, 140], [435, 119], [899, 140]]":                                                true,
 		"cells = 'bank.csv'":                                                                       true,
-		"line = [[1, 121], [899, 121]]":                                                            false,
+		"line = [[1, 121], [899, 121]]":                                                            true,
+		"line = [[195, 239], [195, 119], [705, 104]]":                                              true,
+		"line = [[100, 118], [800, 97]]":                                                           true,
+		"cells = 'banks.csv'":                                                                      true,
 		"line = [[435, 1], [435, 239]]":                                                            false,
 		"line = [[435, 1], [435, 105], [400, 239]]":                                                false,
 		"line = [[200, 61], [700, 149]]":                                                           false,
@@ -164,14 +172,11 @@ func TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot(t *testing.T) {
 		"cells = 'parts.csv', where.part = 'right' }, { cells = 'bank.csv'":                        true,
 		"cells = 'gate.csv' }, { line = [[1, 200], [899, 200]]":                                    false,
 	} {
-		for _, keys := range []string{`from = 90, to = 120 }`, `from = 90, to = 140 }`, "from = 90, to = 120 }\nhydraulics = { highest_dam = 9 }"} {
-			site := madeUp(30, 8, 30, narrowRiver, "a,450,165,RES,0,1,0\n", anyRiver+`outflow = [{ edge = "east", from = 0, to = 240, slope = 0.001 }]
-inflow = { edge = "west", `+keys+`
+		site := madeUp(30, 8, 30, narrowRiver, "opposite,150,45,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 90, to = 120 }
 scenario = [{ name = "wall", levee = [{ `+strings.Replace(levee, " }", ", crest = 15 }", 1)+`, crest = 15 }] }]`)
-			_, err := study.Load(site.Append("bank.csv", points).Append("parts.csv", parts).Append("gate.csv", "x,y\n435,105\n").Write(t), nil)
-			if want := refused && !strings.Contains(keys, "dam"); (err != nil) != want || want && !strings.Contains(err.Error(), "the river's channel") {
-				t.Errorf("%s, %s: %v", levee, keys, err)
-			}
+		site.Append("bank.csv", points).Append("banks.csv", banks).Append("parts.csv", parts).Append("gate.csv", "x,y\n435,105\n")
+		if depth := load(t, site, nil).Scenarios[1].Site.Solve(30).Depths()[1]; (depth == 0) != open {
+			t.Errorf("with %s, a flow that the channel holds puts %.2f m of water on the other bank", levee, depth)
 		}
 	}
 }
@@ -200,8 +205,8 @@ levee = [{ line = [[155, 1], [155, 199]], crest = 13 }]
 culvert = [{ width = 3, height = 2, barrels = 2, length = 20, ends = `+ends+` }]`), nil).Scenarios[1].Site.Solve(5).Depths()[1]
 	}
 	want := depthUpstream("[[145, 105], [165, 105]]")
-	for _, ends := range []string{"[[145, 105], [159, 105]]", "[[151, 105], [165, 105]]", "[[151, 105], [159, 105]]"} {
-		if got := depthUpstream(ends); got != want {
+	for _, ends := range []string{"[[145, 105], [159, 105]]", "[[151, 105], [165, 105]]", "[[151, 105], [159, 105]]", "[[145, 104], [157, 109]]"} {
+		if got := depthUpstream(ends); math.Abs(got-want) > 0.02 {
 			t.Errorf("with its ends at %s the water stands %.2f m deep, not %.2f", ends, got, want)
 		}
 	}
@@ -239,12 +244,9 @@ scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).A
 			}
 			continue
 		}
-		raised := map[int]bool{}
-		for cell, bed := range s.Scenarios[1].Site.River.Terrain.Bed {
-			raised[cell%30] = raised[cell%30] || bed == 20
-		}
-		for column := range 28 {
-			if !raised[column] {
+		terrain := &s.Scenarios[1].Site.River.Terrain
+		for column := 1; column < 27; column++ {
+			if !slices.ContainsFunc(terrain.Weirs, func(w hydro.Weir) bool { return w.Face%2 == 1 && w.Face/2%30 == column }) {
 				t.Errorf("points every %v m leave a hole in column %d", step, column)
 			}
 		}
@@ -298,10 +300,10 @@ func TestWhatALeveeOrARoadLeavesUnclearIsRefused(t *testing.T) {
 		"would enter behind that bank": madeUp(30, 20, 10, stream, house, westToEast+`inflow = { edge = "west", from = 70, to = 160 }
 scenario = [{ name = "wall", levee = [{ line = [[1, 129], [299, 129]], crest = 20 }] }]`),
 		"end 1 is in a cell of the bank": madeUp(56, 200, 1, wideRoad, house, westToEast+inflow+`culvert = [{ width = 3, height = 2, ends = [[24.5, 100.5], [35.5, 100.5]] }]`),
-		"end 2 is in a cell of the bank": madeUp(30, 20, 10, stream, house, westToEast+inflow+`[[scenario]]
-name = "road"
-levee = [{ line = [[152, 1], [152, 199]], crest = 13 }]
-culvert = [{ width = 3, height = 2, ends = [[145, 104], [157, 109]] }]`),
+		"end 2 lies behind a levee": madeUp(30, 20, 10, stream, house, westToEast+inflow+`[[scenario]]
+name = "ring"
+levee = [{ line = [[156, 131], [159, 131], [159, 134], [156, 134], [156, 131]], crest = 13 }]
+culvert = [{ diameter = 1, ends = [[155, 115], [158, 132]] }]`),
 	} {
 		if _, err := study.Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
@@ -375,8 +377,9 @@ func TestNoBreachPassesThroughALowWallAtItsLeveesFoot(t *testing.T) {
 	}
 	for works, refused := range map[string]bool{
 		"levee = [{ line = [[1, 165], [399, 165]], crest = 12 }]":                                           true,
-		"levee = [{ line = [[1, 172], [399, 172]], crest = 12 }]":                                           true, // in the cell of its end
-		"levee = [{ line = [[1, 178], [399, 178]], crest = 8.4 }]":                                          true,
+		"levee = [{ line = [[1, 172], [399, 172]], crest = 12 }]":                                           true,  // in the cell of its end
+		"levee = [{ line = [[1, 178], [399, 178]], crest = 8.4 }]":                                          false, // beyond its end
+		"levee = [{ line = [[1, 172], [399, 172]], crest = 8.4 }]":                                          true,
 		"levee = [{ line = [[1, 185], [399, 185]], crest = 12 }]":                                           false,
 		"levee = [{ line = [[1, 125], [399, 125]], crest = 13 }]":                                           false, // a wider top
 		"levee = [{ line = [[1, 165], [399, 165]], crest = 12 }], fragility = { dike = [[9, 0], [10, 1]] }": false,
@@ -438,6 +441,79 @@ func TestALeveeOfPointsMayHaveAnOpeningOrATwin(t *testing.T) {
 	for name, points := range map[string][][2]float64{"centres": centres, "dense": dense, "even": even, "twins": twins} {
 		if _, err := wallOfPoints(t, points); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// The sections end in cells that touch at a corner, and the house is in the tip of a third that the wall cuts off between them.
+func TestTheJointOfTwoSectionsIsAWall(t *testing.T) {
+	var rows []string
+	for x := 5; x < 200; x += 10 {
+		rows = append(rows, fmt.Sprintf("%d,145,0", x), fmt.Sprintf("%d,162,1", min(x+210, 399)))
+	}
+	s := load(t, inSections("behind,202,158,RES,0,1,0\n", 2, rows), nil)
+	if depth := s.Scenarios[1].Site.Solve(20).Depths()[1]; depth > 0 {
+		t.Errorf("the house behind the wall has %v m of water", depth)
+	}
+}
+
+// The houses' cells reach from y = 120 to the foot of the hill at 150, and the wall passes each side of their centres.
+func TestAWallThatIsOpenAtAnEndSparesNoHouseBelowASlope(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	belowSlope := func(x, y float64) float64 {
+		if y > 30 && y < 90 {
+			return 8 - 0.001*x
+		}
+		return 10 + 0.08*max(y-150, 0) - 0.001*x
+	}
+	listed := "x,y\n255,135\n285,135\n315,135\n345,135"
+	for _, y := range []float64{122, 125, 134, 135, 137, 141, 145.5} {
+		for levee, open := range map[string]bool{
+			fmt.Sprintf("line = [[250, %v], [350, %[1]v]]", y):                         true,
+			fmt.Sprintf("line = [[250, 209], [250, %v], [350, %[1]v]]", y):             true,
+			fmt.Sprintf("line = [[250, 209], [250, %v], [350, %[1]v], [350, 209]]", y): false,
+			"cells = 'wall.csv'": true,
+		} {
+			s := load(t, madeUp(20, 7, 30, belowSlope, "a,285,146,RES,0,1,0\n", westToEast+`inflow = { edge = "west", from = 30, to = 90 }
+scenario = [{ name = "wall", levee = [{ `+levee+`, crest = 12.5 }] }]`).Append("wall.csv", listed), nil)
+			before, after := s.Scenarios[0].Site.Solve(350).Depths()[1], s.Scenarios[1].Site.Solve(350).Depths()[1]
+			if before < 0.4 || open && math.Abs(after-before) > 0.2 || !open && after > 0 {
+				t.Errorf("%s takes the depth from %.2f m to %.2f m, at %+v", levee, before, after, s.Scenarios[1].Site.Plots[0])
+			}
+		}
+	}
+}
+
+func TestAWallInTheCellsOfTheSeaKeepsItOut(t *testing.T) {
+	t.Parallel()
+	for _, x := range []float64{275, 285, 295} {
+		s := load(t, madeUp(10, 6, 30, func(x, _ float64) float64 { return 9.5 - x/100 }, "a,45,75,RES,0,1,0\n", fmt.Sprintf(`years = 10
+hydraulics = { series = "series.csv" }
+sea = { edge = "east", level = "sea_m", location = 9.5, scale = 0.3, shape = 0 }
+scenario = [{ name = "wall", levee = [{ line = [[%v, 1], [%[1]v, 179]], crest = 12 }] }]`, x)).Append("series.csv", "hours,sea_m\n0,7\n1,10\n2,7\n"), nil)
+		half := s.Halved(&s.Scenarios[1])
+		if open, walled, halved := s.Scenarios[0].Site.Solve(10).Depths()[1], s.Scenarios[1].Site.Solve(10).Depths()[1], half.Solve(10).Depths()[1]; open == 0 || walled+halved > 0 {
+			t.Errorf("a wall at x = %v takes the depth from %.2f m to %.2f m, and to %.2f m on halved cells", x, open, walled, halved)
+		}
+	}
+}
+
+func TestALeveeHoldsOnASubgridUntilItIsTopped(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	draw := rand.New(rand.NewPCG(9, 10))
+	for range 12 {
+		west, east := 125+30*draw.Float64(), 125+30*draw.Float64()
+		houses := fmt.Sprintf("behind,150,%v,RES,0,1,0\nbefore,150,%v,RES,0,1,0\n", (west+east)/2+1, (west+east)/2-1)
+		site := load(t, madeUp(60, 40, 5, stream, houses, westToEast+fmt.Sprintf(`inflow = { edge = "west", from = 90, to = 110 }
+scenario = [{ name = "wall", levee = [{ line = [[1, %v], [299, %v]], crest = 11.9 }] }]`, west, east)), nil).Scenarios[1].Site
+		coarse := subgrid.New(&site.River, 2+draw.IntN(4)).Site(site)
+		for flow, topped := range map[float64]bool{60: false, 250: true} {
+			want, got := site.Solve(flow).Depths(), coarse.Solve(flow).Depths()
+			if (got[1] > 0) != topped || got[2] == 0 || math.Abs(got[1]-want[1])+math.Abs(got[2]-want[2]) > 0.15 {
+				t.Errorf("beside the levee from y = %v to %v, the depths are %.2f, and on a sub-grid of %d %.2f", west, east, want, coarse.River.Terrain.Subgrid.Size, got)
+			}
 		}
 	}
 }

@@ -61,6 +61,8 @@ type Scenario struct {
 	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
+	// Walls is nil unless the scenario has levees, or is against one that has.
+	Walls *WallCheck `json:"wall_check,omitempty"`
 	// NewlyInTheSea counts the buildings that only a higher sea's ordinary tide reaches. They are priced.
 	NewlyInTheSea int `json:"newly_in_the_sea,omitempty"`
 	// FloodsSolved counts those of full mode's years. A year has one more for each reach that could fail in it.
@@ -116,6 +118,8 @@ type Difference struct {
 	Against string `json:"against"`
 	// DiffersIn names the kinds of change between the two, such as [study.SeaChange].
 	DiffersIn []string `json:"differs_in"`
+	// CellError is about the most by which far smaller cells would move the Mean. Only a change with levees has it measured.
+	CellError float64 `json:"cell_size_error,omitempty"`
 
 	Mean          float64 `json:"mean"`
 	StandardError float64 `json:"standard_error"`
@@ -186,7 +190,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), jobs.superseded, jobs.Begun) {
+		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), plan.walls[i].jobs, jobs.superseded, jobs.Begun) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
 		scenario.Floods = append(scenario.Floods, balances(s, jobs.Flows...)...)

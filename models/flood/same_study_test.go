@@ -132,8 +132,13 @@ sea = { edge = %q, level = "storm_%s", tide = "tide_%[3]s", location = %v, scale
 `, flow, lowEnd, height, level(1.8), 0.2*heightsPerMetre, level(0.5)))
 	}
 	const crest, bank = 2.9, 5
+	site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'wall'\nlevee = [{ line = [[%s], [%s]], crest = %v }]\n", w.place(0, bank), w.place(valleyLength-1, bank), level(crest)))
 	if !w.leveeAsTerrain {
-		return site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'levee'\nlevee = [{ line = [[%s], [%s]], crest = %v }]", w.place(0, bank), w.place(valleyLength-1, bank), level(crest)))
+		site.Append("levee.csv", "x,y\n")
+		for along := range valleyLength {
+			site.Append("levee.csv", w.place(along, bank)+"\n")
+		}
+		return site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'levee'\nlevee = [{ cells = 'levee.csv', crest = %v }]", level(crest)))
 	}
 	return site.Append("study.toml", "[[scenario]]\nname = 'levee'\nterrain = 'levee.asc'").Append("levee.asc", w.grid(func(along, across int) float64 {
 		if across == bank {
@@ -176,8 +181,8 @@ func (w writing) withStructures(v valley) brook.Site {
 		rain, perMillimetre = "in", 1/25.4
 	}
 	w.leveeAsTerrain = true
-	site := w.write(v).Replace("study.toml", "[[scenario]]\nname = 'levee'\nterrain = 'levee.asc'", "").Replace("study.toml", "terrain.asc", "levee.asc").
-		Replace("study.toml", "duration_hours = 4", "series = 'series.csv'")
+	site := w.write(v).Replace("study.toml", "terrain.asc", "levee.asc").Replace("study.toml", "duration_hours = 4", "series = 'series.csv'")
+	site["study.toml"], _, _ = strings.Cut(site["study.toml"], "[[scenario]]")
 	return site.Append("series.csv", fmt.Sprintf("hours,rain_%s_h\n0,%v\n4,0\n", rain, 60*perMillimetre)).Append("study.toml", fmt.Sprintf(`
 rain = { rate = "rain_%s_h", unit = %[1]q, infiltration = %v }
 culvert = [{ ends = [[%s], [%s]], diameter = %v, length = %v, inverts = [%v, %[7]v] }]

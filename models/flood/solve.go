@@ -77,7 +77,7 @@ func (p planner) cellsOfOneFlood(ctx context.Context) (subgrid.Choice, error) {
 
 // Solve runs one of a scenario's floods, as the study would.
 func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event sim.Event, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
-	site, terrain := scenario.Site, &scenario.Site.River.Terrain
+	site, terrain, points := scenario.Site, &scenario.Site.River.Terrain, scenario.BesideLevees(points)
 	choice, err := planner{s, dir, runner}.cellsOfOneFlood(ctx)
 	if err != nil {
 		return nil, err

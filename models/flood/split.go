@@ -86,14 +86,19 @@ func (l pricedLadder) parts(factor float64) []float64 {
 
 // typicalRungs returns floods that each stand for an equal part of the average loss.
 // If none does damage, as behind levees that hold, they stand for the wettest years.
-func (l pricedLadder) typicalRungs() (rungs []int) {
+func (l pricedLadder) typicalRungs() []int {
 	parts := l.parts(1)
 	if total(parts) == 0 {
 		parts = sharesOfYears(l.floods, func(flood solved) float64 { return min(flood.chance, sim.WettestYears) / sim.WettestYears })
 	}
+	return equalParts(parts, splitFloods)
+}
+
+// equalParts returns the floods at the middles of some equal shares of their parts' sum.
+func equalParts(parts []float64, count int) (rungs []int) {
 	whole, rung, reached := total(parts), 0, parts[0]
-	for i := range splitFloods {
-		for rung+1 < len(parts) && reached < whole*float64(2*i+1)/(2*splitFloods) {
+	for i := range count {
+		for rung+1 < len(parts) && reached < whole*float64(2*i+1)/float64(2*count) {
 			rung++
 			reached += parts[rung]
 		}

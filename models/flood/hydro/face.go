@@ -26,9 +26,10 @@ const (
 // free or drowned, whatever the size of the cells.
 type Face struct {
 	Rise     float64 // of the bed, from the cell to the next
+	Above    float64 // how far a Weir stands above the higher bed
 	Manning2 float64 // the mean of their squares
 	Relief   float64
-	// Crest is zero unless the higher cell is on one. It is then the square of how much longer a staircase of faces
+	// Crest is zero unless the face has a Weir, or its higher cell is on a crest. It is then the square of how much longer a staircase of faces
 	// is than the crest that it follows: 1 if that runs square to the axis, and 2 if it runs diagonally.
 	Crest float64
 }
@@ -41,6 +42,10 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 		return f, false
 	}
 	f = Face{Rise: far - near, Manning2: settings.manning2(cell, cell+down*t.Columns+right), Relief: relief(t.CellSize)}
+	if weir := t.WeirOn(2*cell + axis); weir != nil {
+		f.Above, f.Relief, f.Crest = weir.Crest-max(near, far), 1, weir.Slant
+		return f, true
+	}
 	if far > near {
 		row, column = row+down, column+right
 	}

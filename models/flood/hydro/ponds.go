@@ -111,6 +111,3 @@ func (h *lowestFirst) Pop() any {
 	h.cells, h.beds = h.cells[:len(h.cells)-1], h.beds[:len(h.beds)-1]
 	return last
 }
-
-// LowestWay returns the way that [River.Ponds] follows, from its outlet upward.
-func LowestWay(r *River, from []int) []int { return r.lowestWay(from) }

@@ -51,6 +51,7 @@ type Terrain struct {
 	Columns, Rows int
 	CellSize      float64
 	Bed           []float64
+	Weirs         []Weir // in order of their faces. A Subgrid has them in its sections instead
 	Subgrid       Subgrid
 }
 
@@ -192,7 +193,8 @@ func (s *solver) lay(block int) {
 			}
 			s.land[block+lane] = 1
 			if f, open := t.Face(row*t.Columns+first+lane, axis, &s.settings); open {
-				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+s.dry, positive(float32(-f.Rise))+s.dry
+				above := float32(f.Above) + s.dry
+				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+above, positive(float32(-f.Rise))+above
 				ground[roughness+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Crest)
 			}
 		}

@@ -3,10 +3,11 @@ package hydro
 import "slices"
 
 // Split returns a river on the same ground, with each cell cut into four. It must have no Subgrid.
+// It has no Weirs, which only the lines that they came from can place.
 func (r River) Split() River {
 	whole := r.Terrain
-	r.Terrain = Terrain{Columns: 2 * whole.Columns, Rows: 2 * whole.Rows, CellSize: whole.CellSize / 2, Bed: whole.splitValues(whole.Bed)}
-	r.Settings.Roughness = whole.splitValues(r.Settings.Roughness)
+	r.Terrain = Terrain{Columns: 2 * whole.Columns, Rows: 2 * whole.Rows, CellSize: whole.CellSize / 2, Bed: whole.SplitValues(whole.Bed)}
+	r.Settings.Roughness = whole.SplitValues(r.Settings.Roughness)
 	r.Sea.Cells, r.Sea.Pools = whole.splitCells(r.Sea.Cells), whole.splitCells(r.Sea.Pools)
 	r.Inflows, r.Breaches, r.Culverts = slices.Clone(r.Inflows), slices.Clone(r.Breaches), slices.Clone(r.Culverts)
 	for i := range r.Inflows {
@@ -28,7 +29,8 @@ func (t *Terrain) Quarters(cell int) [4]int {
 	return [...]int{first, first + 1, first + south, first + south + 1}
 }
 
-func (t *Terrain) splitValues(values []float64) []float64 {
+// SplitValues gives each quarter the value of its cell.
+func (t *Terrain) SplitValues(values []float64) []float64 {
 	split := make([]float64, 4*len(values))
 	for cell, value := range values {
 		for _, quarter := range t.Quarters(cell) {

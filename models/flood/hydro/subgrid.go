@@ -132,14 +132,14 @@ func (t *Terrain) SetSection(cell, axis int, strips []Strip, crest bool) {
 
 // sill returns the level at which water passes between two neighbours, and whether that is over a crest in a Subgrid.
 func (t *Terrain) sill(a, b int) (level float64, crest bool) {
+	first, face := min(a, b), t.FaceBetween(a, b)
 	if t.Subgrid.Size == 0 {
+		if weir := t.WeirOn(face); weir != nil {
+			return weir.Crest, false
+		}
 		return math.Max(t.Bed[a], t.Bed[b]), false
 	}
-	first, axis := min(a, b), eastward
-	if max(a, b)-first == t.Columns {
-		axis = southward
-	}
-	section := t.Subgrid.section(t.place(first), axis)
+	section := t.Subgrid.section(t.place(first), face%2)
 	return t.Bed[first] + float64(section[firstStrip+stripSill]), section[sectionCrest] != 0
 }
 

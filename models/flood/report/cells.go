@@ -25,6 +25,10 @@ func DescribeCells(results *flood.Results) (facts []Fact) {
 		if s.Subgrid != nil {
 			facts = append(facts, Fact{"Sub-grid", "On the terrain of " + s.Name + ", it " + describeError(*s.Subgrid)})
 		}
+		if s.Walls != nil && !s.Walls.Holds {
+			facts = append(facts, Fact{"Levees", "The study cannot tell what " + s.Name + " changes, and its losses are as unsure: on cells of half the size, the levees do something else. " +
+				"Look for a line that leaves a narrow gap, or stands in a channel. Draw it clear of that, or use a finer terrain."})
+		}
 	}
 	return facts
 }

@@ -15,9 +15,9 @@ func (p page) verdict(d *flood.Difference) string {
 		lower, higher = "%s a year lower, all told", "%s a year higher, all told"
 	}
 	switch {
-	case d.High < 0:
+	case d.High+d.CellError < 0:
 		return fmt.Sprintf(lower, p.Money.Short(-d.Mean))
-	case d.Low > 0:
+	case d.Low-d.CellError > 0:
 		return fmt.Sprintf(higher, p.Money.Short(d.Mean))
 	}
 	return "No clear difference"

@@ -92,7 +92,8 @@ func newMaps(results *flood.Results, before []float64) maps {
 	}
 	for i, s := range results.Scenarios[:min(len(results.Scenarios), drawnScenarios)] {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i, before)}
-		m.Changed = m.Changed || !slices.Equal(before, results.Study.Scenarios[i].Site.River.Terrain.Bed)
+		after := &results.Study.Scenarios[i].Site.River.Terrain
+		m.Changed = m.Changed || !slices.Equal(before, after.Bed) || len(after.Weirs) > 0
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
 			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}

@@ -64,9 +64,9 @@ func paintWater(results *flood.Results, index int, before []float64) template.UR
 	for _, z := range zones {
 		colours = append(colours, z.colour)
 	}
-	after, chances := results.Study.Scenarios[index].Site.River.Terrain.Bed, results.WetChances(index)
+	after, chances := &results.Study.Scenarios[index].Site.River.Terrain, results.WetChances(index)
 	return picture(results.Study.Frame, colours, func(cell int) int {
-		if after != nil && after[cell] != before[cell] {
+		if after.Bed != nil && after.Bed[cell] != before[cell] || len(after.WeirsAmong(2*cell, 2*cell+2)) > 0 {
 			return 1
 		}
 		for i, z := range zones {

@@ -216,3 +216,24 @@ func TestThePageLeadsWithTheRecordsRange(t *testing.T) {
 		t.Errorf("the range is at byte %d, and the estimate at %d", low, best)
 	}
 }
+
+func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
+	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\nlevee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n"))
+	dyke := &results.Scenarios[1]
+	for _, step := range []struct {
+		change func()
+		want   string
+	}{
+		{func() {}, "Saves"},
+		{func() { dyke.Difference.CellError = -dyke.Difference.Mean }, "No clear difference"},
+		{func() { dyke.Difference, dyke.Walls.Holds = nil, false }, "The study cannot tell what dyke changes"},
+	} {
+		step.change()
+		dir := t.TempDir()
+		err := report.Write(dir, results)
+		page, _ := os.ReadFile(filepath.Join(dir, report.PageFile))
+		if err != nil || !strings.Contains(string(page), step.want) || strings.Contains(string(page), "Saves") != (step.want == "Saves") {
+			t.Errorf("the page should say %q: %v", step.want, err)
+		}
+	}
+}

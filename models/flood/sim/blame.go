@@ -65,7 +65,11 @@ func floodedThrough(r *hydro.River, held, failed outcome, reach int) []bool {
 		cells := slices.Clone(front)
 		front = front[:0]
 		for _, cell := range cells {
-			r.Terrain.Neighbours(cell, enter)
+			r.Terrain.Neighbours(cell, func(near int) {
+				if wall := r.Terrain.WeirOn(r.Terrain.FaceBetween(cell, near)); wall == nil || r.Terrain.Bed[cell]+failed.codes[cell].Depth() > wall.Crest {
+					enter(near)
+				}
+			})
 		}
 		for other, breach := range failed.breaches {
 			if link := failed.downstream(r, other); breach.Peak > 0 && flooded[link.From] {

@@ -164,6 +164,7 @@ func (c *codec) river(r *hydro.River) {
 	c.int(&r.Terrain.Rows)
 	c.float(&r.Terrain.CellSize)
 	array(c, &r.Terrain.Bed)
+	list(c, &r.Terrain.Weirs, func(w *hydro.Weir) { c.int(&w.Face); c.floats(&w.Crest, &w.Slant) })
 	c.int(&r.Terrain.Subgrid.Size)
 	array(c, &r.Terrain.Subgrid.Table)
 	array(c, &r.Settings.Roughness)

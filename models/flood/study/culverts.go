@@ -59,7 +59,6 @@ func (l *loader) layCulverts(site *sim.Site, files []culvertFile) error {
 }
 
 func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert, err error) {
-	f.Ends = l.clearOfLevees(f.Ends)
 	middle, err := l.link(f.Ends, terrain.Bed)
 	if err != nil {
 		return c, err

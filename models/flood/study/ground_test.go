@@ -86,10 +86,10 @@ func TestAScenariosTerrainIsAsIfItWereTheBaselines(t *testing.T) {
 }
 
 func TestABuildingInALeveesCellHasTheWaterOfItsOwnSide(t *testing.T) {
-	const columns, own = 20, 10
-	for lineX, column := range map[float64]int{40.5: own + 1, 41.9: own + 1, 42: own, 42.1: own - 1, 43.5: own - 1, 50: own} {
+	const columns, own = 20, 10 // its cell runs from x = 40 to 44
+	for lineX, column := range map[float64]int{40.5: own, 41.9: own, 42.1: own + 1, 42.9: own + 1, 43.5: own, 50: own} {
 		levee := fmt.Sprintf("[[scenario]]\nname = 's'\nlevee = [{line = [[%v, 10], [%[1]v, 70]], raise = 2}]\n", lineX)
-		scenarios := load(t, streetStudy(terraced(), "").Append("study.toml", levee)).Scenarios
+		scenarios := load(t, streetStudy(terraced(), "").Replace("buildings.csv", ",42,", ",43,").Append("study.toml", levee)).Scenarios
 		before, after := scenarios[0].Site.Plots[0], scenarios[1].Site.Plots[0]
 		if before.Cell%columns != own || after.Cell != before.Cell+column-own || after.Ground != before.Ground {
 			t.Errorf("a levee at x = %v takes the house from %+v to %+v", lineX, before, after)

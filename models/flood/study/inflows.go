@@ -72,12 +72,15 @@ func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	}
 	at := point{f.Point[0], f.Point[1]}
 	if cell, inside := l.cellAt(at); inside && bed[cell] < hydro.Wall {
-		return []int{l.onOwnSide(at, cell)}, nil
+		if cell, inside = l.cellOnOwnSide(at, cell); !inside {
+			return nil, errors.New("the point lies behind a levee, on land that is too narrow to have a cell; use finer cells")
+		}
+		return []int{cell}, nil
 	}
 	return nil, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
 }
 
-// betweenNewBanks leaves out the cells that a scenario has raised at the ends of an inflow's stretch, since each gets an equal share
+// betweenNewBanks leaves out the cells that a scenario has raised or walled off at the ends of an inflow's stretch, since each gets an equal share
 // of the flow. It refuses a stretch that they part: the terrain cannot say which side is the river.
 func (l *loader) betweenNewBanks(cells []int, bed []float64) ([]int, error) {
 	before, lowest := l.baseline.Site.River.Terrain.Bed, lowestOf(bed, cells)
@@ -88,8 +91,17 @@ func (l *loader) betweenNewBanks(cells []int, bed []float64) ([]int, error) {
 	for isBank(cells[len(cells)-1]) {
 		cells = cells[:len(cells)-1]
 	}
-	if bank := slices.IndexFunc(cells, isBank); bank >= 0 {
-		return nil, fmt.Errorf("the scenario raises %s, so part of the flow would enter behind that bank; keep from and to on the river's side of it", l.Place(cells[bank]))
+	walled := func(a, b int) bool { return l.wallBetween(a, b) > max(bed[a], bed[b])+lowestLevee }
+	if len(cells) > 1 && cells[0] != lowest && walled(cells[0], cells[1]) {
+		cells = cells[1:]
+	}
+	if last := len(cells) - 1; last > 0 && cells[last] != lowest && walled(cells[last-1], cells[last]) {
+		cells = cells[:last]
+	}
+	for i, cell := range cells[1:] {
+		if isBank(cell) || walled(cells[i], cell) {
+			return nil, fmt.Errorf("the scenario raises %s, so part of the flow would enter behind that bank; keep from and to on the river's side of it", l.Place(cell))
+		}
 	}
 	return cells, nil
 }

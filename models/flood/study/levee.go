@@ -1,118 +1,157 @@
 package study
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
+// nearCentre is a share of a cell. A levee whose points are all so near to centres names cells, and draws no line.
+const nearCentre = 1.0 / 20
+
+// A sketch gathers a scenario's levees, before they are laid on the terrain together.
+type sketch struct {
+	lines           []walls.Piece
+	surveyed, named []walls.Mark
+}
+
+// buildLevees puts lines on the faces between cells, and raises the cells that are named.
 func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
-	if l.built = (earthworks{}); len(f.Levees) == 0 {
+	if l.built = nil; len(f.Levees) == 0 {
 		return nil
 	}
-	land := s.Site.River.Terrain.Bed
-	bed := slices.Clone(land)
-	s.Site.River.Terrain.Bed, l.built = bed, earthworks{levees: f.Levees, land: land, bed: bed, joins: linesByCell{}, joints: linesByCell{}, named: map[int]bool{}}
-	for i, levee := range f.Levees {
-		change, err := l.buildLevee(levee, land, bed)
-		if err != nil {
+	var drawn sketch
+	levees := make([]*walls.Levee, len(f.Levees))
+	for i, written := range f.Levees {
+		var err error
+		if levees[i], err = l.sketchLevee(written, &drawn); err != nil {
 			return fmt.Errorf("levee %d: %w", i+1, err)
 		}
-		s.Changes = append(s.Changes, change)
 	}
-	l.joinSections()
-	l.besideLevees(&s.Site)
+	terrain := s.Site.River.Terrain
+	land := terrain.Bed
+	surveyed, alone := walls.Join(drawn.surveyed)
+	named, _ := walls.Join(drawn.named)
+	raised := l.raiseCells(&terrain, slices.Concat(drawn.named, alone))
+	l.built = walls.Lay(terrain, land, slices.Concat(drawn.lines, surveyed, walls.ToCellsSides(named)), mouths(&s.Site.River))
+	for i, levee := range levees {
+		height := l.heightAsWritten(f.Levees[i])
+		switch {
+		case raised[levee] > 0 && levee.Whole:
+			s.Changes = append(s.Changes, fmt.Sprintf("%d levee cells raised %s", raised[levee], height))
+		case raised[levee] > 0 || !levee.Whole && l.built.Stands(levee):
+			s.Changes = append(s.Changes, "a levee raised "+height)
+		default:
+			return fmt.Errorf("levee %d: no ground would rise %s; crest is an elevation, and raise a height", i+1, height)
+		}
+	}
+	s.Site.River.Terrain, s.levees = l.built.Terrain, l.built
+	l.standBesideLevees(s, land)
 	return nil
 }
 
-// buildLevee measures from the land, so that a cell where two levees meet is not raised twice.
-func (l *loader) buildLevee(f levee, land, bed []float64) (change string, err error) {
-	var raised func(bed float64) float64
+func (l *loader) heightAsWritten(f levee) string {
+	if f.Crest != nil {
+		return fmt.Sprintf("to %v %s", *f.Crest, l.elevation.Name)
+	}
+	return fmt.Sprintf("by %v %s", *f.Raise, l.elevation.Name)
+}
+
+func (l *loader) sketchLevee(f levee, drawn *sketch) (levee *walls.Levee, err error) {
 	switch {
 	case (f.Crest == nil) == (f.Raise == nil):
-		return "", errors.New("give either crest or raise")
+		return nil, errors.New("give either crest or raise")
 	case f.Crest != nil:
-		raised = func(float64) float64 { return l.elevation.toSI(*f.Crest) }
-		change, err = fmt.Sprintf("to %v", *f.Crest), checkBounds(l.elevation.aboveDatum("crest", *f.Crest))
+		levee, err = &walls.Levee{Height: l.elevation.toSI(*f.Crest)}, checkBounds(l.elevation.aboveDatum("crest", *f.Crest))
 	default:
-		raised = func(bed float64) float64 { return bed + l.elevation.toSI(*f.Raise) }
-		change, err = fmt.Sprintf("by %v", *f.Raise), checkBounds(bound{"raise", *f.Raise, 0.001, l.elevation.widened(maxHeight)})
+		levee, err = &walls.Levee{Height: l.elevation.toSI(*f.Raise), Raised: true}, checkBounds(bound{"raise", *f.Raise, 0.001, l.elevation.widened(maxHeight)})
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	cells, err := l.leveeCells(f)
+	points, err := l.leveePoints(f)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	slices.Sort(cells)
-	count := 0
-	for _, cell := range slices.Compact(cells) {
-		if bed[cell] < hydro.Wall && raised(land[cell]) > land[cell] {
-			bed[cell] = max(bed[cell], raised(land[cell]))
-			count++
+	offCentre := func(p walls.Point) bool {
+		if f.Line != nil { // it must be a mere dot
+			return p.Distance(points[0].Centre()) > nearCentre
 		}
+		return p.Distance(p.Centre()) > nearCentre
 	}
-	if count == 0 {
-		return "", fmt.Errorf("no cell would rise %s %s; crest is an elevation, and raise a height", change, l.elevation.Name)
+	marks := &drawn.surveyed
+	if levee.Whole = !slices.ContainsFunc(points, offCentre); levee.Whole {
+		marks = &drawn.named
+	} else if f.Line != nil {
+		drawn.lines = append(drawn.lines, walls.Line(points, levee)...)
+		return levee, nil
 	}
-	return fmt.Sprintf("%d levee cells raised %s %s", count, change, l.elevation.Name), nil
+	for _, p := range points {
+		if levee.Whole {
+			p = p.Centre()
+		}
+		*marks = append(*marks, walls.Mark{Point: p, Levee: levee})
+	}
+	return levee, nil
 }
 
-func (l *loader) leveeCells(f levee) ([]int, error) {
+// leveePoints returns those of a line in their order, or those of a table.
+func (l *loader) leveePoints(f levee) (points []walls.Point, err error) {
+	var written []point
 	switch {
 	case len(f.Line) >= 2 && f.Cells == "" && f.Where == nil:
-		return l.cellsAlong(f.Line)
+		written, err = l.pointsOfLine(f.Line)
 	case f.Cells != "" && f.Line == nil:
-		return l.cellsListed(f)
+		written, err = l.pointsListed(f)
+	default:
+		err = errors.New("give either a line of two or more points, or a file of cells")
 	}
-	return nil, errors.New("give either a line of two or more points, or a file of cells")
+	for _, p := range written {
+		points = append(points, l.onGrid(p))
+	}
+	return points, err
 }
 
-// cellsAlong returns the cells that a line passes through. They touch at sides or corners,
-// and water crosses only sides, so the chain is tight.
-func (l *loader) cellsAlong(line [][]float64) ([]int, error) {
-	var cells []int
-	var column, row int
-	for i, to := range line {
-		if len(to) != 2 {
+func (l *loader) pointsOfLine(line [][]float64) (points []point, err error) {
+	for i, written := range line {
+		if len(written) != 2 {
 			return nil, fmt.Errorf("point %d is not [x, y]", i+1)
 		}
-		lastColumn, lastRow, ok := l.Frame.Locate(to[0], to[1])
-		if !ok {
+		points = append(points, point{written[0], written[1]})
+		if _, inside := l.cellAt(points[i]); !inside {
 			return nil, fmt.Errorf("point %d is off the terrain, which covers %s", i+1, l.Frame.Extent())
 		}
-		if i == 0 {
-			column, row = lastColumn, lastRow
-			cells = append(cells, row*l.Frame.Columns+column)
-		}
-		for column != lastColumn || row != lastRow {
-			from, size := line[i-1], l.Frame.CellSize
-			across := leaves(column, lastColumn, (from[0]-l.Frame.West)/size, (to[0]-from[0])/size)
-			down := leaves(row, lastRow, (l.Frame.North()-from[1])/size, (from[1]-to[1])/size)
-			if across <= down {
-				column += cmp.Compare(lastColumn, column)
-			}
-			if down <= across {
-				row += cmp.Compare(lastRow, row)
-			}
-			cells = append(cells, row*l.Frame.Columns+column)
-		}
 	}
-	return cells, nil
+	return points, nil
 }
 
-// leaves returns the share of its way at which a line leaves a column, or a row, for the last one. Its start and span are in cells.
-func leaves(column, last int, start, span float64) float64 {
-	switch {
-	case column < last:
-		return (float64(column+1) - start) / span
-	case column > last:
-		return (float64(column) - start) / span
+// raiseCells gives a terrain beds of its own, and returns how many each levee has raised.
+// It measures from the land, so that a cell where two levees meet is not raised twice.
+func (l *loader) raiseCells(terrain *hydro.Terrain, marks []walls.Mark) map[*walls.Levee]int {
+	land, counts, seen := terrain.Bed, map[*walls.Levee]int{}, map[walls.Mark]bool{}
+	if len(marks) > 0 {
+		terrain.Bed = slices.Clone(land)
 	}
-	return math.Inf(1)
+	for _, m := range marks {
+		cell := int(m.Y)*l.Frame.Columns + int(m.X)
+		if crest := m.Crest(land[cell]); land[cell] < hydro.Wall && crest > land[cell] && !seen[m] {
+			terrain.Bed[cell], seen[m] = max(terrain.Bed[cell], crest), true
+			counts[m.Levee]++
+		}
+	}
+	return counts
+}
+
+// mouths returns the cells by which water enters or leaves.
+func mouths(river *hydro.River) (cells []int) {
+	for _, outlet := range waysOut(river) {
+		cells = append(cells, outlet.Cell)
+	}
+	for _, inflow := range river.Inflows {
+		cells = append(cells, inflow.Cells...)
+	}
+	return cells
 }

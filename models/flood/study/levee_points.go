@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// cellsListed returns the cells under a table's points, and those that the levee crosses between neighbouring ones.
-func (l *loader) cellsListed(f levee) ([]int, error) {
+// pointsListed returns a table's points, if they are close enough to make a levee.
+func (l *loader) pointsListed(f levee) (listed []point, err error) {
 	t, at, err := l.readPlaces("cells", f.Cells)
 	if err != nil {
 		return nil, err
@@ -18,7 +18,6 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
-	var cells []int
 	points := map[int][]point{}
 	for i := range at.xs {
 		if !chosen[i] {
@@ -30,24 +29,18 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 			return nil, t.Errorf(i, "the point is off the terrain, which covers %s", l.Frame.Extent())
 		}
 		if !slices.Contains(points[cell], p) {
-			cells, points[cell] = append(cells, cell), append(points[cell], p)
+			listed, points[cell] = append(listed, p), append(points[cell], p)
 		}
 	}
-	if err := cmp.Or(l.checkJoined(f.Cells, cells), l.checkNoCellIsSkipped(f.Cells, points)); err != nil {
-		return nil, err
-	}
-	return append(cells, l.joinPoints(points)...), nil
+	return listed, cmp.Or(l.checkJoined(f.Cells, points), l.checkNoCellIsSkipped(f.Cells, points))
 }
 
 // checkJoined refuses points that are too far apart to make a levee, as those of a coarser grid are. A few may each close a gap.
-func (l *loader) checkJoined(name string, cells []int) error {
+func (l *loader) checkJoined(name string, listed map[int][]point) error {
 	const fewGaps = 4
-	listed, alone := map[int]bool{}, 0
-	for _, cell := range cells {
-		listed[cell] = true
-	}
+	alone := 0
 	for cell := range listed {
-		if !slices.ContainsFunc(slices.Collect(around(l.Frame, cell)), func(near int) bool { return near != cell && listed[near] }) {
+		if !slices.ContainsFunc(slices.Collect(around(l.Frame, cell)), func(near int) bool { return near != cell && listed[near] != nil }) {
 			alone++
 		}
 	}
@@ -116,4 +109,8 @@ func nextInRow(at point, near []point) []point {
 		return nil
 	}
 	return []point{before, nearestTo(at, others)}
+}
+
+func nearestTo(at point, among []point) point {
+	return slices.MinFunc(among, func(a, b point) int { return cmp.Compare(at.distance(a), at.distance(b)) })
 }

@@ -4,11 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
-// A levee is narrower than the cells that it raises, so a building, an inflow or a culvert's end in one of those lies beside it.
-// Left in that cell it would be on the crest.
+// A levee may pass between a building, an inflow or a culvert's end and the point that stands for its cell. Each keeps to its own side.
 
 type point struct{ x, y float64 }
 
@@ -16,106 +17,111 @@ func (p point) distance(to point) float64 {
 	return math.Sqrt(float64((to.x-p.x)*(to.x-p.x)) + float64((to.y-p.y)*(to.y-p.y)))
 }
 
-// earthworks is a scenario's levees, and its terrain without and with them.
-type earthworks struct {
-	levees    []levee
-	land, bed []float64
-	sections  []map[int][]point // each listed levee's points, by cell
-	joins     linesByCell       // between the listed points of a row
-	joints    linesByCell       // from a listed levee's end to another beside it
-	named     map[int]bool      // the listed cells that have no join within their levee
-}
-
-// linesByCell has each line under the cell where it starts.
-type linesByCell map[int][][][]float64
-
-func (e earthworks) raises(cell int) bool { return e.levees != nil && e.bed[cell] != e.land[cell] }
-
-func (e earthworks) haveLines() bool {
-	return len(e.joins) > 0 || slices.ContainsFunc(e.levees, func(f levee) bool { return f.Line != nil })
-}
-
-func (l *loader) leveeParts(from, to point) bool {
-	return slices.ContainsFunc(l.built.levees, func(f levee) bool { return meets(f.Line, from, to) }) || l.crossesAny(l.built.joins, from, to)
-}
-
-// besideLevees gives each building in a raised cell the water of its own side. It keeps its ground.
-func (l *loader) besideLevees(site *sim.Site) {
-	site.Plots = slices.Clone(site.Plots)
-	land := site.River.Terrain
-	land.Bed = l.built.land
-	for row, plot := range site.Plots {
-		at := point{l.Buildings[row].X, l.Buildings[row].Y}
-		home, _ := l.cellAt(at)
-		var cell int
-		switch {
-		case home == plot.Cell:
-			cell = l.onOwnSide(at, home)
-		case l.built.raises(plot.Cell) || l.leveeParts(at, l.centreOf(plot.Cell)): // a block, which is cut off from its nearest foot
-			cell = l.footAmong(&land, home, func(foot int) bool { return !l.built.raises(foot) && !l.leveeParts(at, l.centreOf(foot)) })
-		default:
-			continue
-		}
-		if cell != home { // or it has no other place, and its roof is always dry
-			site.Plots[row].Spot = site.River.Terrain.Middle(cell)
-		}
-	}
-}
-
-// onOwnSide returns a point's cell, or if a levee raises that, the nearest other on the point's side.
-// One that is on the levee's very line stays on the crest.
-func (l *loader) onOwnSide(at point, home int) int {
-	// Cells that are listed by their centres have no line, so their levee is taken to pass through those.
-	if !l.built.raises(home) || at == l.centreOf(home) && !l.built.haveLines() {
-		return home
-	}
-	best, nearest := home, math.Inf(1)
-	for cell := range around(l.Frame, home) {
-		to := l.centreOf(cell)
-		open := !l.built.raises(cell) && l.built.land[cell] <= l.built.bed[home] // higher ground would be dry after the crest is topped
-		if distance := at.distance(to); open && distance < nearest && !l.leveeParts(at, to) && !l.crossesAny(l.built.joints, at, to) {
-			best, nearest = cell, distance
-		}
-	}
-	return best
-}
-
-// clearOfLevees lengthens a culvert or a breach that crosses a levee's line, until its ends are out of the raised cells.
-func (l *loader) clearOfLevees(ends [][]float64) [][]float64 {
-	const furthest = 4 // half cells
-	if !areEnds(ends) || !l.leveeParts(point{ends[0][0], ends[0][1]}, point{ends[1][0], ends[1][1]}) {
-		return ends
-	}
-	cleared := slices.Clone(ends)
-	for i, end := range ends {
-		for halves := range furthest + 1 {
-			at := l.beyond(ends[1-i], end, float64(halves)/2)
-			if cell, inside := l.cellAt(at); inside && !l.built.raises(cell) {
-				home, onTerrain := l.cellAt(point{end[0], end[1]})
-				staysInBed := onTerrain && l.built.land[cell] <= l.built.land[home]+lowestRoad
-				if halves > 0 && staysInBed && !l.leveeParts(l.beyond(ends[1-i], end, 1e-6), at) {
-					cleared[i] = []float64{at.x, at.y}
-				}
-				break
-			}
-		}
-	}
-	return cleared
-}
-
-func (l *loader) centreOf(cell int) (p point) {
-	p.x, p.y = l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
+func (s *Study) centreOf(cell int) (p point) {
+	p.x, p.y = s.Frame.Centre(cell%s.Frame.Columns, cell/s.Frame.Columns)
 	return p
 }
 
-// meets reports whether the way between two points crosses or touches a line.
-func meets(line [][]float64, from, to point) bool {
-	side := func(a, b, p point) float64 { return float64((b.x-a.x)*(p.y-a.y)) - float64((b.y-a.y)*(p.x-a.x)) }
-	for i := 1; i < len(line); i++ {
-		a, b := point{line[i-1][0], line[i-1][1]}, point{line[i][0], line[i][1]}
-		if a != b && side(a, b, from)*side(a, b, to) <= 0 && side(from, to, a)*side(from, to, b) <= 0 {
-			return true
+// onGrid returns a place on the map as package walls has it.
+func (s *Study) onGrid(p point) walls.Point {
+	return walls.Point{X: (p.x - s.Frame.West) / s.Frame.CellSize, Y: (s.Frame.North() - p.y) / s.Frame.CellSize}
+}
+
+// A doorstep is where a building meets the water, which must first pass a floor.
+type doorstep struct {
+	at    walls.Point
+	floor float64
+}
+
+func (d doorstep) spot(levees *walls.Layout) hydro.Spot {
+	spot := levees.Spot(d.at)
+	spot.Floor = max(spot.Floor, d.floor)
+	return spot
+}
+
+// doorstepOf returns a building's own place or, for a block, the foot that its plot has.
+func (s *Study) doorstepOf(row int, plot sim.Plot, levees *walls.Layout) (d doorstep, isBlock bool) {
+	d = doorstep{levees.Snap(s.onGrid(point{s.Buildings[row].X, s.Buildings[row].Y})), -hydro.Wall}
+	if isBlock = levees.CellAt(d.at) != plot.Cell; isBlock {
+		d.at = levees.Anchor(plot.Cell)
+	}
+	return d, isBlock
+}
+
+// standBesideLevees gives each building the water of its own side. It keeps its ground.
+func (l *loader) standBesideLevees(s *Scenario, land []float64) {
+	s.Site.Plots, s.doorsteps = slices.Clone(s.Site.Plots), make([]doorstep, len(s.Site.Plots))
+	terrain := s.Site.River.Terrain
+	terrain.Bed = land
+	for row, plot := range s.Site.Plots {
+		d, isBlock := l.doorstepOf(row, plot, l.built)
+		if isBlock {
+			d = l.footOnOwnSide(row, plot.Cell, &terrain)
+		}
+		s.doorsteps[row], s.Site.Plots[row].Spot = d, d.spot(l.built)
+	}
+}
+
+// footOnOwnSide returns a block's nearest foot that no levee parts from it. Without one, the water comes over the levee.
+func (l *loader) footOnOwnSide(row, foot int, land *hydro.Terrain) doorstep {
+	at := l.onGrid(point{l.Buildings[row].X, l.Buildings[row].Y})
+	usable := func(cell int) bool { return !l.built.Raises(cell) && !l.built.Parts(at, l.built.Anchor(cell)) }
+	if home := l.built.CellAt(at); !usable(foot) {
+		if other := l.footAmong(land, home, usable); other != home {
+			foot = other
 		}
 	}
-	return false
+	return doorstep{l.built.Anchor(foot), l.built.CrestOn(at, l.built.Anchor(foot), land.Bed[foot])}
+}
+
+// cellOnOwnSide returns the cell that takes or gives the water at a point in another.
+// It reports false if the two are parted all the same, for want of any cell on that side.
+func (l *loader) cellOnOwnSide(at point, home int) (cell int, found bool) {
+	if l.built == nil {
+		return home, true
+	}
+	spot := l.built.Spot(l.onGrid(at))
+	return spot.Cell, spot.Floor <= max(spot.Bed, l.built.Terrain.Bed[home])+lowestLevee
+}
+
+// wallBetween returns the crest of the highest wall between two cells, or -Inf.
+func (l *loader) wallBetween(a, b int) float64 {
+	if l.built == nil {
+		return math.Inf(-1)
+	}
+	return l.built.WallBetween(a, b)
+}
+
+func (l *loader) leveeRaises(cell int) bool { return l.built != nil && l.built.Raises(cell) }
+
+// BesideLevees returns some points, each with a cell on its own side of the scenario's levees.
+func (s *Scenario) BesideLevees(points []Point) []Point {
+	points = slices.Clone(points)
+	for i := 0; i < len(points) && s.HasLevees(); i++ {
+		points[i].Cell = s.levees.Spot(points[i].at).Cell
+	}
+	return points
+}
+
+// HasLevees reports whether the scenario builds any.
+func (s *Scenario) HasLevees() bool { return s.levees != nil }
+
+// Halved returns a scenario's site with each cell cut into four, and with its levees and buildings placed among those.
+func (s *Study) Halved(scenario *Scenario) sim.Site {
+	site, levees := scenario.Site, scenario.levees
+	if levees == nil {
+		levees = walls.Lay(site.River.Terrain, site.River.Terrain.Bed, nil, nil)
+	}
+	var half *walls.Layout
+	site.River, half = levees.Halve(site.River)
+	site.Plots = slices.Clone(site.Plots)
+	for row, plot := range site.Plots {
+		d, _ := s.doorstepOf(row, plot, levees)
+		if scenario.levees != nil {
+			d = scenario.doorsteps[row]
+		}
+		d.at = d.at.Doubled()
+		site.Plots[row].Spot = d.spot(half)
+	}
+	return site
 }

@@ -64,10 +64,11 @@ func (l *loader) linksOf(o opening, bed []float64) []hydro.Link {
 func (l *loader) basinAround(end int, bed []float64, level, width float64) map[int]bool {
 	const detour = 4
 	basin, columns := map[int]bool{end: true}, l.Frame.Columns
+	leveed := func(from, to int) bool { return l.leveeRaises(to) || l.wallBetween(from, to) > bed[to] }
 	for open := []int{end}; len(open) > 0; open = open[1:] {
 		for cell := range around(l.Frame, open[0]) {
 			sharesSide := cell%columns == open[0]%columns || cell/columns == open[0]/columns
-			if sharesSide && !basin[cell] && bed[cell] < level && !l.built.raises(cell) && l.apart(cell, end) <= float64(width/2)+detour {
+			if sharesSide && !basin[cell] && bed[cell] < level && !leveed(open[0], cell) && l.apart(cell, end) <= float64(width/2)+detour {
 				basin[cell], open = true, append(open, cell)
 			}
 		}
@@ -89,7 +90,7 @@ func (l *loader) beyond(from, through []float64, cells float64) point {
 	return point{through[0] + float64(east*by), through[1] + float64(north*by)}
 }
 
-// link returns the cells under two points.
+// link returns the cells under two points, each on its own side of any levee.
 func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
 	if !areEnds(ends) {
 		return hydro.Link{}, errors.New("give its ends, as [[x, y], [x, y]]")
@@ -97,8 +98,11 @@ func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
 	var cells [2]int
 	for i, end := range ends {
 		cell, inside := l.cellAt(point{end[0], end[1]})
-		if cells[i] = cell; !inside || bed[cell] >= hydro.Wall {
+		if !inside || bed[cell] >= hydro.Wall {
 			return hydro.Link{}, fmt.Errorf("end %d has no terrain under it; the terrain covers %s", i+1, l.Frame.Extent())
+		}
+		if cells[i], inside = l.cellOnOwnSide(point{end[0], end[1]}, cell); !inside {
+			return hydro.Link{}, fmt.Errorf("end %d lies behind a levee, on land that is too narrow to have a cell; use finer cells", i+1)
 		}
 	}
 	cellSize := l.baseline.Site.River.Terrain.CellSize
@@ -124,9 +128,9 @@ func (l *loader) cellsBetween(link hydro.Link) []int {
 	return cells
 }
 
-// crestAlong returns the highest ground that water would cross on that way.
+// crestAlong returns the highest ground or wall that water would cross on that way.
 func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
-	return l.highestAlong(link, func(cell int) float64 { return bed[cell] })
+	return max(l.highestAlong(link, func(cell int) float64 { return bed[cell] }), l.wallBetween(link.From, link.To))
 }
 
 func (l *loader) highestAlong(link hydro.Link, height func(cell int) float64) float64 {

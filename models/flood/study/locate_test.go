@@ -67,7 +67,11 @@ func TestALayerOfCellsOrPointsIsReadByItsGeometry(t *testing.T) {
 	}
 	bedOf := func(site brook.Site) []float64 { return load(t, site).Scenarios[1].Site.River.Terrain.Bed }
 	site := levee("cells = 'l'")
-	if !slices.Equal(bedOf(site), bedOf(levee("line = [[350, 550], [1050, 550]]"))) {
+	want := slices.Clone(load(t, site).Scenarios[0].Site.River.Terrain.Bed)
+	for column := range 8 {
+		want[3*16+3+column]++
+	}
+	if !slices.Equal(bedOf(site), want) {
 		t.Error("other cells were raised")
 	}
 	if points, err := load(t, site).ReadPoints(filepath.Join(filepath.Dir(site.Write(t)), "l"), ""); err != nil || points[0].Cell != 3*16+3 {
@@ -77,7 +81,7 @@ func TestALayerOfCellsOrPointsIsReadByItsGeometry(t *testing.T) {
 	for x := 300; x < 1100; x += 100 {
 		squares = append(squares, fmt.Sprintf(`{"geometry": {"type": "Polygon", "coordinates": [[[%[1]d, 500], [%[2]d, 500], [%[2]d, 600], [%[1]d, 600], [%[1]d, 500]]]}}`, x, x+100))
 	}
-	if site["l"] = `{"features": [` + strings.Join(squares, ",") + "]}"; !slices.Equal(bedOf(site), bedOf(levee("line = [[350, 550], [1050, 550]]"))) {
+	if site["l"] = `{"features": [` + strings.Join(squares, ",") + "]}"; !slices.Equal(bedOf(site), want) {
 		t.Error("squares raised other cells than their own")
 	}
 	site["l"] = `{"features": [{"geometry": {"type": "Polygon", "coordinates": [[[300, 500], [1100, 500], [1100, 600], [300, 500]]]}}]}`

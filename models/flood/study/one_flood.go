@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
 // LoadWater reads only what one flood needs: no seed, years or buildings, and the gauge only
@@ -44,6 +45,8 @@ type Point struct {
 	Name     string
 	Cell     int
 	Observed float64 // a level in the study's unit of heights, or NaN
+
+	at walls.Point
 }
 
 // ReadPoints reads a table of places. Their observed levels are in the named column,
@@ -80,7 +83,7 @@ func (l *loader) readPointsOf(key, path, observed, stem string) ([]Point, string
 	points := make([]Point, t.Len())
 	for i := range points {
 		column, row, inside := s.Frame.Locate(at.xs[i], at.ys[i])
-		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i]}
+		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i], s.onGrid(point{at.xs[i], at.ys[i]})}
 		if !inside || l.baseline.Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
 			return nil, "", t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
 		}

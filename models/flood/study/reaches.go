@@ -88,10 +88,16 @@ func (l *loader) mendReaches(f scenarioFile, s *Scenario) error {
 func (l *loader) crossesNewWall(b hydro.Breach, bed []float64) bool {
 	land, middle := l.baseline.Site.River.Terrain.Bed, b.Links[0]
 	built := func(cell int) float64 {
-		if land[cell] > (b.Bottom+b.Crest)/2 || !l.built.raises(cell) && bed[cell] < b.Bottom+lowestLevee { // the second is fill
+		if land[cell] > (b.Bottom+b.Crest)/2 || !l.leveeRaises(cell) && bed[cell] < b.Bottom+lowestLevee { // the second is fill
 			return 0
 		}
 		return bed[cell] - land[cell]
+	}
+	way := l.cellsBetween(middle)
+	for i, cell := range way[1:] {
+		if ground := max(land[way[i]], land[cell]); ground <= (b.Bottom+b.Crest)/2 && l.wallBetween(way[i], cell) > ground+lowestLevee {
+			return true
+		}
 	}
 	return max(built(middle.From), l.highestAlong(middle, built)) > lowestLevee
 }
@@ -139,7 +145,6 @@ func (l *loader) fragility(points [][]float64, breach hydro.Breach) (curve sim.F
 }
 
 func (l *loader) breach(f reachFile, bed []float64) (hydro.Breach, error) {
-	f.Ends = l.clearOfLevees(f.Ends)
 	middle, err := l.link(f.Ends, bed)
 	if err != nil {
 		return hydro.Breach{}, err

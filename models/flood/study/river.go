@@ -24,8 +24,8 @@ const (
 	sharedCorners = 2
 	// usualFilm, in metres, is more than the runoff of a cloudburst on a long, flat slope.
 	usualFilm = 0.1
-	// mostFloodBytes leaves room in the largest shard for the buildings.
-	mostFloodBytes = contract.MaxMemoryBytes - 512<<20
+	// MostFloodBytes leaves room in the largest shard for the buildings.
+	MostFloodBytes = contract.MaxMemoryBytes - 512<<20
 )
 
 func (l *loader) river() error {
@@ -99,7 +99,7 @@ func (l *loader) subgrid(river *hydro.River) error {
 	if *size > 1 && 2**size > max(l.Frame.Columns, l.Frame.Rows) {
 		return fmt.Errorf("hydraulics.subgrid is %d, which leaves too few of the terrain's %d × %d cells; lower it", *size, l.Frame.Columns, l.Frame.Rows)
 	}
-	if least := subgrid.Smallest(river, mostFloodBytes); *size < least {
+	if least := subgrid.Smallest(river, MostFloodBytes); *size < least {
 		return fmt.Errorf("a flood on so many cells would not fit a shard's memory; clip the terrain, or set hydraulics.subgrid to %d or more, and read the error that the study gives for it", least)
 	}
 	return nil

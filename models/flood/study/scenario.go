@@ -57,7 +57,7 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts, l.checkChannels, l.raiseFloors, l.scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts, l.raiseFloors, l.scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}

@@ -155,7 +155,8 @@ flow = 10
 [[scenario]]
 name = "x"
 flow_factor = 1.25
-levee = [{ line = [[50, 850], [250, 850]], raise = 1 }, { line = [[250, 850], [450, 850]], raise = 1 }]`))
+levee = [{ cells = "l.csv", where.part = 1, raise = 1 }, { cells = "l.csv", where.part = 2, raise = 1 }]`).
+		Append("l.csv", "x,y,part\n50,850,1\n150,850,1\n250,850,1\n250,850,2\n350,850,2\n450,850,2"))
 	before, after := &s.Scenarios[0].Site.River, &s.Scenarios[1].Site.River
 	for cell := range 5 {
 		if rise := after.Terrain.Bed[cell] - before.Terrain.Bed[cell]; math.Abs(rise-1) > 1e-9 {

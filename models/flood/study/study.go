@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
 // Baseline is the name of the study without any scenario's changes.
@@ -91,6 +92,9 @@ type Scenario struct {
 
 	Against     int      // the index of the scenario that it is compared with, which comes before it
 	Differences []string // from that one, such as SeaChange
+
+	levees    *walls.Layout // nil without any
+	doorsteps []doorstep    // beside those, for each building
 }
 
 // loader holds what the steps of loading share.
@@ -106,7 +110,7 @@ type loader struct {
 	series    *columns  // nil without hydraulics.series
 	hours     []float64 // of its rows
 	baseline  Scenario
-	built     earthworks // of the scenario that is being read
+	built     *walls.Layout // the levees of the scenario that is being read, if it has any
 }
 
 // Load reads the study file at path. If adjust is not nil, it may change the

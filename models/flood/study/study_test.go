@@ -78,7 +78,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"the name is taken":                                                        scenario("").Replace("study.toml", "'x'", "'Baseline'"),
 		"flow_factor must be":                                                      scenario("flow_factor = [1, 0.5, 2]"),
 		"no row has [occtype:BARN]":                                                scenario("raise_floors = 1\nraise_where = {occtype = 'BARN'}"),
-		"levee 1: no cell would rise to 3 m":                                       scenario("[[scenario.levee]]\nline = [[50, 550], [950, 550]]\ncrest = 3"),
+		"levee 1: no ground would rise to 3 m":                                     scenario("[[scenario.levee]]\nline = [[50, 550], [950, 550]]\ncrest = 3"),
 		"levee 1: point 2 is off the terrain":                                      scenario("[[scenario.levee]]\nline = [[50, 550], [9500, 550]]\nraise = 3"),
 	} {
 		if _, err := Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {

@@ -103,7 +103,8 @@ func (l *Layout) fillBlocks(first, end int) (cutOff []int) {
 			floors[i] = hydro.Wall
 		}
 		floors[(lowest/columns-top+1)*side+lowest%columns-left+1] = beds[lowest]
-		for lowerFloors(floors, side, beds[top*columns+left:], columns, bottom-top, right-left) {
+		crests := l.crestsIn(cell)
+		for lowerFloors(floors, crests, side, beds[top*columns+left:], columns, bottom-top, right-left) {
 		}
 		for row := top; row < bottom; row++ {
 			for column := left; column < right; column++ {
@@ -118,14 +119,33 @@ func (l *Layout) fillBlocks(first, end int) (cutOff []int) {
 	return cutOff
 }
 
+// crestsIn returns the levels of the weirs to the east and south of each place in a block and its frame, or nil if it has none.
+func (l *Layout) crestsIn(cell int) (crests [][2]float64) {
+	top, bottom, left, right := l.block(cell)
+	for row, side := top, l.Size+2; row < bottom && len(l.fine.Weirs) > 0; row++ {
+		first := 2 * (row*l.fine.Columns + left)
+		for _, weir := range l.fine.WeirsAmong(first, first+2*(right-left)) {
+			if crests == nil {
+				crests = slices.Repeat([][2]float64{{-hydro.Wall, -hydro.Wall}}, side*side)
+			}
+			crests[(row-top+1)*side+(weir.Face-first)/2+1][weir.Face%2] = weir.Crest
+		}
+	}
+	return crests
+}
+
 // lowerFloors lets water spread through a block, down it and then back up, and reports whether it came anywhere sooner.
-func lowerFloors(floors []float64, side int, beds []float64, stride, rows, columns int) (lowered bool) {
+func lowerFloors(floors []float64, crests [][2]float64, side int, beds []float64, stride, rows, columns int) (lowered bool) {
 	lower := func(row, column int) {
 		i, bed := (row+1)*side+column+1, beds[row*stride+column]
 		if floors[i] == bed {
 			return
 		}
-		if floor := max(bed, min(floors[i-side], floors[i-1], floors[i+1], floors[i+side])); floor < floors[i] {
+		north, west, east, south := floors[i-side], floors[i-1], floors[i+1], floors[i+side]
+		if crests != nil {
+			north, west, east, south = max(north, crests[i-side][1]), max(west, crests[i-1][0]), max(east, crests[i][0]), max(south, crests[i][1])
+		}
+		if floor := max(bed, min(north, west, east, south)); floor < floors[i] {
 			floors[i], lowered = floor, true
 		}
 	}
@@ -154,11 +174,11 @@ func (l *Layout) adopt(cutOff []int) {
 		for _, at := range cutOff {
 			best := offer{at: -1, floor: l.floor(at) - hydro.LeastCrest}
 			for _, near := range l.beside(at) {
-				if near < 0 || max(l.floor(near), l.fine.Bed[at]) >= best.floor {
+				if near < 0 || l.floorFrom(near, at) >= best.floor {
 					continue
 				}
 				if owner, touch := l.wayBetween(l.blockOf(at), l.Owner(near)); touch {
-					best = offer{at, owner, max(l.floor(near), l.fine.Bed[at])}
+					best = offer{at, owner, l.floorFrom(near, at)}
 				}
 			}
 			if best.at >= 0 {
@@ -209,6 +229,9 @@ func (l *Layout) blockOf(at int) int {
 }
 
 func (l *Layout) floor(at int) float64 { return l.fine.Bed[at] + float64(l.lifts[at]) }
+
+// floorFrom returns the level at which the water of one fine cell's owner comes to the next.
+func (l *Layout) floorFrom(at, next int) float64 { return max(l.floor(at), l.fine.Sill(at, next)) }
 
 // members appends a coarse cell's fine ones.
 func (l *Layout) members(cells []int, cell int) []int {

@@ -33,7 +33,7 @@ func (l *Layout) contacts(found []contact, cell int, members []int) []contact {
 			if near < 0 || inside[i] && l.owners[at] == (way{}) && l.owners[near] == (way{}) {
 				continue
 			}
-			other, sill := l.Owner(near), max(l.floor(at), l.floor(near))
+			other, sill := l.Owner(near), max(l.floorFrom(at, near), l.floor(near))
 			if other <= cell || sill > hydro.Wall/2 {
 				continue
 			}

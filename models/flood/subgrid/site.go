@@ -12,7 +12,11 @@ func (l *Layout) Site(site sim.Site) sim.Site {
 	if l.Size == 1 {
 		return site
 	}
-	site.Plots = mapped(site.Plots, func(p sim.Plot) sim.Plot { return sim.Plot{Spot: l.Spot(p.Cell), Ground: p.Ground} })
+	site.Plots = mapped(site.Plots, func(p sim.Plot) sim.Plot {
+		spot := l.Spot(p.Cell)
+		spot.Floor = max(spot.Floor, p.Floor)
+		return sim.Plot{Spot: spot, Ground: p.Ground}
+	})
 	r := &site.River
 	r.Terrain, r.Settings.Roughness = l.Coarse, l.roughness
 	r.Inflows = mapped(r.Inflows, func(in hydro.Inflow) hydro.Inflow { in.Cells = mapped(in.Cells, l.Owner); return in })

@@ -107,7 +107,7 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 	if free > 0 {
 		upwind = near
 	}
-	h := upwind - max(t.Bed[from], t.Bed[to]) - settings.DryDepth
+	h := upwind - max(t.Bed[from], t.Bed[to]) - face.Above - settings.DryDepth
 	if h <= 0 || face.Manning2 == 0 {
 		return 0, 0
 	}
@@ -123,7 +123,7 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 	linear := 1 + k*(math.Hypot(u, sideways)-math.Abs(u))
 	if drop := math.Abs(far - near); face.Crest > 0 && drop > 0 {
 		// Over a crest, the drag must hold this drop to the speed that a weir allows.
-		weir := weirSpeed(h, drop, h+max(math.Copysign(1, free)*face.Rise, 0))
+		weir := weirSpeed(h, drop, h+face.Above+max(math.Copysign(1, free)*face.Rise, 0))
 		k = max(k, dt*gravity*math.Abs(slope)*face.Crest/(weir*weir))
 	}
 	u = 2 * free / (linear + math.Sqrt(linear*linear+4*k*math.Abs(free)))

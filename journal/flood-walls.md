@@ -1,0 +1,59 @@
+# Where does a wall lie, and when can its benefit be believed?
+
+## The problem
+
+A scenario's levee raised every cell that its line touched. A wall half a metre thick became one of 30 m. That filled [narrow channels](bug-bank-wall-fills-the-channel.md), also
+[those with no inflow](bug-bank-wall-fills-a-stream-with-no-inflow.md), took away [the strip below a slope](bug-open-wall-spares-houses.md), and left [buildings at joints](bug-levee-sections-misplace-buildings.md) on the wrong side.
+Each fix had added a rule: to tell dams from banks, outlines from rings, and to lengthen culverts. They refused 47 of 60 walls 30 ft from Muncie's channel, and still missed cases.
+
+## The design
+
+A face has a weir if the way between its two cells' centres crosses the line, as in SFINCS. The solver already had crests, so it needed only a sill that is higher than both beds, which it reads once for each block.
+Flow over such a wall is 0.94 to 1.01 of a broad-crested weir's, at four angles, free and drowned, with a sub-grid and without.
+
+That alone was not enough. Each of these has a test that fails without it.
+
+| Case | With faces alone | What mends it |
+|---|---|---|
+| A wall slants past the centres of a channel one cell wide | a weir across the river: up to 0.54 m on the other bank, for none | The point that stands for each such cell moves to where the water passes. Any choice of points is tight. |
+| A house stands between a wall and a hill, and the cell's centre is before the wall | it takes the hillside's water: none, for 0.57 m | It takes the cell whose water comes to it at the lowest level, along the strip or over the wall. |
+| A line passes through centres | the side that those cells join depends on where north is | They join the lower side. |
+| A sea wall lies in the sea's own cells, seaward of their centres | the sea starts behind it | Those cells' points move to the edge. |
+| Two banks' walls are listed in one table | the joins between near points are now walls, and dam the river | Rows that run side by side are not joined. |
+
+Cells that are listed by their centres are still raised whole. That is what the table says, it is exact on cells of any size, and Muncie's example keeps its answer.
+
+**Weighed, and not built.** A wall could follow the cells' corners by the cheapest path, which keeps it off a channel too. But two walls that meet would have to agree on a corner, or leak.
+Cutting each cell in two would be exact, and would need a second body of water in every loop of the solver.
+
+## The check
+
+A wall still moves by up to a cell. So the study solves three floods again on cells of half the size, and gives no difference if that comes out otherwise.
+
+I drew 200 towns of 16 × 10 cells of 30 m, each with one wall: straight, a ring, or along the bank and up to a hill. Each was solved in 11 floods on whole cells, halves and fifths.
+Walls stood up to 10 m out in the river. In a second 200 they could stand anywhere, and many crossed it.
+
+| Floods on halved cells | Cannot tell, of 200 | Of the 200 anywhere |
+|---|---|---|
+| 3 | 13 | 41 |
+| 4 | 14 | 43 |
+| 6 | 13 | 41 |
+| all 11 | 13 | 41 |
+
+So three are enough. The same walls were the worst of those that passed, whatever the number.
+
+**Halving alone missed three kinds of error,** since both sizes made the same one. So the halved cells take the other reading of whatever is in doubt.
+
+- A gap of 3 m is closed on cells of 30 m and of 15 m, and a polder fills through it. Each open end now stops short by half a small cell.
+- With `raise`, a line that clips a channel's cell stays on the bank. On fifths it dips into the channel, and leaves a hole. My first check kept one crest for both sizes, and passed six walls that were wrong by 0.14 to 0.53 of the town's loss.
+  The halved cells now take the ground right under the line, except on a bank that is itself a crest.
+- A wall that enters a channel of one cell by under a quarter is on the bank at both sizes. Two rings did so, and were wrong by 0.08 and 0.10 of the loss. On halved cells a tenth of such a channel now counts as half.
+  That took the walls that the study cannot tell from 13 to 17 of the 200.
+
+**What counts as agreeing.** A share of the town's loss would pass any error in a hamlet's wall beside a city. A share of the benefit alone would fail each wall that saves on one bank what it adds on the other.
+So the tolerance is a fifth of the change, and 4% of the loss of the buildings that it touches. That still passed a hamlet behind a gap, where the wall also raised the river at a city by a little.
+Buildings whose own outcome is reversed are now counted apart, which caught it and failed no further wall of the 400.
+
+A small change can pass and still have the wrong sign. So twice the difference between the two sizes is given as its error, and the report says "saves" only beyond that.
+
+**What it cannot see.** Three floods can miss a change in how often a wall is topped. And it cuts the ground that it has, so it cannot say what a finer survey would find.
