@@ -66,6 +66,8 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
 | | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
+| | [damage-keeps-its-vote](damage-keeps-its-vote.md) | How does a pool mend damage on most of its disks? |
+| | [judging-a-leader](judging-a-leader.md) | When is a leader that still has a majority of no use? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
 | | [timeline](timeline.md) | Which history of a pool counts, and who may start another? |

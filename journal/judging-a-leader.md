@@ -24,7 +24,7 @@ The rule first missed the very fault that it was made for. Its tests of the log 
 
 ## What was measured
 
-The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 11 s.
+The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 1 to 11 s.
 
 | Fault on the leader's host | Before | After |
 |---|---|---|
@@ -33,6 +33,7 @@ The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-
 | The same, only toward the other coordinators | not run | 20 s |
 | No new connection let in | never | 17 s |
 | The same, with a job running | never | 13 s |
+| Cut off from two of five, beside a full disk | not in 120 s | 6 s |
 
 The older symptoms take as long as they did: 13 s for a leader that is cut off from the gateways, and 10 s for one whose entries are lost.
 
