@@ -40,7 +40,9 @@ One ledger with 100,000 other jobs, and a sweep of 500 variants of 2,000,000 sha
 | a submission into the set | 0.1 ms |
 | pause | 0.3 ms |
 | delete | 15 ms |
-| stop | 780 ms, as the mean of three runs of `BenchmarkStoppingASweep`, which has no other jobs |
+| stop | 92 ms, as the mean of three runs of `BenchmarkStoppingASweep`, which has no other jobs |
+
+The stop took 780 ms at first. Half of that was each member's search of all unsaved pages as it ended, and most of the rest made pages that only a reader in mid-command needs.
 
 Finding the jobs with a result hash took a walk over all jobs, or 2.5 ms, for each source of each submission. With an index it takes 5 µs. A second index finds a job's dependants.
 Dropping a report still walks all jobs to find the file's other users. A study does that once at the start of a later run, where it did so twice for each scenario.

@@ -193,6 +193,29 @@ func TestOneCommandPausesCancelsAndDeletesAStudy(t *testing.T) {
 	}
 }
 
+func TestASetsReportOutlivesSweepsAndGoesWithItsRunOrItsLastJob(t *testing.T) {
+	r, report := newSetRig(t), contract.HashOf([]byte("report"))
+	for _, end := range []func(job uint64){
+		func(uint64) { r.open(&schema.Set{Kind: study}) },
+		func(job uint64) { r.does(r.remove(job)) },
+	} {
+		r.open(&schema.Set{Kind: study})
+		job := r.add("years", "a", 1)
+		if r.ledger.Job(job).Running() {
+			r.mustComplete(job, "")
+		}
+		r.must(&schema.Command{Actor: "analyst", Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: report[:]}}})
+		r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Fields: []string{"report"}, Settings: &schema.Settings{Report: report[:]}}}})
+		for range 20 {
+			r.must(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}})
+		}
+		kept := r.ledger.Blob(report) != nil
+		if end(job); !kept || r.ledger.Blob(report) != nil {
+			t.Errorf("the report was kept: %v, and is now %v", kept, r.ledger.Blob(report))
+		}
+	}
+}
+
 func TestALaterRunTakesUpAStudysSoundJobsAndReplacesTheRest(t *testing.T) {
 	r := newSetRig(t)
 	r.open(&schema.Set{Kind: study})

@@ -127,6 +127,9 @@ func TestAScreenedStudysLaterJobsShareTheDisputesOfItsEarlierOnes(t *testing.T) 
 		now, _ := p.Status(t.Context(), years.Result.ID)
 		return now.Dispute != nil && now.Dispute.Source == flows.Result.ID
 	})
+	if set, err := p.Status(t.Context(), runner.Set()); err != nil || set.Dispute == nil {
+		t.Errorf("the study shows no dispute: %v", err)
+	}
 
 	disputed := flows.Result.ID
 	if err := (&Pool{Client: p.Client}).Run(t.Context(), flows); err != nil || flows.Result.ID == disputed {

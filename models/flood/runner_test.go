@@ -60,7 +60,7 @@ func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
 		}
 		_ = json.NewEncoder(w).Encode(job)
 	}))}
-	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Timeout: time.Hour, Contract: &contract.Contract{Shards: 1}}}
+	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Timeout: time.Hour, Contract: &contract.Contract{Shards: 1, Args: []string{sim.Flows}}}}
 	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "raise pool.timeout") {
 		t.Fatalf("got %v", err)
 	}
@@ -75,7 +75,7 @@ func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
 	})
 	runner := &Pool{Client: serve(t, sealed), Progress: func(_ *Job, done uint64, _ string) { told = done }}
-	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
+	job := &Job{Path: t.TempDir() + "/flows/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7, Args: []string{sim.Flows}}}}
 	if err := runner.Run(t.Context(), job); err != nil || told != 7 {
 		t.Errorf("the last news was of %d shards of 7 (%v)", told, err)
 	}
