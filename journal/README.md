@@ -129,6 +129,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
+| | [flood-ripples](flood-ripples.md) | Why did deep water ripple, and what calms it? |
 | | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
