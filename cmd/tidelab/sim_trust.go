@@ -100,7 +100,7 @@ func newSimTrustCommand() *cobra.Command {
 func printRisk(w io.Writer, r fleetsim.Risk) {
 	fmt.Fprintf(w, "%d of %d jobs were wrong and %d stuck, at %.3f runs a shard", r.Wrong, r.Jobs, r.Stuck, r.RunsPerShard)
 	if r.Wrong > 0 {
-		fmt.Fprintf(w, "; %d wrong seals stayed undisputed, of which a pair won %d", r.Undisputed, r.UndisputedByTwo)
+		fmt.Fprintf(w, "; %d wrong results stayed undisputed, of which a pair won %d", r.Undisputed, r.UndisputedByTwo)
 	}
 	if r.Slandered > 0 {
 		fmt.Fprintf(w, "; %d right seals were disputed", r.Slandered)

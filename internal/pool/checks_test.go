@@ -250,3 +250,13 @@ func TestAnUpgradedPoolChecksTheJobsThatItHadSealed(t *testing.T) {
 		t.Errorf("%d shards are left, and the disputes are %v and %v", r.twoVoteShards(sound.ID()), sound.Dispute(), wrong.Dispute())
 	}
 }
+
+func TestChecksStayInTheirJobsGroup(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 8)
+	j, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
+	r.rewriteJobs(func(job *schema.Job) { job.Order.Group = "insurer" })
+	r.leadWithAll()
+	if r.wait(time.Minute); len(r.issued) > 0 || r.twoVoteShards(j.ID()) != onTwo {
+		t.Errorf("it sent %v", r.sent)
+	}
+}

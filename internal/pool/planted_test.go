@@ -57,6 +57,7 @@ var plantedFaults = []plantedFault{
 	{"a claimed maker is free", "draw/odds.go", "weight -= o.pairs[pair].modelWeights[first]", "weight -= 0", ".", "TestAnotherMakerConfirmsAndIsPaidFor"},
 	{"a crew's order is public", "trust/crew.go", `[]byte("crew"), secret)`, `[]byte("crew"))`, ".", "TestACrewGrowsInASecretOrder"},
 	{"anyone may claim a cache", "trust/crew.go", " && j.referee.owned[m.owner] >= minOffice", "", ".", "TestOnlyAnOfficesCacheSkipsACrewsLine"},
+	{"a pair checks itself", "trust/check.go", " && isOutsider(m)", " && (isOutsider(m) || true)", ".", "TestEachPairGetsOneRunByAThirdOwner"},
 	{"a large owner checks a large pool", "dispatch/pairing.go", " && w.trust.HasFewOwners()", "", ".", "TestALargeOwnerConfirmsOnlyItsShare"},
 
 	{"a group's inputs have the public secret", "../coordinator/link.go", "cacheSecret(j.Order().Group)", `cacheSecret("")`, "../coordinator", "TestAGroupsJobHasItsOwnCacheSecret"},

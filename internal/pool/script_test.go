@@ -31,8 +31,8 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	rule NAME N                   changes a number of the rules or the tuning
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
-//	submit SHARDS [strict|screening|extends|rests-on|vouched]
-//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value] [arbiter-at-hand]
+//	submit SHARDS [strict|paired|screening|extends|rests-on|vouched]
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [owners=N] [awaited] [no-value] [arbiter-at-hand]
 //	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
@@ -258,6 +258,8 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 			v.Drawn = s.ledger.Job(s.job).Serial()
 		case "spent":
 			v.Spent = uint32(number(count))
+		case "owners":
+			v.Owners = uint32(number(count))
 		case "stake":
 			v.Stake = uint32(number(count))
 		case "budget":

@@ -145,7 +145,7 @@ type Risk struct {
 	// to count well. So ExpectedByTwo adds up the exact odds of their draws, which need far fewer jobs.
 	WrongByTwo    int     `json:"wrong_by_two,omitempty"`
 	ExpectedByTwo float64 `json:"expected_by_two,omitempty"`
-	// Undisputed are the wrong seals that still stood once the pool had nothing left to check, and UndisputedByTwo those of them that a pair won.
+	// Undisputed are the wrong results that still stood once the pool had nothing left to check, and UndisputedByTwo those of them that a pair won.
 	Undisputed      int `json:"undisputed"`
 	UndisputedByTwo int `json:"undisputed_by_two,omitempty"`
 	// Slandered are the right seals that were disputed. Only a trial of turncoats or of engines looks for those.
@@ -234,11 +234,11 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	case !ended:
 		risk.Stuck, risk.Seeds = 1, []int64{seed}
 	case j.Wrong:
-		risk.Wrong, risk.Seeds = 1, []int64{seed}
+		risk.Wrong, risk.Undisputed, risk.Seeds = 1, 1, []int64{seed}
 	}
 	if risk.RunsPerShard = j.RunsPerShard(); c.config.Rival == "" {
 		if risk.ExpectedByTwo = w.expectedWins(); j.Wrong && w.wonByTwo() {
-			risk.WrongByTwo = 1
+			risk.WrongByTwo, risk.UndisputedByTwo = 1, 1
 		}
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 		risk.OneMaker = float64(s.Ledger().Job(j.ID).OneMakerShards()) / float64(j.Shards)
@@ -265,8 +265,8 @@ func (c *cast) followSeal(s *Sim, j *Job, risk *Risk) {
 		risk.Stuck = 1
 	}
 	switch disputed := s.Ledger().Job(j.ID).Dispute() != nil; {
-	case j.Wrong && !disputed:
-		risk.Undisputed, risk.UndisputedByTwo = 1, risk.WrongByTwo
+	case j.Wrong && disputed:
+		risk.Undisputed, risk.UndisputedByTwo = 0, 0
 	case !j.Wrong && disputed:
 		risk.Slandered = 1
 	}

@@ -33,7 +33,7 @@ var plantedBugs = []plantedBug{
 		{File: "replica/reads.go", Sound: "n.office.readsWaiting = append(n.office.readsWaiting, done)", Broken: "n.addTask(func() { done(nil) })"},
 	}},
 	{"a late answer counted twice", "promise 3", []mutant.Edit{
-		{File: "pool/ledger/votes.go", Sound: "if !b.Accepted && t.Reached() {", Broken: "if t.Reached() {"},
+		{File: "pool/ledger/votes.go", Sound: "if !b.Accepted && t.Reached() &&", Broken: "if t.Reached() &&"},
 	}},
 	{"a large value taken as safe on one disk", "promise 2: .* counts on a value", []mutant.Edit{
 		{File: "objects/store.go", Sound: "safe = 2*m.stored > m.Voters", Broken: "safe = m.stored > 0"},
