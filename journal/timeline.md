@@ -47,6 +47,8 @@ Only the chosen design was built. The others were weighed on paper.
 
 [copy-from-before-growth-leads-alone](bug-copy-from-before-growth-leads-alone.md) and [rollback-undoes-revocation](bug-rollback-undoes-revocation.md) need no operator's act: a plain restart and a host that went back whole have the same bytes. Only state outside that host can tell. So `tally.v1`, `members.toml`, `added.toml` and the receipts that gateways and keepers keep all stay, with the protection that they gave. The estimate that this work would delete 1,000 lines had counted on deleting those.
 
+Two dates are left near receipts, and neither orders histories. The receipt for a change names its entry in the audit log by index and time, which must both be equal. A client keeps the receipt of the job whose seal has the latest date, so after a seal from a fast clock it keeps later seals' receipts only until it asks about another job.
+
 ## Wrong guesses
 
 - I kept the latest epoch in a coordinator's note, and let any sound disk write the note's group. The simulator broke that at seed 524, in its first 1,500. A disk from before a restore was put back, wrote its group beside the new epoch, and was emptied. Its coordinator then refused the real pool for good. Now a disk that is superseded leaves the note alone.
@@ -56,4 +58,26 @@ Only the chosen design was built. The others were weighed on paper.
 
 ## Tests
 
-The pool simulator now draws growth, backups, unused restores and the loss of most disks, beside its wrong clocks and earlier disks. It runs the product's own survey, and fails if a group serves that the operator did not choose, or under an epoch that a gateway would refuse. `tidelab faults` has `growth`, `unused-restore` and `restore`.
+The pool simulator now draws growth, backups, unused restores and the loss of most disks, beside its wrong clocks and earlier disks. It runs the product's own survey, and fails if a group serves that the operator did not choose, or under an epoch that a gateway would refuse. `tidelab faults` has `growth`, `unused-restore`, `restore`, `wrong-clock` and `gateway-wrong-clock`. For the last two it changes the child's own copy of the vDSO, so the program under test is the released one.
+
+| Run | Restores | Unused restores | Growths | Violations |
+|---|---|---|---|---|
+| `tidelab sim pool --seeds 6000` | 987 | 340 | 650 | 0 |
+| The same with `--log-only --seeds 3000` | 520 | 197 | 329 | 0 |
+| `tidelab faults --for 3m --agents 40 --analysts 3`, with `--only` these and a few other kinds: seeds 1 and 5 on three coordinators, and seed 9 on five | 8 | 10 | 8 | 0 |
+
+Those are the runs after the last fix. Earlier ones found the note that is described above, [values on two of five disks](bug-growth-thins-a-majority.md) after a growth, and a `recover` that waited for a coordinator which had just been removed. That last one took the former members from the restored store, whose last flush can be older than the log's last change of members.
+
+The simulator notices each of three planted faults within 200 seeds: a restore that needs no confirmation, a survey that ignores silent coordinators, and an epoch that ignores the generations before it.
+
+## Lines
+
+| Part | Deleted | Added |
+|---|---|---|
+| The product, without generated code | 658 | 1,309 |
+| Its tests | 228 | 614 |
+| The simulator and the fault tester, before wrong clocks | 27 | 481 |
+
+So the product grew, where the estimate was 1,000 lines deleted and 350 added. Rivals, presumed restores, drills and dated epochs went, and the two commands that replace them have to reach coordinators that serve no client: that is most of what came. What shrank is the number of rules. One comparison and one survey now decide.
+
+`replica` then lost the store (`kv`, 873 lines), the full disk (`ballast`, 260) and the connections (`link`, 357) to packages that know nothing of Raft. Consensus and recovery stay together in its 5,759 lines, since they share one lock and most of the node's state.
