@@ -75,7 +75,6 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	results := summarise(plan.Study, plan)
 	results.Calibration = plan.Calibration
 	results.addWhatIsNotPriced(plan)
-	results.withholdUnsureChanges(plan)
 	return results, nil
 }
 

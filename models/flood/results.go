@@ -199,6 +199,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		r.Scenarios = append(r.Scenarios, scenario)
 	}
 	addDifferences(s, r.Scenarios)
+	r.withholdUnsureChanges(plan)
 	if s.Precision != 0 {
 		r.Precision = precisionOf(s.Precision, r.Scenarios)
 	}

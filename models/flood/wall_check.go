@@ -261,7 +261,7 @@ func compareChanges(whole, halved lossPair) HalvedChange {
 	return c
 }
 
-// withholdUnsureChanges is the last step of summing up, since those before it work on every Difference.
+// withholdUnsureChanges must come before any step that quotes a Difference.
 func (r *Results) withholdUnsureChanges(plan *Plan) {
 	for i := range r.Scenarios {
 		scenario := &r.Scenarios[i]

@@ -83,13 +83,16 @@ func TestNoBenefitIsStatedForAWallWhoseGapTheCellsClose(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	for gap, holds := range map[float64]bool{0: true, 3: false} {
-		results := run(t, load(t, hamlet(gap, "[[scenario]]\nname = 'stilts'\nraise_floors = 1"), nil), t.TempDir(), nil)
+		results := run(t, load(t, hamlet(gap, "[[scenario]]\nname = 'stilts'\nraise_floors = 1").Replace("study.toml", "years = 1000", "precision = 0.2"), nil), t.TempDir(), nil)
 		wall, stilts := results.Scenarios[1], results.Scenarios[2]
 		if wall.BuildingLoss[0] > 0 || results.Scenarios[0].BuildingLoss[0] == 0 {
 			t.Fatalf("with a gap of %v m, the cells do not keep the hamlet dry", gap)
 		}
 		if wall.Walls.Holds != holds || (wall.Difference != nil) != holds {
 			t.Errorf("with a gap of %v m, the check is %+v, and the difference %+v", gap, wall.Walls, wall.Difference)
+		}
+		if strings.Contains(fmt.Sprint(results.Precision.Figures), "that wall makes") != holds {
+			t.Errorf("with a gap of %v m, the precision gives %v", gap, results.Precision.Figures)
 		}
 		if stilts.Walls != nil || stilts.Difference == nil || strings.Contains(fmt.Sprint(stilts.Jobs), "halved") {
 			t.Errorf("a scenario without a wall has the check %+v", stilts.Walls)
