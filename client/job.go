@@ -55,6 +55,8 @@ type Job struct {
 	// TwoVoteShards counts a sealed job's shards that still rest on two votes. It falls as idle machines give them a third.
 	// It is nil if the pool does not know, as for an old job that release 0.5.0 had archived.
 	TwoVoteShards *uint64 `json:"two_vote_shards,omitempty"`
+	// SecondEngine is nil until the job has a sample for one, or distrusts an engine.
+	SecondEngine *SecondEngine `json:"second_engine,omitempty"`
 
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
@@ -64,6 +66,8 @@ type Job struct {
 	FailedShard *uint64 `json:"failed_shard,omitempty"`
 	Failure     string  `json:"failure,omitempty"`
 	Log         string  `json:"log,omitempty"`
+	// KeptShards are the first ones of a job that has failed for good. It has their outputs, and can be stopped to seal them.
+	KeptShards uint64 `json:"kept_shards,omitempty"`
 	// WorkKept says that the job failed for lack of time or of sound machines, and goes on if it is resumed.
 	WorkKept bool     `json:"work_kept,omitempty"`
 	Dispute  *Dispute `json:"dispute,omitempty"`
@@ -237,6 +241,15 @@ type Stop struct {
 	Shards uint64 `json:"shards,omitempty"`
 }
 
+// SecondEngine says how far a second WebAssembly engine has checked a job.
+type SecondEngine struct {
+	// Confirmed counts the shards on which it agrees, and Left those of the sample that it has yet to run.
+	Confirmed uint64 `json:"confirmed"`
+	Left      uint64 `json:"left"`
+	// Faulty names the engines that get the job's kernel wrong, and whose votes it does not take.
+	Faulty []string `json:"faulty,omitempty"`
+}
+
 // An Estimate is a forecast for a job that has not been submitted.
 type Estimate struct {
 	Shards       uint64  `json:"shards"`
@@ -263,4 +276,6 @@ type EstimateRequest struct {
 	LongestSeconds float64 `json:"longest_seconds,omitempty"`
 	// ResultBytes, if set, has the estimate refused unless the pool has room for so much. [reduce.RoomFor] gives it.
 	ResultBytes uint64 `json:"result_bytes,omitempty"`
+	// MemoryBytes is the job's limit on a shard's memory. Machines that offer less are left out.
+	MemoryBytes uint64 `json:"memory_bytes,omitempty"`
 }

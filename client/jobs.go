@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -128,6 +129,18 @@ func (c *Client) ExportEvenIfDisputed(ctx context.Context, id string, w io.Write
 	return c.ResumeExport(ctx, id, true, nil, w)
 }
 
+// JobFile returns the kernel of one of the caller's own jobs, or one of its whole inputs, indexes or chunks. It checks the hash.
+func (c *Client) JobFile(ctx context.Context, id string, hash contract.Hash) ([]byte, error) {
+	var file bytes.Buffer
+	if err := c.download(ctx, jobPath(id)+"/files/"+hash.String(), &download{to: &file, sameEachTime: true}); err != nil {
+		return nil, err
+	}
+	if got := contract.HashOf(file.Bytes()); got != hash {
+		return nil, fmt.Errorf("the pool sent a file with the hash %v in place of %v", got, hash)
+	}
+	return file.Bytes(), nil
+}
+
 // AttachReport stores a self-contained HTML page, which the pool's web page shows with the job.
 func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job, error) {
 	return c.putReport(ctx, jobPath(id)+"/report", html)
@@ -151,6 +164,6 @@ func (c *Client) putReport(ctx context.Context, path string, html []byte) (Job, 
 // Estimate forecasts a job's time and cost on the fleet as it is now.
 func (c *Client) Estimate(ctx context.Context, job EstimateRequest) (Estimate, error) {
 	path := "/estimate" + query("shards", job.Shards, "shard_seconds", job.ShardSeconds, "longest_seconds", job.LongestSeconds,
-		"assurance", job.Assurance, "group", job.Group, "result_bytes", job.ResultBytes)
+		"assurance", job.Assurance, "group", job.Group, "result_bytes", job.ResultBytes, "memory_bytes", job.MemoryBytes)
 	return call[Estimate](ctx, c, request{method: http.MethodGet, path: path})
 }

@@ -58,12 +58,16 @@ func writeJob(w io.Writer, job client.Job) {
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
 	writeTwoVotes(w, job.TwoVoteShards)
+	writeField(w, "second engine", describeSecondEngine(job.SecondEngine))
 	if job.OneClassShards > 0 {
 		writeField(w, "one class", fmt.Sprintf("%s shards were checked on only one kind of processor, system and engine, and %s of those on one maker's processors",
 			count(job.OneClassShards), count(job.OneMakerShards)))
 	}
 	if job.Vouched {
 		writeField(w, "vouched", "every block needs a vouched machine's vote")
+	}
+	if job.KeptShards > 0 {
+		writeField(w, "kept", fmt.Sprintf("its first %s shards: `tidepool outputs %s` shows them, and `tidepool stop %[2]s` makes a job of them", count(job.KeptShards), job.ID))
 	}
 	writeField(w, "waiting", job.Waiting)
 	writeField(w, "labels", strings.Join(job.Labels, ", "))
@@ -93,6 +97,18 @@ func writeJob(w io.Writer, job client.Job) {
 		lines := strings.Split(cli.Lines(log), "\n")
 		fmt.Fprintf(w, "\nThe end of the shard's log:\n  | %s\n", strings.Join(lines[max(0, len(lines)-shownLogLines):], "\n  | "))
 	}
+}
+
+func describeSecondEngine(e *client.SecondEngine) string {
+	switch {
+	case e == nil:
+		return ""
+	case len(e.Faulty) > 0:
+		return fmt.Sprintf("%s gets this kernel wrong, so its votes do not count", cli.Line(strings.Join(e.Faulty, " and ")))
+	case e.Left > 0:
+		return fmt.Sprintf("it has confirmed %s shards, and idle machines have %s more to check", count(e.Confirmed), count(e.Left))
+	}
+	return fmt.Sprintf("it has confirmed %s shards", count(e.Confirmed))
 }
 
 func describeState(job client.Job) string {

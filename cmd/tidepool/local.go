@@ -55,9 +55,12 @@ func (f *localFlags) register(cmd *cobra.Command) {
 
 // load compiles a job file's kernel, or an export's.
 func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) {
-	if source.export != nil {
+	switch {
+	case source.export != nil:
 		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
-	} else {
+	case source.onPool != nil:
+		runner, err = source.onPool.load(sandbox.Engine(f.engine), source.contract)
+	default:
 		runner, err = source.file.Runner(sandbox.Engine(f.engine))
 	}
 	if errors.Is(err, sandbox.ErrOutOfMemory) {
@@ -87,11 +90,12 @@ func showProgress(cmd *cobra.Command, runner *compute.Runner, before, total uint
 	return bar
 }
 
-// A jobSource is a job file or an export.
+// A jobSource is a job file, an export, or a job of a pool.
 type jobSource struct {
 	contract *contract.Contract
 	file     *jobfile.Job
 	export   *bundle.Export
+	onPool   *poolJob
 }
 
 // loader reads job files, and goes to the pool only for one that names a job as an input.
@@ -124,5 +128,8 @@ func openJobSource(cmd *cobra.Command, path string, pin poolKeyFlag) (jobSource,
 func (s jobSource) close() {
 	if s.export != nil {
 		s.export.Close()
+	}
+	if s.onPool != nil {
+		s.onPool.pool.Close()
 	}
 }

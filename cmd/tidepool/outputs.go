@@ -52,7 +52,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 		return job.NoOutputs()
 	case job.State == client.Screened:
 		cmd.PrintErrln("warning: these outputs are screened, not sealed")
-	case !job.State.Ended():
+	case job.ProvisionalShards > 0:
 		cmd.PrintErrf("warning: these outputs are provisional, and cover the first %s shards\n", count(job.ProvisionalShards))
 	}
 	switch {
@@ -65,7 +65,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 }
 
 func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, error) {
-	if info, err := os.Stat(word); strings.ContainsAny(word, `./\`) || err == nil && !info.IsDir() {
+	if namesFile(word) {
 		return o.readExport(cmd, word)
 	}
 	if o.columnsPath != "" || cmd.Flags().Changed("pool-key") || cmd.Flags().Changed("pool-keys") {
@@ -93,4 +93,10 @@ func (o *outputsCommand) readExport(cmd *cobra.Command, path string) (job client
 	}
 	cmd.PrintErrln("these outputs are as the export has them: `tidepool replay` computes them again")
 	return job, nil
+}
+
+// namesFile tells a file's path from a job's id.
+func namesFile(word string) bool {
+	info, err := os.Stat(word)
+	return strings.ContainsAny(word, `./\`) || err == nil && !info.IsDir()
 }

@@ -84,6 +84,7 @@ func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateR
 	return client.EstimateRequest{
 		Shards: shards, ShardSeconds: (s.took / time.Duration(s.shards)).Seconds(), LongestSeconds: s.longest.Seconds(),
 		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs * reduce.RoomFor(file.Contract, s.meanConcatBytes()),
+		MemoryBytes: file.Contract.MemoryBytes,
 	}
 }
 

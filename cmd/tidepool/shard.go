@@ -1,10 +1,15 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 type shardReport struct {
@@ -26,13 +32,14 @@ type shardReport struct {
 
 func newShardCommand() *cobra.Command {
 	var local localFlags
-	cmd := command("shard FILE INDEX", "Run one shard, and show its seed, log and outputs", "tidepool shard job.toml 88123\ntidepool shard study.zip 17 --json",
+	var keep string
+	cmd := command("shard FILE|JOB INDEX", "Run one shard, and show its seed, log and outputs", "tidepool shard job.toml 88123 --keep files\ntidepool shard study.zip 17 --json",
 		func(cmd *cobra.Command, args []string) error {
 			shard, err := strconv.ParseUint(args[1], 10, 64)
 			if err != nil {
 				return fmt.Errorf("%.40q is not a shard's index, such as 17", args[1])
 			}
-			source, err := openJobSource(cmd, args[0], poolKeyFlag{})
+			source, err := openAnyJobSource(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -42,17 +49,38 @@ func newShardCommand() *cobra.Command {
 				return err
 			}
 			defer runner.Close()
-			return runShard(cmd, runner, shard)
+			return runShard(cmd, runner, shard, keep)
 		})
-	cmd.Long = "Shard runs one shard of a job file (*.toml) or an export, exactly as any agent would. Shards count from 0."
+	cmd.Long = "Shard runs one shard of a job file (*.toml), an export or one of your jobs, here and exactly as any agent would. Shards count from 0."
 	local.register(cmd)
+	cmd.Flags().StringVar(&keep, "keep", "", "save the files that the shard leaves in /out in this `folder`, even if it fails")
 	_ = cmd.Flags().MarkHidden("cores")
 	return cmd
 }
 
-func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64) error {
-	c := runner.Contract
-	leaf, log, runErr := compute.ShardWithLog(cmd.Context(), runner.Program, c, shard, runner.Timeout)
+// keepFile saves one of a shard's files. The kernel chose its name, so that may be none on this system, or lead elsewhere.
+func keepFile(folder *os.Root, name string, data []byte) error {
+	if _, err := filepath.Localize(name); err != nil || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("the shard's file %q is not kept, since no file should have that name here", name)
+	}
+	return folder.WriteFile(name, data, 0o666)
+}
+
+func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep string) error {
+	c, opts := runner.Contract, sandbox.RunOptions{Timeout: runner.Timeout}
+	var keepErr error
+	if keep != "" {
+		if err := os.MkdirAll(keep, 0o777); err != nil {
+			return err
+		}
+		folder, err := os.OpenRoot(keep)
+		if err != nil {
+			return err
+		}
+		defer folder.Close()
+		opts.Files = func(name string, data []byte) { keepErr = cmp.Or(keepErr, keepFile(folder, name, data)) }
+	}
+	leaf, log, runErr := compute.ShardWithOptions(cmd.Context(), runner.Program, c, shard, opts)
 	report := shardReport{Shard: shard, ContractHash: c.Hash(), JobSeed: c.JobSeed(), Seed: c.ShardSeed(shard), Log: string(log)}
 	switch {
 	case runErr == nil:
@@ -65,7 +93,7 @@ func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64) error {
 	if err := cli.Print(cmd, report, func(w io.Writer) { report.write(w, c) }); err != nil {
 		return err
 	}
-	return cli.AfterResult(runErr)
+	return cli.AfterResult(errors.Join(runErr, keepErr))
 }
 
 func (r shardReport) write(w io.Writer, c *contract.Contract) {

@@ -48,3 +48,19 @@ func describeEngineFault(l *ledger.Ledger, fault *schema.EngineFault) string {
 	}
 	return text
 }
+
+func viewSecondEngine(j *ledger.Job) *client.SecondEngine {
+	view := client.SecondEngine{}
+	for _, e := range quorum.Engines() {
+		if j.FaultyEngines().Has(e) {
+			view.Faulty = append(view.Faulty, e.String())
+		}
+	}
+	if view.Confirmed, view.Left = j.SecondEngineShards(); view.Faulty != nil || j.Dispute() != nil {
+		view.Left = 0
+	}
+	if view.Confirmed+view.Left == 0 && view.Faulty == nil {
+		return nil
+	}
+	return &view
+}

@@ -156,11 +156,15 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 		job.ResultHash, job.TwoVoteShards = contract.Hash(j.Result().Hash), twoVoteShards(l, j)
 	case client.Failed:
 		job.WorkKept = j.WorkKept()
+		if j.FirstShardsKept() {
+			job.KeptShards = j.SettledPrefix()
+		}
 		job.Failure, job.Log, _ = strings.Cut(string(j.Failure().Text), "\n")
 		if j.Failure().Shard != nil {
 			job.FailedShard = new(*j.Failure().Shard)
 		}
 	}
+	job.SecondEngine = viewSecondEngine(j)
 	if root := j.Result().GetRoot(); len(root) == len(job.OutputsHash) {
 		job.OutputsHash = contract.Hash(root)
 	}

@@ -46,7 +46,7 @@ func (s *server) valueOf(c *call, job snapshot) (value *reduce.Value, provisiona
 	switch job.view.State {
 	case client.Sealed, client.Screened:
 		value, err = s.node.Root(c.Context(), job.id)
-	case client.Running, client.Paused:
+	case client.Running, client.Paused, client.Failed:
 		value, provisional, err = s.node.Provisional(c.Context(), job.id)
 	}
 	return value, provisional, err
@@ -99,7 +99,7 @@ func filename(job client.Job, extension string) string {
 	trust := string(job.State)
 	if job.Dispute != nil {
 		trust = "disputed"
-	} else if !job.State.Ended() {
+	} else if job.ProvisionalShards > 0 || !job.State.Ended() {
 		trust = "provisional"
 	}
 	return job.ID + "-" + trust + extension

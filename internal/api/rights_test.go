@@ -140,7 +140,8 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	p.analyst.refused(`no analyst "rivl"`, "job", "share", job.ID, "rivl")
 	p.analyst.run("job", "share", job.ID, "rival")
 	each(func(route api.Route, known, _ reply) {
-		if want := map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[route.Method == http.MethodGet]; known.StatusCode != want {
+		reads := route.Method == http.MethodGet && !strings.Contains(route.Path, "/files/") // which could be those of the analyst's other jobs
+		if want := map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[reads]; known.StatusCode != want {
 			t.Errorf("%+v on a shared job: got %d, want %d", route, known.StatusCode, want)
 		}
 	})

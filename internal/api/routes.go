@@ -69,6 +69,7 @@ var routes = []route{
 	{http.MethodPost, "/jobs/{job}/seal", analysts, ofOwnJob((*server).sealJob)},
 	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
+	{http.MethodGet, "/jobs/{job}/files/{hash}", analysts, ofOwnJob((*server).getJobFile)},
 	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
 	{http.MethodGet, "/jobs/{job}/root", analysts, (*server).getRoot},
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},

@@ -105,7 +105,7 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 }
 
 func (l *Ledger) checkRaise(j *Job) error {
-	if !j.mayHaveResult() || j.WorkKept() {
+	if !j.isLive() || j.WorkKept() {
 		return refuse("job %s ended without a result", JobName(j.ID()))
 	}
 	if !j.Screening() {
@@ -127,7 +127,7 @@ func (l *Ledger) checkRaise(j *Job) error {
 }
 
 func (l *Ledger) raise(j *Job) {
-	if !j.mayHaveResult() { // the recount of another member of its set has ended it
+	if !j.isLive() { // the recount of another member of its set has ended it
 		return
 	}
 	if j.record.VotesDropped {

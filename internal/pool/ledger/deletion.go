@@ -36,7 +36,7 @@ func (l *Ledger) delete(j *Job) error {
 func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 	for _, reader := range book.readers[j.ID()] {
 		switch {
-		case !reader.Open() || deleted != nil && book.SetOf(reader) == deleted:
+		case !reader.Open() || reader.FirstShardsKept() || deleted != nil && book.SetOf(reader) == deleted:
 		case reader.record.Order.Extends == j.ID():
 			return refuse("job %s extends job %s, and is not sealed yet", JobName(reader.ID()), JobName(j.ID()))
 		case j.isScreened() && reader.Unfinished() && !reader.Screening() && reader.record.Order.Analyst == j.record.Order.Analyst:
@@ -49,6 +49,11 @@ func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 func (l *Ledger) deleteAll(jobs []*Job) {
 	var freed files
 	for _, j := range jobs {
+		for _, reader := range slices.Clone(l.readers[j.ID()]) {
+			if reader.FirstShardsKept() && reader.record.Order.Extends == j.ID() { // its first shards are this job's
+				l.dropKeptWork(reader)
+			}
+		}
 		freed.add(filesOf(j))
 		if l.RulesVersion() >= 4 {
 			freed.blobs = append(freed.blobs, j.reports()...)

@@ -96,14 +96,29 @@ func (book *valueBook) fail(j *Job, failure *schema.Failure) error {
 	// The leader names a shard only when it gives up on one that nobody could finish.
 	// That says nothing against the other shards, nor against this one with more time.
 	j.record.WorkKept = failure.Shard != nil && book.RulesVersion() >= 2
-	book.end(j, schema.State_STATE_FAILED)
+	book.endInFailure(j)
 	return nil
+}
+
+// endInFailure keeps what a running job has done, unless that is nothing.
+func (book *valueBook) endInFailure(j *Job) {
+	j.record.FirstShardsKept = !j.WorkKept() && book.RulesVersion() >= 5 && j.SettledPrefix() > 0
+	book.end(j, schema.State_STATE_FAILED)
+}
+
+// dropKeptWork is for a failed job. It stays as it ended.
+func (book *valueBook) dropKeptWork(j *Job) {
+	ended := j.record.Ended
+	j.record.WorkKept, j.record.FirstShardsKept = false, false
+	book.end(j, j.record.State)
+	j.record.Ended = ended
 }
 
 // end moves a job to a final state, and lets go of what that state does not need.
 func (book *valueBook) end(j *Job, state schema.State) {
 	j.record.State, j.record.Ended, j.record.Settings.Paused = state, book.time, false
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
+	j.record.FirstShardsKept = j.record.FirstShardsKept && state == schema.State_STATE_FAILED
 	book.announce(j)
 	book.noteEnded(j)
 	if !j.Open() {
@@ -129,7 +144,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 const mostIdleJobs = 3000
 
 // forgetOldestIdle bounds the votes that are kept for jobs which might be made to run again: those that
-// are screened, and those that timed out. The oldest lose their votes and their blocks' values, but
+// are screened, and those that failed with their work kept. The oldest lose their votes and their blocks' values, but
 // never the one that has just ended. A screened job keeps its outputs, and runs again if it is asked to seal.
 func (book *valueBook) forgetOldestIdle(newest *Job) {
 	blocks := newest.blocks
@@ -144,10 +159,7 @@ func (book *valueBook) forgetOldestIdle(newest *Job) {
 			book.dropValues(j)
 			book.dropVotes(j)
 		default:
-			ended := j.record.Ended
-			j.record.WorkKept = false
-			book.end(j, j.record.State)
-			j.record.Ended = ended
+			book.dropKeptWork(j)
 		}
 	}
 }
@@ -226,7 +238,7 @@ func (book *valueBook) failIfDecided(j *Job) {
 		}
 		if !hasValue(b) {
 			j.record.Failure = &schema.Failure{Shard: winnerOf(b).Failure.Shard, Text: bytes.Clone(winnerOf(b).Failure.Text)}
-			book.end(j, schema.State_STATE_FAILED)
+			book.endInFailure(j)
 			return
 		}
 		next = spanOf(b).End()

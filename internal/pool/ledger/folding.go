@@ -70,7 +70,7 @@ func (j *Job) KeptPiecesAtHand() []Piece {
 	}
 	var pieces []Piece
 	for number, span := range reduce.Kept(j.contract) {
-		if j.Running() && !j.peek(number).folded {
+		if j.Result() == nil && !j.peek(number).folded {
 			break
 		}
 		pieces = append(pieces, j.keptPiece(number, span))

@@ -74,7 +74,7 @@ func (j *Job) Sealed() bool { return j.record.State == schema.State_STATE_SEALED
 
 // Open reports whether the job is running or can be made to run again, and so keeps its blocks' values for folding.
 func (j *Job) Open() bool {
-	return j.Running() || j.isScreened() && !j.record.VotesDropped || j.record.WorkKept
+	return j.Running() || j.isScreened() && !j.record.VotesDropped || j.record.WorkKept || j.record.FirstShardsKept
 }
 
 func (j *Job) isScreened() bool { return j.record.State == schema.State_STATE_SCREENED }
@@ -137,6 +137,12 @@ func (j *Job) State() schema.State {
 
 // Deleted reports whether its analyst has deleted the job. It may still be [Job.Sealed], for the sake of its extensions.
 func (j *Job) Deleted() bool { return j.State() == schema.State_STATE_DELETED }
+
+// FirstShardsKept reports whether the job has failed for good, but can still be stopped short of that failure.
+func (j *Job) FirstShardsKept() bool { return j.record.FirstShardsKept }
+
+// isLive is [Job.mayHaveResult] without a failed job, whose work only a shorter one can use.
+func (j *Job) isLive() bool { return j.mayHaveResult() && !j.FirstShardsKept() }
 
 // WorkKept reports whether the job has failed for lack of time, and can be resumed.
 func (j *Job) WorkKept() bool { return j.record.WorkKept }

@@ -142,7 +142,7 @@ func (j *Job) mayBeShown(b *block) bool {
 // FirstPieces returns the values of as many of a job's first shards as are all done.
 func (book *valueBook) FirstPieces(j *Job) []Piece {
 	pieces := j.KeptPieces()
-	if !j.Running() {
+	if j.Result() != nil || !j.Open() {
 		return pieces
 	}
 	values := book.finderOf(j)

@@ -47,7 +47,7 @@ func (book *fileBook) StoredBytes() map[string]uint64 {
 // BookedBytes returns what the results of unfinished jobs may yet add to what is stored: of all, and of one analyst's.
 func (book *jobBook) BookedBytes(analyst string) (all, own uint64) {
 	for _, j := range book.open {
-		if j.isScreened() {
+		if j.isScreened() || j.FirstShardsKept() {
 			continue
 		}
 		bytes := j.resultBytes - min(j.StoredBytes(), j.resultBytes)

@@ -29,7 +29,7 @@ func (j *Job) UnsealedSource() *Job {
 func (j *Job) hasBeenSealed() bool { return len(j.Result().GetHash()) > 0 }
 
 func (j *Job) neverSeals() bool {
-	return !j.hasBeenSealed() && (!j.Open() && !j.isScreened() || j.Deleted())
+	return !j.hasBeenSealed() && (!j.isLive() || j.Deleted())
 }
 
 // readingOf returns the hash of the outputs that an order has read of a source, or nil if that was sealed then.
@@ -97,5 +97,6 @@ func (book *valueBook) failMisled() {
 // failFor fails a job for a fault that is none of its shards'.
 func (book *valueBook) failFor(j *Job, reason string) {
 	j.record.Failure, j.record.WorkKept, j.record.Result = &schema.Failure{Text: []byte(reason + "\n")}, false, nil
+	j.record.FirstShardsKept = false
 	book.end(j, schema.State_STATE_FAILED)
 }

@@ -85,7 +85,7 @@ func (book *jobBook) closeSet(s *Set) {
 func (l *Ledger) sealSet(s *Set) error {
 	var raised []*Job
 	for _, j := range s.Current() {
-		if j.mayHaveResult() && j.Screening() {
+		if j.isLive() && j.Screening() {
 			raised = append(raised, j)
 		}
 	}

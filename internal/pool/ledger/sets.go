@@ -200,7 +200,7 @@ func (s *Set) allows(group string) bool { return s.record.Group == "" || s.recor
 func (j *Job) Unfinished() bool { return j.Running() || j.WorkKept() }
 
 // Spoilt reports whether the job is disputed, or has ended without a result for good.
-func (j *Job) Spoilt() bool { return j.Dispute() != nil || !j.mayHaveResult() }
+func (j *Job) Spoilt() bool { return j.Dispute() != nil || !j.isLive() }
 
 // Placed returns an order as it is within its set, and the earlier member that stands in for it, if one does.
 //

@@ -23,7 +23,7 @@ type Cut struct {
 // A sweep's variants all come to it. A study's jobs differ in their work, so only those that are unfinished and longer do.
 func (book *jobBook) PlanStop(s *Set, shards uint64) (length uint64, cuts []Cut, err error) {
 	isSweep := s.record.Kind == schema.SetKind_SET_KIND_SWEEP
-	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.mayHaveResult() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
+	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
 	switch {
 	case len(live) == 0 && isSweep:
 		return 0, nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
@@ -149,7 +149,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
 			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: length, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
-		case cut.Rerun != nil && cut.Rerun.mayHaveResult() && l.checkSources(cut.Rerun.record.Order) == nil:
+		case cut.Rerun != nil && cut.Rerun.isLive() && l.checkSources(cut.Rerun.record.Order) == nil:
 			l.runAgainShorter(cut.Rerun, seed, length)
 		}
 		for _, j := range cut.Cancelled {

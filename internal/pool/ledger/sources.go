@@ -70,7 +70,7 @@ func (book *jobBook) dependantsOf(j *Job) []*Job {
 func (book *jobBook) checkSources(order *schema.Order) error {
 	for _, id := range order.RestsOn {
 		switch source := book.Job(id); {
-		case source == nil || !source.hasBeenSealed() && (len(readingOf(order, id)) == 0 || !source.mayHaveResult()):
+		case source == nil || !source.hasBeenSealed() && (len(readingOf(order, id)) == 0 || !source.isLive()):
 			return refuse("job %s has no result to rest on", JobName(id))
 		case source.Dispute() != nil:
 			return refuse("it rests on the result of job %s, which is disputed: submit that job again, and use its new result", book.SourceName(order.Analyst, id))

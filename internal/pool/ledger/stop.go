@@ -46,7 +46,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 		return nil
 	}
 	shards, base := request.Shards, l.Job(j.record.Order.Extends)
-	if j.Unfinished() {
+	if j.Unfinished() || j.FirstShardsKept() {
 		shards = cmp.Or(shards, j.SettledPrefix())
 	}
 	switch err := l.checkStop(j, shards); {
@@ -92,7 +92,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 
 func (book *jobBook) checkStop(j *Job, shards uint64) error {
 	switch name, base := JobName(j.ID()), book.Job(j.record.Order.Extends); {
-	case !j.Unfinished():
+	case !j.Unfinished() && !j.FirstShardsKept():
 		return refuse("job %s has already ended", name)
 	case j.record.Dispute != nil:
 		return refuse("job %s is disputed", name)
@@ -125,7 +125,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.State, r.Ended, r.Failure, r.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
-	r.EarlySampleShards = 0
+	r.EarlySampleShards, r.FirstShardsKept = 0, false
 	r.AcceptedBefore = 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0

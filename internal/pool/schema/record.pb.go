@@ -2635,6 +2635,8 @@ type Job struct {
 	Overturns uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
 	// It failed for lack of time, not for its answers, and can be resumed.
 	WorkKept bool `protobuf:"varint,40,opt,name=work_kept,json=workKept,proto3" json:"work_kept,omitempty"`
+	// It failed for good, but keeps its first shards, so that a stop can make a job of those.
+	FirstShardsKept bool `protobuf:"varint,234,opt,name=first_shards_kept,json=firstShardsKept,proto3" json:"first_shards_kept,omitempty"`
 	// Its analyst has deleted it, but it stays sealed so that the jobs which extend it can be rechecked.
 	Deleted bool `protobuf:"varint,41,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The hash of the report that it had when it was deleted.
@@ -2894,6 +2896,13 @@ func (x *Job) GetOverturns() uint64 {
 func (x *Job) GetWorkKept() bool {
 	if x != nil {
 		return x.WorkKept
+	}
+	return false
+}
+
+func (x *Job) GetFirstShardsKept() bool {
+	if x != nil {
+		return x.FirstShardsKept
 	}
 	return false
 }
@@ -4593,7 +4602,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x88\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb5\r\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -4625,7 +4634,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12\x1c\n" +
 	"\toverturns\x18! \x01(\x04R\toverturns\x12\x1b\n" +
-	"\twork_kept\x18( \x01(\bR\bworkKept\x12\x18\n" +
+	"\twork_kept\x18( \x01(\bR\bworkKept\x12+\n" +
+	"\x11first_shards_kept\x18\xea\x01 \x01(\bR\x0ffirstShardsKept\x12\x18\n" +
 	"\adeleted\x18) \x01(\bR\adeleted\x12#\n" +
 	"\rformer_report\x18* \x01(\fR\fformerReport\x124\n" +
 	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12\x1b\n" +

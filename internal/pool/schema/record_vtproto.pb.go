@@ -748,6 +748,7 @@ func (m *Job) CloneVT() *Job {
 	r.KeptBytes = m.KeptBytes
 	r.Overturns = m.Overturns
 	r.WorkKept = m.WorkKept
+	r.FirstShardsKept = m.FirstShardsKept
 	r.Deleted = m.Deleted
 	r.OneClassShards = m.OneClassShards
 	r.TwoMakerShards = m.TwoMakerShards
@@ -3301,6 +3302,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.FirstShardsKept {
+		i--
+		if m.FirstShardsKept {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.FaultyEngines != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FaultyEngines))
@@ -5959,6 +5972,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.FaultyEngines != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FaultyEngines))
+	}
+	if m.FirstShardsKept {
+		n += 3
 	}
 	if m.LogIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
@@ -12806,6 +12822,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 234:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstShardsKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstShardsKept = bool(v != 0)
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
@@ -22450,6 +22486,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 234:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstShardsKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstShardsKept = bool(v != 0)
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
