@@ -47,6 +47,10 @@ var plantedFaults = []plantedFault{
 	{"the count takes any candidate", "quorum/quorum.go", "v.Spent <= first.Budget", "first.Budget > 0", "./quorum", "TestWhatTheLeadingAnswerLacks"},
 	{"a lost gamble costs one candidate", "ledger/budget.go", "j.spentOn(honest))", "min(1, j.spentOn(honest)))", ".", "TestTranscripts"},
 
+	{"a dissent is never tried", "quorum/engines.go", "if rival == leading {", "if true {", ".", "TestTranscripts"},
+	{"a faulty engine keeps its votes", "ledger/tally.go", " || j.Distrusts(v.Engine)", "", ".", "TestTranscripts"},
+	{"a few new agents hold a trial", "trust/engines.go", "2*s.interpreters >= s.machines", "true", ".", "TestTranscripts"},
+
 	{"draws charge no block", "trust/candidates.go", "u.Spent = &b.spent", "u.Spent = nil", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
 	{"votes carry no charge", "trust/grant.go", "uint32(p.purpose.Spent)", "0", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
 	{"a veto is free", "trust/candidates.go", "freeVetoes: b.job.HasFewOwners()", "freeVetoes: true", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},

@@ -168,7 +168,7 @@ func (book *voteBook) closeTrial(j *Job, span reduce.Block, request *schema.Clos
 	}
 	closing := &schema.TrialClosing{Engine: request.Engine, Index: book.index}
 	switch {
-	case request.Dismiss && !f.Decided: // what the interpreter has said is never set aside
+	case request.Dismiss && !f.Decided: // what the interpreter has decided is never set aside
 		b.Trial.Dismissed = book.index
 		return nil
 	case f.Next != quorum.Interpreter:

@@ -55,8 +55,8 @@ const Repeats = 2
 // answer cannot win while it is contradicted on an engine that none of its backers ran. Instead:
 //
 //  1. Newly drawn owners run the block on the dissenter's engine. If they give the leading answer, the dissent is an ordinary one.
-//  2. If not, a whole fresh quorum runs it on the [Interpreter].
-//  3. Each engine on which somebody has contradicted the interpreter is asked as in step 1. If it does so again, it is faulty.
+//  2. If not, the leading answer's engine is asked in the same way. If it sides with the dissent, its voters were wrong by themselves.
+//  3. If the engines differ, a whole fresh quorum runs the block on the [Interpreter]. An engine that contradicts it is faulty.
 //
 // The runs of a trial back no answer, since only some machines can be drawn for them, and colluders can claim to be
 // those. A trial only takes votes away, and an ordinary quorum must then settle the block. So whoever wins a
@@ -78,7 +78,7 @@ type Finding struct {
 	Next  Engine
 	Heard []Vote
 	Tally Tally
-	// Decided says that the interpreter has given Answer. Faulty is complete once the trial is over.
+	// Decided says that all engines, or else the interpreter, have given Answer. Faulty is complete once the trial is over.
 	Decided bool
 	Answer  uint32
 	Faulty  EngineSet
@@ -86,7 +86,7 @@ type Finding struct {
 
 // Try holds the trial for the answer that leads among the ordinary votes.
 func (t *Trial) Try(leading uint32) (f Finding) {
-	contradicted := false
+	rival := leading
 	for _, e := range Engines() {
 		dissent := t.firstAgainst(leading, e, t.Dismissed)
 		if dissent == nil || t.isOrdinary(leading, e) {
@@ -96,10 +96,23 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 		if f.Next != NoEngine {
 			return f
 		}
-		contradicted = contradicted || has && answer != leading
+		if has && answer != leading {
+			rival = answer
+		}
 	}
-	if !contradicted {
+	if rival == leading {
 		return Finding{}
+	}
+
+	// Two colluders who claim another engine come this far. They must not make a job wait for the interpreter.
+	agreed, differing := t.askDoubters(rival, &f)
+	if f.Next != NoEngine {
+		return f
+	}
+	backs := func(v Vote) bool { return !v.Void && v.Answer == leading }
+	isRefuted := !slices.ContainsFunc(t.Votes, func(v Vote) bool { return backs(v) && !agreed.Has(v.Engine) })
+	if isRefuted && differing == 0 && !t.Terms.Vouched {
+		return Finding{Decided: true, Answer: rival}
 	}
 
 	f.Heard = slices.DeleteFunc(slices.Clone(t.Runs), func(v Vote) bool { return v.Engine != Interpreter })
@@ -108,18 +121,27 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 		return f
 	}
 	f.Decided, f.Answer = true, f.Heard[f.Tally.First].Answer
+	_, f.Faulty = t.askDoubters(f.Answer, &f)
+	return f
+}
+
+// askDoubters asks each engine on which somebody has given another answer. It returns those that give this one, and those that do not.
+func (t *Trial) askDoubters(answer uint32, f *Finding) (agreed, differing EngineSet) {
 	for _, e := range Engines() {
-		if wrong := t.firstAgainst(f.Answer, e, 0); wrong != nil {
-			answer, has := t.ask(wrong, &f)
-			if f.Next != NoEngine {
-				return f
-			}
-			if has && answer != f.Answer {
-				f.Faulty = f.Faulty.With(e)
-			}
+		doubter := t.firstAgainst(answer, e, 0)
+		if doubter == nil {
+			continue
+		}
+		switch given, has := t.ask(doubter, f); {
+		case f.Next != NoEngine:
+			return 0, 0
+		case has && given == answer:
+			agreed = agreed.With(e)
+		case has:
+			differing = differing.With(e)
 		}
 	}
-	return f
+	return agreed, differing
 }
 
 // firstAgainst returns a standing vote or run on a compiler, from after a log index, that differs from an answer. It may be nil.
@@ -140,7 +162,7 @@ func (t *Trial) isOrdinary(leading uint32, e Engine) bool {
 }
 
 // ask returns the answer that newly drawn owners give on a suspect's engine. If more must be drawn, it says so in f.
-// Once nobody is left, one owner's word will do, if it is the suspect's answer and no more are against it.
+// Once nobody is left, one owner's word will do, if it repeats the suspect's answer.
 func (t *Trial) ask(suspect *Vote, f *Finding) (answer uint32, has bool) {
 	heard, owners, most := []Vote{*suspect}, map[uint32]int{}, 0
 	for _, v := range t.Runs {
