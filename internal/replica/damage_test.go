@@ -19,14 +19,14 @@ func (m *member) isSound(t *testing.T) bool {
 	return m.host().CheckDisk(t.Context()) == nil && m.host().Status().Why == ""
 }
 
-// damageOldEntries flips a byte in the middle of the oldest segment that the running member's log uses.
-func (g *group) damageOldEntries(t *testing.T, m *member) {
-	var paths []string
-	g.eventually("old segments are deleted", func() bool {
-		must(t, m.host().node.log.RemoveUnused())
-		paths, _ = filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
-		return len(paths) > 1
-	})
+// damageOldEntries flips a byte near the end of the oldest segment that the running member's log uses.
+func damageOldEntries(t *testing.T, m *member) {
+	// Behind the chore that deletes the segments which were compacted.
+	n, tidied := m.host().node, make(chan struct{})
+	n.do(func() { n.addChore(func() error { close(tidied); return nil }) })
+	<-tidied
+	paths, err := filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
+	must(t, err)
 	file, err := os.OpenFile(paths[0], os.O_RDWR, 0)
 	must(t, err)
 	info, _ := file.Stat()
@@ -128,7 +128,7 @@ func TestDamagedEntriesThatWereAppliedStopNoRestart(t *testing.T) {
 		g.write(3, 100)
 		g.settleStores()
 		for _, m := range g.members {
-			if g.damageOldEntries(t, m); checked {
+			if damageOldEntries(t, m); checked {
 				if err := m.host().CheckDisk(t.Context()); !errors.Is(err, ErrDamaged) {
 					t.Fatalf("the check gave %v", err)
 				}

@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestWorkThatFailsOnEveryLeaderPassesTheLeadRoundOnce(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newGroup(t, 3, crashable)
 	var failing atomic.Bool
@@ -38,6 +41,7 @@ func TestWorkThatFailsOnEveryLeaderPassesTheLeadRoundOnce(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromTwoBesideAFullDiskGivesWay(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newGroup(t, 5, crashable)
 	var full atomic.Pointer[member]
