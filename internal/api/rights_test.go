@@ -148,7 +148,10 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	contains(t, other.run("job", "list"), job.ID)
 	p.analyst.run("job", "unshare", job.ID, "rival")
 	hidden()
-	if now := must(p.analyst.Status(ctx, job.ID)); fmt.Sprint(now) != fmt.Sprint(job) && now.Runs == job.Runs {
+	now := must(p.analyst.Status(ctx, job.ID))
+	// Idle machines change the first three, and any command the receipt.
+	now.Runs, now.TwoVoteShards, now.SecondEngine, now.Receipt = job.Runs, job.TwoVoteShards, job.SecondEngine, job.Receipt
+	if fmt.Sprint(now) != fmt.Sprint(job) {
 		t.Errorf("the job went from %+v to %+v", job, now)
 	}
 
