@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // describeCalibration says how well the study fits facts from outside its terrain, or that it was compared with none.
@@ -26,6 +27,21 @@ func describeCalibration(c *flood.Calibration) Fact {
 		text += fmt.Sprintf(" Its terrain fits %s with an RMSE of %.2f %s.", english.Plural(c.Survey.Points, "surveyed height", ""), c.Survey.RMSE, c.Unit)
 	}
 	return Fact{"Calibration", text}
+}
+
+// describeEvidence says what was read, before anything is solved.
+func describeEvidence(s *study.Study) (facts []Fact) {
+	span := func(points []study.Point) string {
+		byHeight := func(a, b study.Point) int { return cmp.Compare(a.Observed, b.Observed) }
+		return fmt.Sprintf("%s, from %.2f to %.2f %s.", english.Plural(len(points), "point", ""), slices.MinFunc(points, byHeight).Observed, slices.MaxFunc(points, byHeight).Observed, s.Height.Name)
+	}
+	if len(s.Surveyed) > 0 {
+		facts = append(facts, Fact{"Survey", span(s.Surveyed)})
+	}
+	for _, observed := range s.Observed {
+		facts = append(facts, Fact{"Observed", fmt.Sprintf("Flood %s, of %s: %s", observed.Name, flowText(s, observed.Event.Size), span(observed.Points))})
+	}
+	return facts
 }
 
 // A fitRow is one flood's fit, or the survey's, with the point that fits worst.

@@ -16,7 +16,7 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,103.1\n")
 	page := write(t, run(t, site))("report.html")
 	for text, want := range map[string]bool{
-		"not calibrated": false, "fits 1 level of 1 observed flood with an RMSE of 0.30 m": true, "1 surveyed height with an RMSE of 0.10 m": true, "&lt;May&gt;": true, "0.30 at hill": true,
+		"not calibrated": false, "fits 1 level of 1 observed flood with an RMSE of 0.30 m": true, "1 surveyed height with an RMSE of 0.10 m": true, "Flood &lt;May&gt;, of 1": true, "1 point, from 101.30": true, "0.30 at hill": true,
 	} {
 		if strings.Contains(page, text) != want {
 			t.Errorf("the page should have %q: %v", text, want)

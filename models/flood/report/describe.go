@@ -53,7 +53,7 @@ func Describe(s *study.Study) []Fact {
 	facts = append(facts,
 		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
 		Fact{"Uncertainty", uncertainty})
-	facts = append(facts, describeUnread(s.Unread)...)
+	facts = append(facts, slices.Concat(describeEvidence(s), describeUnread(s.Unread))...)
 	for _, scenario := range s.Scenarios {
 		if len(scenario.Changes) > 0 {
 			facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
