@@ -40,7 +40,7 @@ func TestChecksCostTheNextJobNothing(t *testing.T) {
 			s.Do(&schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: off}})
 			first := s.Submit(Order{Shards: shards})
 			s.Finish(first)
-			s.Run(first.Took() / 4)
+			s.Run(first.Took() / 2)
 			if checked := s.Ledger().Job(first.ID).Runs() > first.Runs+shards/10; checked == off {
 				t.Fatalf("with checks off: %v, the sealed job went from %d to %d runs", off, first.Runs, s.Ledger().Job(first.ID).Runs())
 			}
@@ -67,7 +67,8 @@ func TestChecksGoOnUnderNewLeaders(t *testing.T) {
 		s.After(time.Duration(i+1)*j.Took()/8, s.FailOver)
 	}
 	finished := s.FinishChecks(j)
-	if runs := s.Ledger().Job(j.ID).Runs() - j.Runs; !finished || onTwo < shards/2 || runs < onTwo || runs > onTwo*5/4 {
+	sampled, _ := s.Ledger().Job(j.ID).SecondEngineShards()
+	if runs := s.Ledger().Job(j.ID).Runs() - j.Runs - sampled; !finished || onTwo < shards/2 || runs < onTwo || runs > onTwo*5/4 {
 		t.Errorf("%d shards rested on two votes, and got %d runs; the checks ended: %v", onTwo, runs, finished)
 	}
 }

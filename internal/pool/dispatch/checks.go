@@ -91,7 +91,7 @@ func (d *Dispatcher) sendChecks(a *agent) {
 	})
 	booked := 0
 	for _, c := range a.checks {
-		if !c.sent && (booked > a.slots || d.pace.overloaded) {
+		if !c.sent && (booked > a.slots || d.checking.paused) {
 			return
 		}
 		if booked += a.widthOf(c.Span); !c.sent {

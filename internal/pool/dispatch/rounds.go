@@ -27,6 +27,9 @@ const (
 	firstRoundRest, longestRoundRest = 2, 3600
 	// Agents are timed only while mostlyIdle of the slots are idle. A draw that passes over the busy then at most doubles a colluder's odds.
 	mostlyIdle = 0.5
+	// While jobs run, checks wait until neither the fleet nor the leader has been busy for calmSeconds. Many agents idle
+	// at the end of a large job of short shards, but that job still needs all of the leader's time.
+	calmSeconds = 30
 )
 
 // checking is the dispatcher's part that has idle machines check sealed jobs.
@@ -38,6 +41,9 @@ type checking struct {
 	hasTurn map[turnKey]bool
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
+	// paused says that no check should start. calmFrom is when that ends, even if jobs still run.
+	paused   bool
+	calmFrom float64
 }
 
 type turnKey struct {
@@ -130,6 +136,10 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	for len(s.resting) > 0 && d.now >= s.resting[0].restUntil {
 		s.due, s.resting = append(s.due, s.resting[0]), s.resting[1:]
 	}
+	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
+	if d.running > 0 && isBusy() {
+		s.calmFrom = d.now + calmSeconds
+	}
 	if len(s.rounds)+len(s.due) == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
 		return
 	}
@@ -139,7 +149,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	if d.now >= d.everyone.census.takenAt+quietSeconds {
 		d.takeCensus(d.everyone)
 	}
-	if d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields {
+	if s.paused = isBusy() || d.running > 0 && d.now < s.calmFrom; s.paused {
 		return
 	}
 	if d.everyone.census.idleShare >= mostlyIdle {
