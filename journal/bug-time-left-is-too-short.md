@@ -24,6 +24,8 @@ The forecast prices each region by itself, and counts how long untimed runs have
 | Simulated: 48 shards whose cost rises a hundredfold | 0.36 | 0.46 | 0.85 |
 | Simulated: three owners, one with 70% | 0.51 | 0.83 | 0.83 |
 
+A second run of Muncie, with the range of sizes that is in force, gave a median of 0.97, and 0.58 and 1.53 at those percentiles. In full mode, with 300 years, the median went from 0.58 to 0.84.
+
 **Cost.** A small job's finished first shards grow up to a third more slowly. Over 20 seeds its stretch stayed the same or fell: from 3.61 to 3.46 for 48 rising shards, and from 6.39 to 6.05 for 100 shards on 100 agents.
 
 **What failed.** Before the regions, the blocks that are open stood for the rest. Going on in a line from the mean through those gained nothing in simulation. In full mode it once said 284 s where 27 were left, since a rare long shard stays open longest.
