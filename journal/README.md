@@ -37,6 +37,9 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
 | | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
 | | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
+| | [pairs-only-where-they-pay](pairs-only-where-they-pay.md) | When is a quorum of two worth its risk? |
+| | [third-votes](third-votes.md) | How do idle machines find a pair's wrong seal, at no cost to other jobs? |
+| | [paired](paired.md) | How does a fleet of one class take two runs a shard, and seal later? |
 | | [second-engine](second-engine.md) | How is a miscompile that the whole fleet shares found, without a gain for colluders? |
 | | [noisy-fleets](noisy-fleets.md) | How does a job end when every machine is wrong now and then? |
 | | [results-on-results](results-on-results.md) | What must a job that builds on another wait for? |

@@ -29,3 +29,6 @@ Only a voter who is known to be honest removes that, which is `vouched = true`, 
 This shows that the risk cannot be zero, and not that it cannot be lower. Three votes on every block, as at `strict`, would end the wins by two, and three candidates halved the wins by three. We left both out of `standard` for what they cost in runs and in time.
 
 `TestKnownBug_colluders_win` shows the bug.
+
+**Since 0.6.0** idle machines give [a third vote](third-votes.md) to every pair, and [pairs are taken only where they pay](pairs-only-where-they-pay.md). What stays undisputed is the wins by three: under 0.1% of the jobs that they attack.
+The figure of 0.02% above came from a weaker tactic, and is 0.07% with the best that we know.
