@@ -102,8 +102,12 @@ func calmSite(site sim.Site) *sim.Site {
 	river.Sea.Level, river.Sea.Surge = study.Tide(&river.Sea), nil
 	river.Inflows = slices.Clone(river.Inflows)
 	for i, inflow := range river.Inflows {
-		calm := inflow.Flow[len(inflow.Flow)-1]
-		for _, point := range inflow.Flow[1:] { // the first of a steady flow is where its ramp starts
+		flow := inflow.Flow
+		if len(flow) == 2 && flow[0] == (hydro.Point{}) { // a steady flow, whose ramp starts from nothing
+			flow = flow[1:]
+		}
+		calm := flow[0]
+		for _, point := range flow {
 			calm.Base, calm.PerSize = min(calm.Base, point.Base), max(calm.PerSize, point.PerSize)
 		}
 		river.Inflows[i].Flow = hydro.Series{{}, {Seconds: calmRampSeconds, Base: calm.Base, PerSize: calmShare * calm.PerSize}}

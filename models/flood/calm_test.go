@@ -54,3 +54,17 @@ func TestABuildingThatOnlyTheYearlyFloodReachesIsPriced(t *testing.T) {
 		t.Errorf("it is hit in %v of the years, and %+v is left out", chance, r.LeftOut)
 	}
 }
+
+func TestACalmDayHasTheLowestRowOfAFixedFlow(t *testing.T) {
+	t.Parallel()
+	for rows, want := range map[string]float64{"0,1\n2,300\n8,200\n": 1, "0,3\n8,300\n": 3, "0,9\n2,300\n8,4\n": 4} {
+		site := brook.New().Replace("study.toml", "duration_hours = 3", "series = 'series.csv'").Append("series.csv", "hours,creek_m3s\n"+rows).
+			Append("study.toml", "[[tributary]]\npoint = [350, 450]\nflow = 'creek_m3s'\n[[tributary]]\npoint = [450, 450]\nflow = 7\n")
+		inflows := calmSite(load(t, site, nil).Scenarios[0].Site).River.Inflows
+		for i, want := range []float64{100 * calmShare, want, 7} {
+			if flow := inflows[i].Flow.At(calmRampSeconds, 100); flow != want {
+				t.Errorf("with the rows %q, inflow %d has %v on a calm day, want %v", rows, i, flow, want)
+			}
+		}
+	}
+}
