@@ -123,7 +123,7 @@ func (o *floodSolve) eventOf(cmd *cobra.Command, s *study.Study, scenario *study
 		if !cmd.Flags().Changed(string(origin)) {
 			continue
 		}
-		if err := s.SetCompanion(&event, origin, peak); err != nil {
+		if err := s.SetCompanion(&event, scenario, origin, peak); err != nil {
 			return event, fmt.Errorf("--%s: %w", origin, err)
 		}
 	}

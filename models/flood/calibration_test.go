@@ -117,3 +117,19 @@ func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnObservedFloodHasTheSeaThatCameWithIt(t *testing.T) {
+	t.Parallel()
+	observed := func(sea string) (*Calibration, error) {
+		return calibrated(t, brook.Estuary().Append("study.toml", "[[observed]]\nsize = 50\npoints = 'marks.csv'\n"+sea).
+			Append("marks.csv", "x,y,observed_m\n1450,450,103\n").Write(t))
+	}
+	if c, err := observed("sea = 103"); err != nil || math.Abs(c.Floods[0].Bias) > 0.1 {
+		t.Errorf("%+v, %v", c, err)
+	}
+	for sea, want := range map[string]string{"sea = 102": "contradicts the study", "": "give the peak that it had", "sea = 103\nrain = 5": "does not draw the rain"} {
+		if _, err := observed(sea); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with %q: %v", sea, err)
+		}
+	}
+}

@@ -248,12 +248,12 @@ func (s *Study) Gauges() []sim.Gauge {
 }
 
 // SetCompanion gives one flood a peak, in the study's unit, for the sea or the rain that comes with its leading one.
-func (s *Study) SetCompanion(e *sim.Event, origin Origin, peak float64) error {
+func (s *Study) SetCompanion(e *sim.Event, scenario *Scenario, origin Origin, peak float64) error {
 	at := slices.Index(s.Origins, origin)
 	if at < 1 {
 		return fmt.Errorf("the study does not draw the %s beside another peak", origin)
 	}
-	unit, limits := s.Gauges()[at].Unit, map[Origin]quantity{Sea: waterLevel, Rain: rainDepth}[origin]
+	unit, limits := scenario.Site.Draws.Companions[at-1].Gauge.Unit, map[Origin]quantity{Sea: waterLevel, Rain: rainDepth}[origin]
 	e.Companions[at-1] = peak * unit
 	return checkBounds(bound{"the peak", peak, limits.least / unit, limits.most / unit})
 }

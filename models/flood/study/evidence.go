@@ -124,7 +124,7 @@ func (l *loader) observedFlood(f observedFile) (flood ObservedFlood, err error) 
 		peak   *float64
 	}{{Sea, f.Sea}, {Rain, f.Rain}} {
 		if companion.peak != nil {
-			err = cmp.Or(err, l.SetCompanion(&flood.Event, companion.origin, *companion.peak))
+			err = cmp.Or(err, l.SetCompanion(&flood.Event, &l.baseline, companion.origin, *companion.peak))
 		} else if slices.Index(l.Origins, companion.origin) > 0 {
 			err = cmp.Or(err, fmt.Errorf("each year draws the %[1]s too, so give the peak that it had as the key %[1]s", companion.origin))
 		}
