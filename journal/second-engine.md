@@ -18,6 +18,9 @@ Three attacks shaped the steps, all found on paper.
 - In mid-upgrade, six colluders could be the only agents that claim an interpreter, and hold every step. So no trial is held while under half of the fleet has one (`engine-old-fleet.txt`).
 - A liar dissents on an engine that nobody else can run, or that cannot compile the kernel, and the job waits for ever. So the leader closes a step for which nobody is left, and only the interpreter's step can fail a job.
 
+A fourth was found in the simulator. The interpreter first came straight after the dissent was repeated, and the leading answer's engine was asked last. But a gambler and one friend who claim wazero as their own get that far, and each interpreted run takes 200 shard times.
+With such colluders at 5%, 6 jobs of 400 outlasted the simulator's patience. Now both engines are asked first, which costs a real miscompile nothing, and none does.
+
 **To mend the sampled block is not enough.** The other 199 in 200 are as likely to be wrong. So a fault voids that engine's votes in the whole job. Our first plan stopped there, and the analyst's second try would have been disputed like the first. So the pool remembers the fault for the kernel, for 30 days.
 
 ## When the sample is run
@@ -30,3 +33,54 @@ Three attacks shaped the steps, all found on paper.
 | **The same, not while the leader is short of time, and only in jobs of 10,000 shards or more** | All pass. |
 
 The rest of the sample uses [the checks of idle machines](../docs/trust.md#after-sealing). A coin for each block would have fallen short of 1,000 shards half of the time, and far short with large blocks. So the sample is one secret window, about a block wide, in each of some equal stretches of the job.
+
+## What it finds
+
+`tidelab sim trust KIND`, on one class of machine unless the flags say otherwise:
+
+| Trial | Jobs | What came of it |
+|---|---|---|
+| `miscompile --agents 200 --shards 1000 --bad-shards 1` | 100 | All were sealed wrong, and all disputed. Nobody was caught. |
+| The same with 25 bad shards in 5,000 | 40 | All were disputed. |
+| The same with one bad shard in 5,000 | 40 | **31 wrong seals stayed**, as a sample of a fifth must leave. |
+| `blamer --agents 500 --shards 1000 --share 0.02`, and with `--liars-without-cgo` | 100 each | Every liar who lied was caught, and no engine was blamed. |
+| The same with a tenth of the fleet | 100 | No seal was wrong, but 2 jobs blamed wazero. |
+
+Real agents were built with one shift of a kernel miscompiled, and ran 300 shards.
+
+| Agents | What came of it |
+|---|---|
+| Four with the fault in wasmtime | The seal was wrong, and disputed 1.5 s later. The same job then sealed rightly. |
+| Three of those, and a sound one without cgo | The first seal was right, at 4.5 runs a shard. |
+| Three with the fault in wazero, and one of 0.5.0 | The seal stood, and `doctor` named wazero 1.6 s later. |
+| Two without cgo and one with, all with that fault, and two of 0.5.0 | The first seal was right, at 4.6 runs a shard. |
+
+No agent was caught in any of these.
+
+## What colluders gain
+
+`plotter --agents 400 --shards 700 --share 0.05 --jobs 400 --seed 1001`, which is 25 times their usual share. With `--older 1` no engine is assigned.
+
+| Colluders claim | Engines assigned | Wrong seals | Of those, left undisputed | Jobs that blamed an engine |
+|---|---|---|---|---|
+| wasmtime | no | 27 | 27 | 0 |
+| wasmtime | yes | 27 | 2 | 0 |
+| wazero | no | 0 | 0 | 0 |
+| wazero | yes | 0 | 0 | 11 |
+
+They win no more seals. On a small job they lose most of those that they win, since the sample is one more run of every block.
+
+They do gain one thing. A liar whose two repeats are both friends is excused, and a sound engine is distrusted for that kernel for 30 days. That takes two friends, as a win by three votes does, so at their usual share it is about 600 times as rare as above.
+If the engine is wazero, the kernel then has no sample, and `doctor` warns. Three repeats would make it rarer, but a pool of three owners could not give them.
+
+## What it costs
+
+| | Without | With |
+|---|---|---|
+| Mean stretch of `sim stretch quick --seeds 12`, cold and warm, with no sample before the seal and with it | 3.210 and 3.189 | 3.199 and 3.211 |
+| Runs on wazero for 100,000 shards on 300 agents, before and after the seal | 0 | 33 to 41, and about 1,950 |
+| CPU of three real agents for `examples/pi`, up to the seal and after it | 62 s and 0 | 63 s and 35 s |
+| An agent's private memory then, at its peak and when loaded | 89 and 35 MiB | 127 and 74 MiB |
+| CPU of an agent's start, which tests two more engines | 0.17 s | 0.53 s |
+
+The real agents are single runs on a busy machine, against release 0.5.0. To compile the flood kernel and run one short shard took 4.8 s of CPU on wasmtime, 4.0 s on wazero and 2.4 s on the interpreter. One flood took 40 s on the interpreter.
