@@ -2,7 +2,6 @@ package flood
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -35,9 +33,6 @@ type Pool struct {
 
 // submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
 var submitTurns = semaphore.NewWeighted(4)
-
-// keyNote, beside the jobs' folders, has the key of their set. It is written before the pool hears of that.
-const keyNote = "set.key"
 
 // Set returns the id of the study's set, or nothing if no job has been run.
 func (p *Pool) Set() string { return p.set }
@@ -83,7 +78,7 @@ func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 // open begins a run of the study's set, with the group and assurance that all its jobs have.
 func (p *Pool) open(ctx context.Context, first *Job) error {
 	dir := filepath.Dir(filepath.Dir(first.Path))
-	key, err := setKey(filepath.Join(dir, keyNote))
+	key, err := setKey(dir)
 	if err != nil {
 		return err
 	}
@@ -93,15 +88,6 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 	})
 	p.set = set.ID
 	return worthRepeating(err)
-}
-
-func setKey(note string) (string, error) {
-	saved, err := os.ReadFile(note)
-	if key := strings.TrimSpace(string(saved)); key != "" || err != nil && !errors.Is(err, os.ErrNotExist) {
-		return key, err
-	}
-	key := rand.Text()
-	return key, atomicfile.Write(note, []byte(key), 0o644)
 }
 
 // looseJobs returns those that release 0.5.0 or an earlier one submitted from a results folder. As members, they too are kept to the study's group.
