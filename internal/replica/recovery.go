@@ -15,7 +15,6 @@ var (
 	errCopied   = errors.New("its files are copies, which may be from an earlier time")
 	errOld      = errors.New("its disk is older than a peer remembers")
 	errReplaced = errors.New("the group has removed or replaced it")
-	errStranded = errors.New("the group was founded without it")
 	// A witness keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
 	errWitness = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
 		"restore the pool from its data folder, or accept the loss by emptying that folder")
@@ -108,17 +107,12 @@ func (n *Node) checkStillMember() {
 	if !n.leads() && n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
 		n.condemn(errReplaced)
 	}
-	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing.
-	// Any other group has admitted its member, who stays, though an unused restore leads beside it.
+	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing. That another
+	// group has a leader does not show this, since an unused restore leads too. Only that group's roster does, or the founders' disks.
 	for _, p := range n.peers {
-		if n.raft == nil || n.newest.At != founding || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
-			continue
-		}
-		if p.hello.Roster.holds(n.state.ID) {
+		if n.raft != nil && n.newest.At == founding && n.present(p) && p.hello.Leads && p.group != n.state.Group && p.hello.Roster.holds(n.state.ID) {
 			n.leaveRaft()
 			n.enter(p.group, p.hello.Roster, n.state.ID)
-		} else if n.state.neverLed() {
-			n.condemn(errStranded)
 		}
 	}
 	if n.raft != nil && n.state.neverLed() && n.stillborn(n.state.Group, n.newest) {

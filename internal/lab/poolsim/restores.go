@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -108,11 +109,23 @@ func (s *sim) survey(m *member, lost []string) recovery.Survey {
 	})
 }
 
-// checkRefused is an operator who runs recover by mistake, while some disk has the pool's data.
+// checkRefused is an operator who runs recover by mistake.
 func (s *sim) checkRefused(m *member) {
-	if s.survey(m, nil).Check() == nil {
+	if s.survey(m, nil).Check() == nil && s.mayHoldData(m) {
 		s.violate("promise 2: the restore on %s may be confirmed, and nothing was given up", m.name)
 	}
+}
+
+// mayHoldData reports that another member has a store, or cannot show that it has none.
+// All may be empty: the one disk that outlives a loss can be that of a founder who never joined.
+func (s *sim) mayHoldData(but *member) bool {
+	return slices.ContainsFunc(s.members, func(m *member) bool {
+		return m != but && (m.process == nil || !m.process.awake() || !s.open(m.name, but.name) || !s.open(but.name, m.name) || m.disk.hasStore())
+	})
+}
+
+func (d *disk) hasStore() bool {
+	return slices.ContainsFunc(d.names(), func(name string) bool { return strings.HasSuffix(name, tableName) })
 }
 
 // leaveRestore puts a restore that is not meant on one member of a pool that goes on.
