@@ -139,7 +139,11 @@ func TestADeletedJobsFileGoesFromABucketAndAnOlderFolderLosesNoOthers(t *testing
 	p.Stop()
 
 	must(0, os.RemoveAll(p.Nodes[0].Data))
-	p.operator.run("restore", older, "--accept-loss", "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+	restore := []string{"restore", older, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name)}
+	for _, deleted := range jobs[:2] { // the folder has them, and the bucket no longer has their files
+		p.operator.refused(deleted, restore...)
+	}
+	p.operator.run(append(restore, "--accept-loss")...)
 	p = resumePool(t, launch.Options{Dir: p.Dir})
 	pooltest.Eventually(t, "the last job was exported as before", func() bool {
 		got.Reset()

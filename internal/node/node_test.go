@@ -305,7 +305,10 @@ func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
 	for _, c := range coordinators {
 		os.RemoveAll(p.config(c.Name).Data)
 	}
-	must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true}))
+	restored := must(node.Restore(p.config("c1"), []string{survivor}, node.RestoreOptions{AcceptLoss: true}))
+	if len(restored.Losses) != 1 || len(restored.Jobs) != 1 || restored.Jobs[0].ID != job.ID {
+		t.Errorf("it has lost other things than the job's objects: %+v", restored)
+	}
 	p.start("c1", "c2")
 	p.check(p.recover("c1", "c3"))
 	p.awaitReady("c1", "c2", "g1")

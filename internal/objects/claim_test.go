@@ -221,6 +221,13 @@ func TestALeaderThatMayNotWriteFailsUntilItMay(t *testing.T) {
 			t.Errorf("with status %d a put gave %v, and what counts against the leader is %v", status, err, failing)
 		}
 	}
+	// One that has given way makes no put that could show that it may write again.
+	lapsed := time.Now().Add(-failureMemory)
+	leader.streak.notePut(lapsed.Add(-failingAfter), lapsed.Add(-failingAfter), errors.New("denied"))
+	leader.streak.notePut(lapsed, lapsed, errors.New("denied"))
+	if leader.streak.failing == nil || leader.Failing() != nil {
+		t.Errorf("after a pause, %v counts against it as %v", leader.streak.failing, leader.Failing())
+	}
 }
 
 func TestAnInspectionWaitsForNoListingOfABucketThatHangs(t *testing.T) {

@@ -157,3 +157,60 @@ func TestTheFirstOfAGroupThatHasGrownIsMendedToo(t *testing.T) {
 	g.eventually("it is mended", func() bool { return first.isSound(t) })
 	g.converge()
 }
+
+// It starts with no peer up, so that none can have made good what it has forgotten.
+func TestAMemberWithADamagedLogKeepsItsIDOnlyWithAllItsPromises(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		at          func(size int) int
+		mustGiveWay bool
+	}{
+		"the header":    {func(int) int { return 20 }, true},
+		"an early byte": {func(size int) int { return size / 8 }, false},
+		"a late byte":   {func(size int) int { return size * 7 / 8 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 3)
+			g.write(20, 100)
+			g.converge()
+			m := g.members[0]
+			before := m.host().node
+			g.stop(g.members...)
+			paths, err := filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
+			must(t, err)
+			data, err := os.ReadFile(slices.Max(paths))
+			must(t, err)
+			data[test.at(len(data))] ^= 0xff
+			must(t, os.WriteFile(slices.Max(paths), data, 0o600))
+
+			g.start(m)
+			n, fit := m.host().node, false
+			n.locked(func() {
+				last, _ := n.log.LastIndex()
+				promised, _ := before.log.LastIndex()
+				fit = n.standing() == Fit
+				if fit && (test.mustGiveWay || last < promised || n.state.Term != before.durable.Term || n.state.Vote != before.durable.Vote) {
+					t.Errorf("it would vote with %d of %d entries, and %+v in place of %+v", last, promised, n.state, before.durable)
+				}
+			})
+			g.start(g.others(m)...)
+			if g.converge(); !fit && m.id() == before.durable.ID {
+				t.Error("it votes under the id whose promises it has lost")
+			}
+		})
+	}
+}
+
+func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
+	g := startGroup(t, 3)
+	n := g.members[0].host().node
+	canBeSpared := func() (can bool) {
+		n.locked(func() { can = n.canBeSpared() })
+		return can
+	}
+	g.eventually("it can be spared", canBeSpared)
+	g.stop(g.members[2])
+	g.eventually("it is needed", func() bool { return !canBeSpared() })
+	g.start(g.members[2])
+	g.eventually("it can be spared again", canBeSpared)
+}

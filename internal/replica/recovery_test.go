@@ -163,7 +163,7 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 			g := startGroup(t, 3)
 			g.fillStores()
 			m := g.members[0]
-			store := m.storeNumber()
+			id, store := m.id(), m.storeNumber()
 			g.stop(m)
 			damage(t, m, pattern)
 			g.start(m)
@@ -177,6 +177,9 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 				return m.storeNumber() != store && m.storeNumber() != 0 && err == nil
 			})
 			g.converge()
+			if strings.HasPrefix(pattern, storePrefix) && m.id() != id {
+				t.Error("it has given up its vote, though its log was sound")
+			}
 		})
 	}
 }

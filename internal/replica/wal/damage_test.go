@@ -3,7 +3,6 @@ package wal
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
@@ -112,7 +111,8 @@ func TestASectorThatCannotBeReadIsAHole(t *testing.T) {
 			}
 			return nil
 		})), "/log", small)
-		if must(t, err); !strings.Contains(fmt.Sprint(found.Damage, found.Shortened), path) || fatal != (found.Damage != nil) || !fatal && !m.after(l, found).matches(l, found.State) {
+		must(t, err)
+		if !found.blames(path) || fatal != (found.Damage != nil) || !fatal && !m.matchesPast(2, l, found) {
 			t.Errorf("%s: %+v", path, found)
 		}
 	}

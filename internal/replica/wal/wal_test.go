@@ -137,6 +137,19 @@ func written(t testing.TB, fs vfs.FS, dir string) model {
 	return m
 }
 
+// matchesPast is for a log of [written] with damage in one segment. That may cost no later segment's entries,
+// but for the first, which can become the base.
+func (m model) matchesPast(segment int, l *Log, found Found) bool {
+	first, _ := l.FirstIndex()
+	return first <= uint64(2*segment+2) && m.after(l, found).matches(l, found.State)
+}
+
+func (f Found) blames(path string) bool { return blames(cmp.Or(f.Damage, f.Shortened), path) }
+
+func blames(err error, path string) bool {
+	return errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), path)
+}
+
 func rewrite(t testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
 	data, _, err := (&Log{fs: fs}).readFile(path, 1<<30)
 	must(t, err)
@@ -156,7 +169,7 @@ func TestEveryFlippedByteIsFoundOrHarmless(t *testing.T) {
 			l, found, err := Open(fs, "/log", small)
 			must(t, err)
 			damage := cmp.Or(found.Damage, found.Shortened)
-			if found.Damage == nil && !m.after(l, found).matches(l, found.State) || damage != nil && !strings.Contains(damage.Error(), path) {
+			if found.Damage == nil && !m.matchesPast(number+1, l, found) || damage != nil && !blames(damage, path) {
 				t.Fatalf("byte %d of %s: %v", at, path, damage)
 			}
 			if number < 2 && found.Damage != nil {
@@ -175,9 +188,13 @@ func TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart(t *testing.T) {
 			l, _, err := Open(fs, "/log", small)
 			must(t, errors.Join(err, check(l)))
 			rewrite(t, fs, path, func(data []byte) []byte { size = len(data); data[at] ^= 0x10; return data })
-			checked := check(l)
+			through, checked := l.Check(unpaced)
 			if _, found, _ := Open(fs, "/log", small); cmp.Or(found.Damage, found.Shortened) != nil && checked == nil {
-				t.Fatalf("byte %d of %s: the check says %v, and a start %v", at, path, checked, found.Damage)
+				t.Fatalf("byte %d of %s: the check says %v, and a start %+v", at, path, checked, found)
+			}
+			// A start may get past a flip that the check reports. But that must be this one, and cost no later segment's entries.
+			if checked != nil && (!blames(checked, path) || through > uint64(2*(number+1))) {
+				t.Fatalf("byte %d of %s: the check would drop %d entries, as %v", at, path, through, checked)
 			}
 		}
 	}
@@ -208,10 +225,11 @@ func TestASoundLogPassesItsCheckBesideTheWriter(t *testing.T) {
 func TestMissingSegmentIsNamed(t *testing.T) {
 	for number := range 3 {
 		fs, path := vfs.NewMem(), fmt.Sprintf("/log/%012d.log", number+1)
-		written(t, fs, "/log")
+		m, newest := written(t, fs, "/log"), number == 2
 		must(t, fs.Remove(path))
-		if _, found, err := Open(fs, "/log", small); err != nil || !strings.Contains(fmt.Sprint(found.Damage, found.Shortened), path) {
-			t.Errorf("without %s: %v, %v", path, found.Damage, err)
+		l, found, err := Open(fs, "/log", small)
+		if must(t, err); !found.blames(path) || newest != (found.Damage != nil) || !newest && !m.matchesPast(number+1, l, found) {
+			t.Errorf("without %s: %+v", path, found)
 		}
 	}
 }
@@ -305,7 +323,7 @@ func FuzzOpen(f *testing.F) {
 		m := written(t, fs, "/log")
 		rewrite(t, fs, "/log/000000000002.log", func(data []byte) []byte { return slices.Insert(data, min(int(at), len(data)), junk...) })
 		l, found, err := Open(fs, "/log", small)
-		if must(t, err); found.Damage == nil && !m.after(l, found).matches(l, found.State) {
+		if must(t, err); found.Damage == nil && !m.matchesPast(2, l, found) {
 			t.Fatal("wrong data was served")
 		}
 	})
