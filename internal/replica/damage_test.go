@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func (m *member) storeNumber() (number uint64) {
@@ -213,4 +215,28 @@ func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
 	g.eventually("it is needed", func() bool { return !canBeSpared() })
 	g.start(g.members[2])
 	g.eventually("it can be spared again", canBeSpared)
+}
+
+// A leader with a broken store has no snapshot to send, so the one sound member would stay behind for good.
+func TestAnAnswerToAnEarlierTermCostsNoSnapshot(t *testing.T) {
+	g := startGroup(t, 3)
+	g.fillStores()
+	g.converge()
+	away := g.members[2]
+	id, store := away.id(), away.storeNumber()
+	g.stop(g.members...)
+	g.start(g.others(away)...)
+	g.write(1, 100)
+	leader := g.leader().host().node
+	var answer Message
+	leader.locked(func() {
+		// So Raft answers a message from this leader's last term, if it comes late.
+		answer = Message{From: away.cfg.Name, Group: leader.state.Group}
+		answer.Raft = &pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: new(leader.state.ID), Term: new(leader.state.Term)}
+	})
+	leader.Step(answer)
+	g.start(away)
+	if g.converge(); away.storeNumber() != store {
+		t.Error("it was sent a whole store in place of a few entries")
+	}
 }

@@ -66,6 +66,10 @@ func (n *Node) heed(from string, m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgPreVote:
 		n.pledge()
+	case pb.MsgAppResp:
+		// An answer to a message of an earlier term has no index, and only tells the term. If its leader has been elected
+		// again since, Raft would read it as "my log is empty", and send nothing but a snapshot.
+		return m.GetIndex() != 0 || m.GetReject() || m.GetTerm() > n.state.Term
 	case pb.MsgApp:
 		if n.contradicts(m) {
 			n.bearWitness()
