@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -37,6 +38,26 @@ func TestABackupSaysThatItLacksObjectsAndReplacesNoOther(t *testing.T) {
 	must(0, os.RemoveAll(p.Nodes[0].Data))
 	p.operator.refused("--accept-loss", "restore", lacking, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
 	p.operator.run("restore", lacking, "--accept-loss", "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+}
+
+func TestARestoreNamesASealedJobWhoseObjectsAFolderLacks(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	job := p.analyst.finish(kernels.Job{Shards: 4, Input: noise(1<<20, 1)})
+	var want, got bytes.Buffer
+	must(0, p.analyst.Export(t.Context(), job.ID, &want))
+	p.Stop()
+	data, whole, lacking := p.Nodes[0].Data, filepath.Join(p.Dir, "whole"), filepath.Join(p.Dir, "lacking")
+	must(0, errors.Join(os.CopyFS(lacking, os.DirFS(data)), os.RemoveAll(filepath.Join(lacking, objects.FolderName)), os.Rename(data, whole)))
+
+	config := filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name)
+	p.operator.refused(job.ID, "restore", lacking, "--config", config)
+	p.operator.run("restore", lacking, whole, "--config", config)
+	p = resumePool(t, launch.Options{Dir: p.Dir})
+	pooltest.Eventually(t, "the job was exported as before", func() bool {
+		got.Reset()
+		return p.analyst.Export(t.Context(), job.ID, &got) == nil && bytes.Equal(got.Bytes(), want.Bytes())
+	})
 }
 
 // poolWithALaggard has three coordinators, of which the first can store no object while obstacle is there.
