@@ -22,17 +22,22 @@ type Event struct {
 // SolveEvent floods the site.
 func (s *Site) SolveEvent(e Event) Flood {
 	river := s.river(e)
-	var withoutRain []bool
-	if s.Runoff && len(river.Inflows)+len(river.Sea.Cells) > 0 {
-		withoutRain = wetWithoutRain(river, e.Size)
+	if !s.Runoff || len(river.Inflows)+len(river.Sea.Cells) == 0 {
+		return Flood{river.Flood(e.Size), s, e.Size, nil}
 	}
+	if !slices.ContainsFunc(river.Rain, func(p hydro.Point) bool { return p.Base > 0 }) { // the ground takes it all in
+		flood := river.Flood(e.Size)
+		return Flood{flood, s, e.Size, wetCells(flood, &river)}
+	}
+	// No depth can tell the thin water of a river or the sea from runoff, so the flood is solved without its rain too.
+	dry := river
+	dry.Rain, dry.Watch = nil, hydro.Watch{}
+	withoutRain := wetCells(dry.Flood(e.Size), &dry)
 	return Flood{river.Flood(e.Size), s, e.Size, withoutRain}
 }
 
-// wetWithoutRain tells the thin water of a river or the sea from runoff. No depth can, so it solves the flood again.
-func wetWithoutRain(river hydro.River, size float64) []bool {
-	river.Rain, river.Watch = nil, hydro.Watch{}
-	flood, wet := river.Flood(size), make([]bool, len(river.Terrain.Bed))
+func wetCells(flood *hydro.Flood, river *hydro.River) []bool {
+	wet := make([]bool, len(river.Terrain.Bed))
 	for cell := range wet {
 		wet[cell] = flood.Depth(cell) > damage.WetDepth
 	}
