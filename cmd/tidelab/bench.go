@@ -23,6 +23,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Maps(fleet.FieldMaps()), "Measure the maps run on the machines of the field run"))
 	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Terrain()), "Measure the offices run with a new input of 1 GB for each job"))
 	cmd.AddCommand(newBenchBasinCommand())
+	cmd.AddCommand(newBenchPrecisionCommand())
 	cmd.AddCommand(newBenchSandboxCommand())
 	cmd.AddCommand(newBenchSoakCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
