@@ -15,14 +15,15 @@ The table has the ends of the average's range as shares of the true ones, over s
 
 | Correlation | Years | Top before | Top now | Bottom now |
 |---|---|---|---|---|
-| 0.5 | 1,000 | | 0.90 to 1.03 | 0.92 to 1.16 |
-| 0.95 | 1,000 | 0.75 to 1.18 | 0.93 to 1.15 | 0.88 to 1.83 |
-| 0.95 | 10,000 before, and 8,192 now | 0.81 to 1.13 | 0.94 to 1.03 | 0.98 to 1.46 |
-| −0.9 | 1,000 | 0.76 to 0.86 | 0.86 to 1.07 | 0.76 to 1.21 |
-| −0.9 | 10,000 before, and 8,192 now | 0.87 to 0.93 | 0.94 to 1.07 | 0.99 to 1.07 |
-| any | 100 | under 0.6 at worst | 0.70 to 1.33 | 0.27 to 1.33 |
+| 0.5 | 1,000 | | 0.90 to 1.08 | 0.91 to 1.41 |
+| 0.95 | 1,000 | 0.75 to 1.18 | 0.91 to 1.12 | 0.93 to 1.30 |
+| 0.95 | 10,000 before, and 8,192 now | 0.81 to 1.13 | 0.99 to 1.06 | 0.98 to 1.19 |
+| −0.9 | 1,000 | 0.76 to 0.86 | 0.85 to 1.04 | 0.71 to 1.12 |
+| −0.9 | 10,000 before, and 8,192 now | 0.87 to 0.93 | 0.93 to 0.99 | 0.99 to 1.06 |
+| any | 100 | under 0.6 at worst | 0.56 to 1.62 | 0.14 to 1.66 |
 
-What is left is noise, to either side. The worst bottoms are of a loss that needs both peaks, where the true bottom is a thirteenth of the top.
+What is left is mostly noise. With 100 years it is large, as that of the average is: in the worst case the average had a standard error of 29%, and over 40 seeds the top was 1.03 of the true one on average.
+The worst bottoms are of a loss that needs both peaks, where the true bottom is under a tenth of the top.
 
 **What failed.** The release before raked the factors towards each gauge's own chances. On weighted years that narrows a range again. For a town that either peak floods, at 0.95 and with 1,000 years, the top was
 0.80 to 0.87 with raking and no wider scatter, 0.86 to 0.93 with both and a scatter of 0.7, and 0.98 to 1.16 with that scatter alone. Raking is in 1e91748, and is gone.

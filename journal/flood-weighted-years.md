@@ -7,11 +7,36 @@ A separate job of rare years then existed only to say how wrong the others might
 
 ## What was built
 
-- One of a year's peaks, each in turn, draws its chance p of being passed with a density that goes as (p + 10⁻⁵)^−0.75. The year's weight is nature's density over that of the whole mixture. Nothing looks at a building or a flood.
+- One of a year's peaks draws its chance p of being passed with a density that goes as (p + 10⁻⁵)^−0.75. The year's weight is nature's density over that of the whole mixture. Nothing looks at a building or a flood.
 - Every draw is a coordinate of a scrambled Sobol point, in 16 replicates. The first coordinate is also stratified across the replicates.
 - Every flood of a year counts by its chance, in the maps, the chances and the exceedance curve too. Before, only the average did so, and the rest used the one flood that the year's own strengths gave.
 - A weighted amount is rounded up or down at random, by one draw for the year, so the sums stay exact integers and have no bias.
 - A `precision` goes on from its last round, and covers the 100-year loss and the differences.
+
+## Against 0.5.0
+
+These are of the small town with its one scenario, computed locally on four cores of a busy machine, over eight seeds each. The two programs did not run by turns, and the solver has also changed a little since 0.5.0.
+A scatter is the deviation of the baseline's figure between the seeds, and is itself good only to about a quarter.
+
+| | 0.5.0 | Each peak tilted equally often | **The leading peak in half of the years** |
+|---|---|---|---|
+| Years | 1,000 | 512 | 768 |
+| CPU-seconds | 236 (228 to 252) | 169 (160 to 176) | 219 (185 to 273) |
+| Mean of the average loss | $104,100 ± 5,000 | $97,200 ± 800 | $96,500 ± 500 |
+| Its stated standard error | 17.6% | 2.9% | 2.1% |
+| Scatter of the average | 13.6% | 2.3% | 1.5% |
+| Scatter of the 100-year loss | 20.4% | 3.9% | 3.3% |
+| Scatter of the median building that has a loss | 136% | 15.7% | 14.8% |
+| Scatter of the 10-year map, as the root of a mean square | 2.3 cm | 2.8 cm | 1.9 cm |
+| Its median cell; the cell at 90% | 1.5; 3.3 cm | 2.8; 3.5 cm | 1.8; 2.2 cm |
+
+The worst building has a loss in one seed of the eight, with either program. The 10-year map is where weights gain least. Cells that follow the sea gain, but those that follow the river had been stratified already, and its median cell is a little worse.
+That is why the leading peak got half of the years; commit 0b3cb7b3 has the equal shares. On the formula below, that also took a fifth to a third off the average's variance.
+
+With `precision = 0.02` and one seed, the baseline's average was within ±2% after 3,072 years and 716 CPU-seconds. By its stated error, 0.5.0 takes about 300,000 years and 28,000 CPU-seconds, which is 39 times as long.
+The whole study took 4,096 years and about 1,310 CPU-seconds. It reached ±1.2% for the average and ±1.3% for the difference, and said that the 100-year loss had only ±3.3%. The large town was not measured.
+
+A flood whose rain all soaks in is no longer solved a second time without it. That gave the same bits in 7% less time, in one run of 32 years.
 
 ## What each part gains
 
@@ -45,11 +70,15 @@ The stand-ins of `TestTheErrorsOfWeightedYearsHold` use the product's draws, its
 | **twice the square of a typical costly year, with only half of the years drawn apart** | 94% | 94% |
 
 The failures were all of one kind: a figure that two or three years carry, such as the difference that a slightly higher levee makes. Too few of those years give both a low figure and a low scatter. The typical year is Σv³ ÷ Σv², and the two comes from Edgeworth's expansion.
-That estimator was chosen on these same stand-ins. Two of the ten, and the real estuary, came afterwards. The last row also has a second change, and I did not measure the two apart.
+That estimator was chosen on these same stand-ins. Two of the ten, and the real estuary, came afterwards. The last row also has a second change, and I did not measure the two apart. As it stands, over 400 seeds on all ten, the worst figure holds 93% with 200 years and 94% otherwise.
+
+On that estuary, with solved floods, 200 seeds and 256 years, the five figures held 96.5 to 100% of the time, and the average's bias was −0.03 ± 0.2%.
 
 The price is intervals that are too wide more often than too narrow: on average they hold 98% of the time. A return period's loss states the further side of Woodruff's interval, since a curve may jump on one side only.
 
 With one peak and nothing else, the replicates stated four times the true error, because each has a sixteenth of the strata. A `precision` would then have cost more than before. Such studies use the differences between neighbouring years, as fast mode does.
+
+**Not tried.** If the replicates were blocks of one longer Sobol sequence, their mean should be far better than their scatter says. But then a replicate depends on the number of years, and nothing proves the error.
 
 ## Sums
 
@@ -64,8 +93,8 @@ A chance is divided by the sum of the weights and not by the years, or the chann
 
 ## Precision
 
-Each figure is held to a share of itself. A difference may be nothing, and a 100-year loss may lie at a cliff, so those may take at most four times the years of the average, and are named if that is not enough.
-If even four times would not do by the forecast, no years are spent on them. Holding a difference to a share of the baseline would always end, but would call a saving precise whose sign is unknown.
+Each figure is held to a share of itself. A difference may be nothing, and a 100-year loss may lie at a cliff, so those may take at most twice the years of the average, and are named if that is not enough.
+I first allowed four times, and the small town's 100-year loss then asked for 12,288 years where its average had taken 3,072. If twice would not do by the forecast, no years are spent on them. Holding a difference to a share of the baseline would always end, but would call a saving precise whose sign is unknown.
 
 Rounds used to start from year 0. Going on instead saves a third to a half of the floods, and makes small steps cheap. Fast mode still starts again, since its years cost little and its one table of years is worth keeping.
 

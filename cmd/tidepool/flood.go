@@ -225,7 +225,7 @@ func newFloodJobsCommand() *cobra.Command {
 			}
 			earlier, last := plan.Trials, []*flood.Job(nil)
 			for _, jobs := range plan.Scenarios {
-				earlier, last = append(earlier, jobs.Solved()...), append(last, jobs.Years)
+				earlier, last = append(earlier, jobs.Solved()...), append(append(last, jobs.Begun...), jobs.Years)
 			}
 			solved, years := paths(earlier), paths(last)
 			return cli.Print(cmd, map[string][]string{"flows_jobs": solved, "years_jobs": years}, func(w io.Writer) {

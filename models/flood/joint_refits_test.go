@@ -87,7 +87,6 @@ func trueRanges(companions []sim.Companion, loss lossByPeaks) [2]Range {
 func TestCorrelatedPeaksKeepTheirRange(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	gauges, _ := refittedGauges()
 	for name, loss := range map[string]lossByPeaks{
 		"the river":   func(river, _, _ float64) float64 { return river },
 		"the sea":     func(_, sea, _ float64) float64 { return sea },
@@ -99,28 +98,38 @@ func TestCorrelatedPeaksKeepTheirRange(t *testing.T) {
 			if correlation < 0 && name == "both peaks" { // which never come
 				continue
 			}
-			companions := correlated(correlation, 0.3, 0.3*correlation)
-			want := trueRanges(companions, loss)
-			// The tops lie within these shares of the true ones, and the bottoms within half as much of those tops.
-			for _, c := range []struct {
-				years, seeds int
-				least, most  float64
-			}{{100, 6, 0.62, 1.7}, {1000, 6, 0.8, 1.25}, {8192, 2, 0.9, 1.15}} {
-				var tops, bottoms [2][]float64
-				for seed := range c.seeds {
-					s := weightedByPeaks(companions, seed, c.years, loss)
-					found := newJointRefits(gauges, companions, s.weighted.years).reweigh([]Scenario{s})[0]
-					for i, got := range []*Range{rangeOf(found.averages), rangeOf(found.periodLosses[len(s.Losses)-1])} {
-						tops[i], bottoms[i] = append(tops[i], got.High/want[i].High), append(bottoms[i], got.Low/want[i].Low)
-						if top := got.High / want[i].High; !(top > c.least && top < c.most && math.Abs(got.Low-want[i].Low) < (c.most-1)/2*want[i].High) {
-							t.Errorf("a loss by %s, with a correlation of %v, %d years and seed %d, has the range %+v, want %+v", name, correlation, c.years, seed, got, want[i])
-						}
-					}
+			checkRanges(t, name, correlation, loss)
+		}
+	}
+}
+
+func checkRanges(t *testing.T, name string, correlation float64, loss lossByPeaks) {
+	t.Helper()
+	gauges, _ := refittedGauges()
+	companions := correlated(correlation, 0.3, 0.3*correlation)
+	want := trueRanges(companions, loss)
+	// The tops lie within these shares of the true ones, and the bottoms within half as much of those tops.
+	// With 100 years the average itself has a standard error of up to 30%, so the mean over the seeds says more.
+	for _, c := range []struct {
+		years, seeds int
+		least, most  float64
+	}{{100, 24, 0.5, 2.5}, {1000, 6, 0.8, 1.25}, {8192, 2, 0.9, 1.2}} {
+		var tops, bottoms [2][]float64
+		for seed := range c.seeds {
+			s := weightedByPeaks(companions, seed, c.years, loss)
+			found := newJointRefits(gauges, companions, s.weighted.years).reweigh([]Scenario{s})[0]
+			for i, got := range []*Range{rangeOf(found.averages), rangeOf(found.periodLosses[len(s.Losses)-1])} {
+				tops[i], bottoms[i] = append(tops[i], got.High/want[i].High), append(bottoms[i], got.Low/want[i].Low)
+				if top := got.High / want[i].High; !(top > c.least && top < c.most && math.Abs(got.Low-want[i].Low) < (c.most-1)/2*want[i].High) {
+					t.Errorf("a loss by %s, with a correlation of %v, %d years and seed %d, has the range %+v, want %+v", name, correlation, c.years, seed, got, want[i])
 				}
-				t.Logf("%s, %v, %d years: the average's top is %.2f to %.2f of the true one, and its bottom %.2f to %.2f; the 100-year loss's top is %.2f to %.2f", name, correlation, c.years,
-					slices.Min(tops[0]), slices.Max(tops[0]), slices.Min(bottoms[0]), slices.Max(bottoms[0]), slices.Min(tops[1]), slices.Max(tops[1]))
 			}
 		}
+		if mean := total(tops[0]) / float64(c.seeds); mean < 0.88 || mean > 1.2 {
+			t.Errorf("a loss by %s, with a correlation of %v and %d years, has on average %.2f of the true top", name, correlation, c.years, mean)
+		}
+		t.Logf("%s, %v, %d years: the average's top is %.2f to %.2f of the true one, and its bottom %.2f to %.2f; the 100-year loss's top is %.2f to %.2f", name, correlation, c.years,
+			slices.Min(tops[0]), slices.Max(tops[0]), slices.Min(bottoms[0]), slices.Max(bottoms[0]), slices.Min(tops[1]), slices.Max(tops[1]))
 	}
 }
 

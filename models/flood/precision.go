@@ -65,7 +65,8 @@ const (
 	solvedPower = 1.5
 	// mostForOthers bounds the years, in times those that the average took, for the sake of any other figure.
 	// A difference may be nothing, and a 100-year loss may lie at a levee's top. No years would pin those down.
-	mostForOthers = 4
+	// With 4, the small town's 100-year loss alone took most of the CPU time of its study.
+	mostForOthers = 2
 	// nilChance ends fast mode's rounds if no year has a loss, and the rare years have one less often. A share of nothing is never reached.
 	nilChance = 1.0 / 50_000
 )

@@ -125,7 +125,7 @@ func TestPrecisionCoversEachFigureOrSaysThatItDoesNot(t *testing.T) {
 		"all at once":            {0.01, 0.01, 0.01, 1024, []bool{true, true, true}},
 		"the average":            {0.2, 0.01, 0.01, 32_768, []bool{true, true, true}},
 		"the 100-year loss":      {0.01, 0.03, 0.01, 2048, []bool{true, true, true}},
-		"the difference":         {0.01, 0.01, 0.045, 4096, []bool{true, true, true}},
+		"the difference":         {0.01, 0.01, 0.025, 1536, []bool{true, true, true}},
 		"too small a difference": {0.01, 0.03, 0.5, 2048, []bool{true, true, false}},
 		"a cliff at 100 years":   {0.01, 5, 0.01, 1024, []bool{true, false, true}},
 	} {

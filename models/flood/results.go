@@ -2,6 +2,7 @@ package flood
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
@@ -31,6 +32,8 @@ type Results struct {
 	YearsOverride int64 `json:"years_override,omitempty"`
 	// RankedYears is how many of the first years the exceedance figures rest on.
 	RankedYears int `json:"ranked_years"`
+	// RarestPeriod is about that of the rarest flood among full mode's years. Its figures know nothing of rarer ones.
+	RarestPeriod float64 `json:"rarest_period,omitempty"`
 	// RecordYears is the length of the gauge's record, on which Peaks and every Range rest. Without it there are none.
 	RecordYears int          `json:"record_years,omitempty"`
 	Peaks       []PeakLimits `json:"peaks,omitempty"`
@@ -202,6 +205,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	r.withholdUnsureChanges(plan)
 	if s.Precision != 0 {
 		r.Precision = precisionOf(s.Precision, r.Scenarios)
+	}
+	if s.Mode == sim.Full {
+		r.RarestPeriod = math.Round(periodPassedBy(1, years, len(s.Origins)))
 	}
 	if len(plan.Records) > 0 {
 		r.addRanges(plan.Records)

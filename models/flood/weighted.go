@@ -94,44 +94,44 @@ func (w *weightedYears) mean(value func(year int) float64) (mean float64) {
 
 // standardError returns that of such a mean over all the study's years.
 func (w *weightedYears) standardError(value func(year int) float64) float64 {
+	values := make([]float64, len(w.years))
+	for year := range values {
+		values[year] = value(year)
+	}
 	if w.strata != nil {
-		values := make([]float64, len(w.years))
-		for year := range values {
-			values[year] = value(year)
-		}
 		return studentOverNormal * w.strata.standardError(values, w.all)
 	}
 	var sums byReplicate
-	var squares, cubes float64
 	for i, year := range w.years {
-		v := value(i)
-		sums[year.replicate] += v
-		squares, cubes = squares+float64(v*v), cubes+float64(v*v*math.Abs(v))
+		sums[year.replicate] += values[i]
 	}
-	if squares == 0 {
-		return 0
+	return sums.errorOfTotal(typicalOf(values)) / math.Sqrt(float64(len(values))*w.all)
+}
+
+// typicalOf returns the size of the values that make most of their sum's variance.
+func typicalOf(values []float64) float64 {
+	var squares, cubes float64
+	for _, value := range values {
+		squares, cubes = squares+float64(value*value), cubes+float64(value*value*math.Abs(value))
 	}
-	return sums.errorOfTotal(cubes/squares) / math.Sqrt(float64(len(w.years))*w.all)
+	return cubes / cmp.Or(squares, 1)
 }
 
 // periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the chance of passing
 // the loss, and read the ranking so far to each side. The further side counts, since the curve may jump on one of them.
 func (w *weightedYears) periodError(period float64) float64 {
-	years, at, passed := float64(len(w.years)), w.ranking.At(1/period), make([]float64, len(w.years))
+	years, loss, passed := float64(len(w.years)), w.ranking.Loss(period), make([]float64, len(w.years))
 	for _, flood := range w.floods {
-		if flood.loss >= at.Loss && flood.loss > 0 {
+		if flood.loss >= loss && flood.loss > 0 {
 			passed[flood.year] += flood.weight
 		}
 	}
-	var sums byReplicate
-	for year, weight := range passed {
-		sums[w.years[year].replicate] += weight
+	deviation := float64(w.standardError(func(year int) float64 { return passed[year] }) * math.Sqrt(w.all/years))
+	if w.strata != nil { // too few neighbours lie on both sides of the loss to show their scatter alone
+		deviation = together(deviation, typicalOf(passed)/years)
 	}
-	margin := float64(z95*sums.errorOfTotal(at.Chance*years)) / years
-	if w.strata != nil {
-		margin = float64(z95 * together(w.strata.standardError(passed, years), at.Chance))
-	}
-	return max(w.ranking.At(1/period-margin).Loss-at.Loss, at.Loss-w.ranking.At(1/period+margin).Loss) / z95
+	margin := float64(z95 * deviation)
+	return max(w.ranking.At(1/period-margin)-loss, loss-w.ranking.At(1/period+margin)) / z95
 }
 
 // yearsPastAPeriod is how many must pass a return period for its loss or its map to be more than noise.
@@ -143,8 +143,12 @@ func WellMetPeriod(s *study.Study) float64 {
 	if s.Mode != sim.Full {
 		return years / yearsPastAPeriod
 	}
-	tilted := years / float64(len(s.Origins)) // for each peak
-	return max(years/yearsPastAPeriod, 1/chance.TiltedChance(min(yearsPastAPeriod/tilted, 1)))
+	return periodPassedBy(yearsPastAPeriod, years, len(s.Origins))
+}
+
+// periodPassedBy returns the return period that each of some peaks passes in at least a few of full mode's years.
+func periodPassedBy(few, years float64, peaks int) float64 {
+	return max(years/few, 1/chance.TiltedChance(min(few/(years*chance.LeastTilted(peaks)), 1)))
 }
 
 // LongestPeriod returns the longest whose loss a study gives.

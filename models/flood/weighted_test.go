@@ -223,3 +223,13 @@ func TestTheErrorsOfWeightedYearsHold(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeriodThatIsPlainlyDryHasNoError(t *testing.T) {
+	t.Parallel()
+	site := standIn{level: byRiver, loss: above(2.7, 1e9)}
+	for seed := range 10 {
+		if got := site.withSeed(seed).results(512)[0].Losses[slices.Index(headlinePeriods, 100)]; got.Loss != 0 || got.StandardError != 0 {
+			t.Errorf("a site that floods once in 250 years has the 100-year loss %+v", got)
+		}
+	}
+}

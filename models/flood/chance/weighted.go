@@ -2,6 +2,7 @@ package chance
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 )
@@ -10,7 +11,7 @@ import (
 // they come, and each year has a weight: how much likelier it is in nature than here. A weighted mean then has no bias.
 // The way of drawing looks at no building and no flood, so all scenarios and portfolios share their years.
 //
-// One of a year's peaks, each as often, is tilted: its chance p of being passed has a density that goes as
+// One of a year's peaks is tilted: its chance p of being passed has a density that goes as
 // (p + tiltFloor)^(tiltPower − 1). The other peaks follow it by their correlations.
 
 // MostPeaks is how many a year can draw.
@@ -26,12 +27,16 @@ func TiltedChance(share float64) float64 {
 	return portable.Pow(tiltFrom+float64(share*(tiltTo-tiltFrom)), 1/tiltPower) - tiltFloor
 }
 
+// LeastTilted returns the share of the years in which the last of so many peaks is tilted.
+func LeastTilted(peaks int) float64 { return math.Ldexp(1, 1-peaks) }
+
 // tiltedDensity returns how many times likelier a tilted peak is than in nature, given its chance of being passed.
 func tiltedDensity(chance float64) float64 {
 	return tiltPower * math.Pow(chance+tiltFloor, tiltPower-1) / (tiltTo - tiltFrom)
 }
 
-// Copula is the Gaussian copula of a year's peaks. It has an ordering that starts with each.
+// Copula is the Gaussian copula of a year's peaks. It has an ordering that starts with each, and years take those equally often.
+// Of three peaks the leading one has two, since Sobol's points divide evenly into halves and quarters, and not into thirds.
 type Copula []ordering
 
 // An ordering draws the peaks one after another, by Cholesky's factor of their correlations.
@@ -45,15 +50,18 @@ func NewCopula(weights ...[MostPeaks]float64) Copula {
 	c := make(Copula, len(weights))
 	for first := range c {
 		o := &c[first]
+		o.peaks = slices.Concat([]int{first}, slices.Delete([]int{0, 1, 2}[:len(c)], first, first+1))
 		for i := range c {
-			o.peaks = append(o.peaks, (first+i)%len(c))
-			for j, other := range o.peaks {
+			for j, other := range o.peaks[:i+1] {
 				left := dot(weights[o.peaks[i]], weights[other]) - dot(o.factor[i], o.factor[j])
 				if o.factor[i][j] = math.Sqrt(left); j < i {
 					o.factor[i][j] = left / o.factor[j][j]
 				}
 			}
 		}
+	}
+	if len(c) == MostPeaks {
+		return slices.Insert(c, 0, c[0])
 	}
 	return c
 }

@@ -29,21 +29,15 @@ func RankWeighted(outcomes []Outcome) WeightedRanking {
 	return ranking
 }
 
-// At returns the outcome in which the chances add up to some chance, with its own.
-func (r WeightedRanking) At(chance float64) Outcome {
-	rank := r.rank(chance)
-	if rank == 0 {
-		return r[0]
-	}
-	return Outcome{r[rank].Loss, r[rank].Chance - r[rank-1].Chance}
-}
+// At returns the loss at which the chances add up to some chance.
+func (r WeightedRanking) At(chance float64) float64 { return r[r.rank(chance)].Loss }
 
 func (r WeightedRanking) rank(chance float64) int {
 	return sort.Search(len(r)-1, func(i int) bool { return r[i].Chance >= chance })
 }
 
 // Loss implements Curve.
-func (r WeightedRanking) Loss(period float64) float64 { return r.At(1 / period).Loss }
+func (r WeightedRanking) Loss(period float64) float64 { return r.At(1 / period) }
 
 // TailMean implements Curve.
 func (r WeightedRanking) TailMean(period float64) float64 {

@@ -76,6 +76,7 @@ func describeMaps(s *study.Study) (facts []Fact) {
 
 // describeFloods sums up each scenario's water balances, and names the floods that were still rising.
 func describeFloods(results *flood.Results) (facts []Fact) {
+	facts = describeRarest(results)
 	worst, solved := 0.0, false
 	var told []float64
 	for _, s := range results.Scenarios {

@@ -16,7 +16,11 @@ const namedBuildings = 5
 
 // Headline is what a reader must know beside the average annual loss. It needs only what results.json holds.
 func Headline(results *flood.Results) []Fact {
-	return slices.Concat(describePrecision(results), []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
+	var rarest []Fact
+	if results.Scenarios[0].AverageAnnualLoss == 0 {
+		rarest = describeRarest(results)
+	}
+	return slices.Concat(describePrecision(results), rarest, []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
 }
 
 // HeadlineFacts stand beside the range.

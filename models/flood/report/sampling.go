@@ -37,6 +37,15 @@ func describePrecision(results *flood.Results) (facts []Fact) {
 	return facts
 }
 
+// describeRarest says how rare a flood full mode's years have met.
+func describeRarest(results *flood.Results) []Fact {
+	if results.RarestPeriod == 0 {
+		return nil
+	}
+	return []Fact{{"Rarest flood", fmt.Sprintf("The years reach to about the %s-year flood. A loss that only rarer floods bring is in no figure, and in no standard error.",
+		whole(roundBelow(results.RarestPeriod)))}}
+}
+
 // describeMapErrors says how far each of a scenario's maps may be from that of endless years.
 func describeMapErrors(results *flood.Results, s *flood.Scenario) []Fact {
 	const topic = "Maps' errors"

@@ -108,3 +108,22 @@ func FuzzMarks(f *testing.F) {
 		}
 	})
 }
+
+func TestASampleHasTheMarksOfCellsThatFlood(t *testing.T) {
+	for _, cells := range []int{1, 50, 1000} {
+		var depths Map
+		for cell := range cells {
+			depths = depths.Append(float64(cell % 3))
+		}
+		sample := NewMarks([]Map{depths}, cells, 0.1).Sample()
+		var own Map
+		for _, cell := range sample.Cells {
+			if own = own.Append(float64(cell % 3)); cell%3 == 0 {
+				t.Errorf("cell %d is dry", cell)
+			}
+		}
+		if len(slices.Compact(slices.Clone(sample.Cells))) != min(2*cells/3, SampledCells) || !slices.Equal(sample.Marks, NewMarks([]Map{own}, own.Len(), 0.1)) {
+			t.Errorf("of %d cells it has %v, with the marks %v", cells, sample.Cells, sample.Marks)
+		}
+	}
+}

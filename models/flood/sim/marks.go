@@ -131,17 +131,17 @@ type Sample struct {
 // Sample returns the cells'.
 func (m Marks) Sample() (s Sample) {
 	const goldenRatio = 0x9e3779b9 // over 2³², whose multiples fall in step with no grid
-	var cells, counters []int
-	for cell, counter := 0, 0; counter < m.Counters(); cell, counter = cell+1, counter+1+m.Cell(counter).Len() {
-		if m.Cell(counter).Len() > 0 {
-			cells, counters = append(cells, cell), append(counters, counter)
-		}
+	flooded := 0
+	for counter := 0; counter < m.Counters(); counter += 1 + m.Cell(counter).Len() {
+		flooded += min(m.Cell(counter).Len(), 1)
 	}
-	count := min(len(cells), SampledCells)
+	count, cell, counter, passed := min(flooded, SampledCells), 0, 0, 0
 	for i := range count {
-		from, to := i*len(cells)/count, (i+1)*len(cells)/count
-		at := from + int(uint64(uint32(i)*goldenRatio)*uint64(to-from)>>32)
-		s.Cells, s.Marks = append(s.Cells, cells[at]), append(s.Marks, m[2*counters[at]:][:2+len(m.Cell(counters[at]))]...)
+		from, to := i*flooded/count, (i+1)*flooded/count
+		for at := from + int(uint64(uint32(i)*goldenRatio)*uint64(to-from)>>32); passed < at || m.Cell(counter).Len() == 0; cell++ {
+			passed, counter = passed+min(m.Cell(counter).Len(), 1), counter+1+m.Cell(counter).Len()
+		}
+		s.Cells, s.Marks = append(s.Cells, cell), append(s.Marks, m[2*counter:][:2+len(m.Cell(counter))]...)
 	}
 	return s
 }
