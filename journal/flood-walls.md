@@ -56,4 +56,23 @@ Buildings whose own outcome is reversed are now counted apart, which caught it a
 
 A small change can pass and still have the wrong sign. So twice the difference between the two sizes is given as its error, and the report says "saves" only beyond that.
 
+## What each part gains
+
+`go test -tags long ./models/flood -run FifthOf -towns 200 -timeout 1h` runs whole studies of those towns. A benefit is *wrong* if it differs from that on cells a fifth of the size by over a quarter, plus a twentieth of the town's loss.
+
+| Of 200 walls | Refused | Cannot tell | Stated, and wrong | Worst that is stated, as a share of the loss |
+|---|---|---|---|---|
+| 0.5.0 | 27, and 7 for other causes | | 38 | 0.61 |
+| On faces | 0 | | 8 | |
+| On faces, and checked | 0 | 19 | 0 | 0.064 |
+
+The median error fell from 0.044 of the loss to 0.009. The rules were tuned on those same towns. Of 79 fresh ones, none was stated wrongly, and the study could not tell for 9. So about one wall in ten is withheld, and over half of those were right.
+
+The first run of that test also failed a town whose floods agreed on all three sizes. Its polder fills at the 30-year flood, and the test's ladder of 18 floods put that jump in two places. Such towns now get the usual ladder.
+
+At Muncie I drew 12 lines and rings round buildings picked at random. The study could not tell for two. One of them saves $72,000 a year on whole cells, and nothing on halves.
+
+**Cost.** A site without walls has the same figures. Muncie's whole study took 65.5 CPU-seconds before and 66.4 after, on a quiet machine, in five runs each that spanned 63.8 to 69.9.
+The check adds 20 floods on whole cells, and up to 6 on halves that each cost about 8.
+
 **What it cannot see.** Three floods can miss a change in how often a wall is topped. And it cuts the ground that it has, so it cannot say what a finer survey would find.
