@@ -51,6 +51,19 @@ func TestAMiscompileOfTheWholeFleetIsDisputedAndNotRepeated(t *testing.T) {
 	}
 }
 
+func TestAJobThatRunsAgainTakesNoVotesFromAnEngineThatWasBlamedMeanwhile(t *testing.T) {
+	p := withEngines(t, fleet.Profile{Agents: 9, Liars: miscompile(sandbox.Wasmtime)})
+	hasEnded := func(job client.Job) bool { return job.State.Ended() }
+	paired, failing := kernels.Job{Shards: 30, Assurance: "paired"}, kernels.Job{Shards: 30, Trap: []uint64{29}}
+	screened, failed := p.analyst.await(p.analyst.submit(paired).ID, hasEnded), p.analyst.await(p.analyst.submit(failing).ID, hasEnded)
+	p.analyst.submit(kernels.Job{Shards: 30})
+	p.awaitBlame(sandbox.Wasmtime)
+
+	p.analyst.sealsRightly(p.analyst.job("seal", screened.ID).ID, writeJob(t, paired))
+	failing.Shards = 29
+	p.analyst.sealsRightly(p.analyst.job("stop", failed.ID, "--shards", "29").ID, writeJob(t, failing))
+}
+
 func TestAMiscompileOfTheSecondEngineLeavesTheSeal(t *testing.T) {
 	p := withEngines(t, fleet.Profile{Agents: 3, Liars: miscompile(sandbox.Wazero)})
 	path := writeJob(t, kernels.Job{Shards: 30})

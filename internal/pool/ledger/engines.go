@@ -12,7 +12,7 @@ import (
 
 // No vote shows a miscompile that the whole fleet shares. So a secret sample of each job is run on a second engine too.
 // If a trial then finds an engine faulty, the blocks outside the sample are as likely to be wrong. So the job distrusts
-// that engine: all its votes are void, and its machines vote again on another. So do the kernel's other running jobs, and its next ones.
+// that engine: all its votes are void, and its machines vote again on another. So do the kernel's other unsealed jobs, and its next ones.
 
 const (
 	// The sample is one shard in sampleOneIn, and at least leastSample. A bug that spoils one shard in 200 shows in those 99 times in 100.
@@ -135,7 +135,7 @@ func (c *clerk) EngineFaults(date int64) []*schema.EngineFault {
 	return slices.DeleteFunc(slices.Clone(c.pool.EngineFaults), func(f *schema.EngineFault) bool { return f.Time < date-faultSeconds })
 }
 
-// inheritFaults is for a new job.
+// inheritFaults is for a job that has no votes yet.
 func (c *clerk) inheritFaults(j *Job) {
 	for _, f := range c.EngineFaults(c.time) {
 		if bytes.Equal(f.Kernel, j.contract.Kernel[:]) {
@@ -155,8 +155,8 @@ func (book *voteBook) blameEngine(e quorum.Engine, j *Job, span reduce.Block) {
 	faults = append(faults, fault)
 	book.pool.EngineFaults = faults[max(len(faults)-mostFaults, 0):]
 	book.distrust(e, j)
-	for _, other := range book.open {
-		if other.Running() && other.contract.Kernel == j.contract.Kernel {
+	for _, other := range book.open { // one that has ended may yet be sealed, resumed or stopped
+		if other.contract.Kernel == j.contract.Kernel {
 			book.distrust(e, other)
 		}
 	}

@@ -16,6 +16,7 @@ func (l *Ledger) startAgain(j *Job) {
 	j.resultBytes = reduce.RoomFor(j.contract, r.Order.ConcatBytes)
 	l.remembered, l.open, l.restarted = enlist(l.remembered, j), enlist(l.open, j), enlist(l.restarted, j)
 	l.linkSources(j)
+	l.inheritFaults(j)
 	if base := l.Job(r.Order.Extends); base != nil && !base.Deleted() {
 		screened := r.Screened
 		_ = l.inherit(j, base) // if it cannot, it runs those shards too
