@@ -8,6 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // pairedShards is so many that a job has a risk budget.
@@ -49,4 +50,27 @@ func TestAThirdVoteDisputesAWrongSealThoughNobodyWasBanned(t *testing.T) {
 	pooltest.Eventually(t, "a pair was caught", func() bool {
 		return len(must(p.operator.Workers(t.Context(), client.WorkerFilter{Standing: client.Caught})).Workers) >= 2
 	})
+}
+
+func TestChecksStayInTheGroupToWhichAStudyHasBeenKeptSince(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(paced(4, 0), "")
+	p.operator.run("pool", "idle-checks", "off")
+	other := p.analyst.finish(kernels.Job{Shards: pairedShards, Seed: "2"})
+	_, members := p.analyst.study("river", kernels.Job{Name: "years", Shards: pairedShards})
+	sealed := p.analyst.job("wait", members[0])
+	keepTo := func(group string) {
+		must(p.analyst.OpenSet(t.Context(), client.NewSet{Kind: client.Study, Key: "river", Group: group}))
+	}
+	isChecked := func(job client.Job) bool { return *job.TwoVoteShards == 0 }
+
+	keepTo("insurer")
+	p.operator.run("pool", "idle-checks", "on")
+	p.analyst.await(other.ID, isChecked) // the newer job would have had the first turn
+	if now := p.analyst.job("status", sealed.ID); isChecked(now) || *now.TwoVoteShards != *sealed.TwoVoteShards {
+		t.Errorf("of %d shards on two votes, machines outside the group have left %d", *sealed.TwoVoteShards, *now.TwoVoteShards)
+	}
+	keepTo("")
+	p.analyst.await(sealed.ID, isChecked)
 }

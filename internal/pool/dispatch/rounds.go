@@ -88,11 +88,15 @@ type checkedPage struct {
 	shards uint64
 }
 
+func (d *Dispatcher) wantsChecks(j *ledger.Job, kind schema.CheckKind) bool {
+	return j.NeedsChecks(kind) && !d.ledger.OutsideItsGroup(j)
+}
+
 // followChecks gives a job the turns that its state asks for, and ends the rounds that it no longer needs.
 func (d *Dispatcher) followChecks(j *ledger.Job) {
 	for _, kind := range ledger.CheckKinds {
 		key := turnKey{j.ID(), kind}
-		switch wanted := j.NeedsChecks(kind); {
+		switch wanted := d.wantsChecks(j, kind); {
 		case wanted && !d.checking.hasTurn[key]:
 			d.checking.hasTurn[key], d.checking.due = true, append(d.checking.due, turn{turnKey: key, job: j})
 		case !wanted && d.checking.hasTurn[key]:
@@ -118,11 +122,16 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
 		d.followChecks(j)
 	}
+	if set := d.ledger.Set(outcome.Job); set != nil && command.GetOpenSet() != nil { // its group may have changed
+		for _, j := range set.Jobs() {
+			d.followChecks(j)
+		}
+	}
 	for d.ledger.Pool().ChecksOff && len(d.checking.rounds) > 0 {
 		d.endRound(d.checking.rounds[0])
 	}
 	if report := command.GetChecked(); report != nil {
-		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && r.job.NeedsChecks(r.kind) {
+		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && d.wantsChecks(r.job, r.kind) {
 			r.reporting = false
 		} else {
 			d.endRound(r)
@@ -205,7 +214,7 @@ func (d *Dispatcher) beginRound() {
 	s := &d.checking
 	for len(s.due) > 0 {
 		t := s.due[len(s.due)-1]
-		if s.due = s.due[:len(s.due)-1]; !t.job.NeedsChecks(t.kind) {
+		if s.due = s.due[:len(s.due)-1]; !d.wantsChecks(t.job, t.kind) {
 			delete(s.hasTurn, t.turnKey)
 			continue
 		}
@@ -298,7 +307,7 @@ func (d *Dispatcher) endRound(r *round) {
 	if d.workByID[r.id] == nil && !d.IsChecking(r.id) {
 		d.out.Retire(r.id)
 	}
-	if !r.job.NeedsChecks(r.kind) {
+	if !d.wantsChecks(r.job, r.kind) {
 		delete(s.hasTurn, r.turnKey)
 		return
 	}

@@ -196,6 +196,12 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 // allows reports whether a job's group is the set's, or narrower.
 func (s *Set) allows(group string) bool { return s.record.Group == "" || s.record.Group == group }
 
+// OutsideItsGroup reports whether the job would run on other machines than its set has been kept to since.
+func (book *jobBook) OutsideItsGroup(j *Job) bool {
+	s := book.SetOf(j)
+	return s != nil && !s.allows(j.record.Order.Group)
+}
+
 // Unfinished reports whether the job is running, or can be resumed.
 func (j *Job) Unfinished() bool { return j.Running() || j.WorkKept() }
 
