@@ -116,20 +116,32 @@ func (d *disk) inspect() (f folder, sound bool) {
 	d.settle()
 	d.durable = maps.Clone(d.live)
 	image := d.image()
-	tables := slices.DeleteFunc(image.names(), func(name string) bool { return !strings.HasSuffix(name, tableName) })
+	tables := image.tables()
 	log, found, err := wal.Open(image, dataDir+"/log", wal.Limits{})
 	if err != nil || found.State == nil || len(tables) != 1 {
 		return f, false
 	}
-	store, err := image.openStore(strings.TrimSuffix(tables[0], tableName), false)
-	if err != nil {
-		return f, false
-	}
-	var checkpoint struct{ Applied wal.Position }
-	if stored, err := store.Get([]byte{0}); err != nil || json.Unmarshal(stored, &checkpoint) != nil {
+	flushed, ok := image.flushedIn(tables[0])
+	if !ok {
 		return f, false
 	}
 	first, _ := log.FirstIndex()
 	term, _ := log.Term(first - 1)
-	return folder{log, wal.Position{Index: first - 1, Term: term}, checkpoint.Applied}, found.Shortened == nil && !found.Copied && log.Holds(checkpoint.Applied)
+	return folder{log, wal.Position{Index: first - 1, Term: term}, flushed}, found.Shortened == nil && !found.Copied && log.Holds(flushed)
+}
+
+func (d *disk) tables() []string {
+	return slices.DeleteFunc(d.names(), func(name string) bool { return !strings.HasSuffix(name, tableName) })
+}
+
+// flushedIn returns the last entry that a store holds, if it can be read.
+func (d *disk) flushedIn(table string) (last wal.Position, ok bool) {
+	store, err := d.openStore(strings.TrimSuffix(table, tableName), false)
+	if err != nil {
+		return last, false
+	}
+	var checkpoint struct{ Applied wal.Position }
+	stored, err := store.Get([]byte{0})
+	ok = err == nil && json.Unmarshal(stored, &checkpoint) == nil
+	return checkpoint.Applied, ok
 }

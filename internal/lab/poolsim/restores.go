@@ -7,7 +7,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -16,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/recovery"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
@@ -116,16 +116,26 @@ func (s *sim) checkRefused(m *member) {
 	}
 }
 
-// mayHoldData reports that another member has a store, or cannot show that it has none.
+// mayHoldData reports that another member's disk has some, or that it cannot be asked.
 // All may be empty: the one disk that outlives a loss can be that of a founder who never joined.
 func (s *sim) mayHoldData(but *member) bool {
 	return slices.ContainsFunc(s.members, func(m *member) bool {
-		return m != but && (m.process == nil || !m.process.awake() || !s.open(m.name, but.name) || !s.open(but.name, m.name) || m.disk.hasStore())
+		return m != but && (m.process == nil || !m.process.awake() || !s.open(m.name, but.name) || !s.open(but.name, m.name) || m.disk.holdsData())
 	})
 }
 
-func (d *disk) hasStore() bool {
-	return slices.ContainsFunc(d.names(), func(name string) bool { return strings.HasSuffix(name, tableName) })
+// holdsData lets pass only an empty log, and the empty store that a founder builds before its log names it.
+func (d *disk) holdsData() bool {
+	image := d.image()
+	log, found, err := wal.Open(image, dataDir+"/log", wal.Limits{})
+	if err != nil || found.Damage != nil {
+		return true
+	}
+	last, _ := log.LastIndex()
+	return last > 0 || slices.ContainsFunc(image.tables(), func(table string) bool {
+		flushed, ok := image.flushedIn(table)
+		return !ok || flushed.Index > 1
+	})
 }
 
 // leaveRestore puts a restore that is not meant on one member of a pool that goes on.

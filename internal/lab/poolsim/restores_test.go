@@ -68,7 +68,7 @@ func TestAnUnusedRestoreCostsNoFounderItsVote(t *testing.T) {
 // A founder that never joined has nothing to give up, but only it can say so.
 func TestARestoreIsRefusedUntilEveryDiskIsKnownToBeEmpty(t *testing.T) {
 	missedTheFounding := func(m *member) bool {
-		return !m.disk.hasStore() && slices.ContainsFunc(m.s.members, hasJoined)
+		return len(m.disk.tables()) == 0 && slices.ContainsFunc(m.s.members, hasJoined)
 	}
 	withLateFounder(t, missedTheFounding, func(s *sim, late *member, others []*member) {
 		restored, survivor := others[0], others[1]
@@ -81,10 +81,12 @@ func TestARestoreIsRefusedUntilEveryDiskIsKnownToBeEmpty(t *testing.T) {
 		restored.restartOn(s.restored(restored, s.operator.backup))
 		others[2].restartOn(newDisk(&s.world))
 		others[3].restartOn(newDisk(&s.world))
-		expect(true, "beside a survivor")
+		kept := survivor.disk
 		survivor.restartOn(newDisk(&s.world))
 		expect(true, "while the founder is down")
 		late.start()
 		expect(false, "with every disk empty")
+		survivor.restartOn(kept)
+		expect(true, "beside a survivor")
 	})
 }
