@@ -100,6 +100,7 @@ func (p *pool) drillOf(backup string, coordinators ...node.Host) *pool {
 
 // The drill runs on a retired host while the pool is down. g2 was off when that host left, and g3 is new.
 func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1", "g2", "g3")
 	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
 	live := []string{"g1", "g2", "k1"}

@@ -232,6 +232,7 @@ func TestAPermitFoundsNothingIfAnyNodeKnowsOfAPool(t *testing.T) {
 }
 
 func TestOnlyTheFirstOperatorFoundsThePool(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -52,6 +53,7 @@ func TestAnOperatorWithoutATokenOfTheBackupGetsBackIn(t *testing.T) {
 }
 
 func TestAnEmptiedCoordinatorRejoinsARestoredPoolInWhichAPeerHasMoved(t *testing.T) {
+	tier.Long(t)
 	all := []string{"c1", "c2", "c3"}
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
@@ -177,6 +179,7 @@ func TestARestoreSupersedesWhatAnyNodeHasSeen(t *testing.T) {
 }
 
 func TestANewEpochVoidsTheReceiptsOfARestoreThatNoServerRemembers(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

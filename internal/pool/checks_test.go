@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -69,6 +70,7 @@ func (r *rig) leasesHeld() (count int) {
 // FuzzChecks seals jobs on pairs, some with a wrong block, in a pool that has room for few votes. Leaders change while the jobs are checked,
 // evicted and archived. In the end just the wrong jobs are disputed, just their pairs are caught, and a follower agrees throughout.
 func FuzzChecks(f *testing.F) {
+	tier.Long(f)
 	for seed := range uint64(30) {
 		f.Add(seed)
 	}

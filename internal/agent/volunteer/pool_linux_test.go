@@ -330,6 +330,7 @@ func TestAVolunteerCountsOnlyItsProcessorTimeAndStopsAtItsTraffic(t *testing.T) 
 }
 
 func TestAnAgentThatIsTooOldUsesUpNoInvitation(t *testing.T) {
+	tier.Long(t)
 	v := newVillage(t, 0)
 	invite := must(pki.ParseInvite(v.invite("ann").Word))
 	must(v.operator.SetOldestAgent(t.Context(), "v99.0.0"))

@@ -227,6 +227,7 @@ func liedOnlyInSearches(liar fleet.Liar, workers []client.Worker) bool {
 }
 
 func TestSameFolderAndSeedBringBackTheSameWorkers(t *testing.T) {
+	tier.Long(t)
 	s, profile := newSite(t, 0), filepath.Join(t.TempDir(), "fleet.toml")
 	if err := os.WriteFile(profile, []byte("agents = 9\nseed = 5"), 0o600); err != nil {
 		t.Fatal(err)

@@ -51,6 +51,7 @@ func TestASeedRepeatsExactly(t *testing.T) {
 
 // Whatever befalls three to seven honest machines, their jobs end, and nobody is marked.
 func FuzzSmallHonestPool(f *testing.F) {
+	tier.Long(f)
 	for seed := range int64(200) {
 		f.Add(seed)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -218,6 +219,7 @@ func TestThePageLeadsWithTheRecordsRange(t *testing.T) {
 }
 
 func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
+	tier.Long(t)
 	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\nlevee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n"))
 	dyke := &results.Scenarios[1]
 	for _, step := range []struct {
