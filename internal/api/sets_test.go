@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -155,5 +156,30 @@ func TestAJobFailsIfSealingChangesItsSource(t *testing.T) {
 	}
 	if got := must(p.analyst.Status(t.Context(), reader.ID)); got.State != client.Failed || !strings.Contains(got.Failure, source.ID+", whose outputs changed") {
 		t.Errorf("the reader is %+v", got)
+	}
+}
+
+func TestAStudyCanBeSealedOnceARunHasReplacedItsDeletedJob(t *testing.T) {
+	tier.Long(t)
+	p, ctx := startPool(t, smallPool(0)), t.Context()
+	p.join(fleet.Profile{Agents: 3}, "")
+	run := func() (set string, jobs []jobfile.Source) {
+		set = must(p.analyst.OpenSet(ctx, client.NewSet{Kind: client.Study, Key: "river", Assurance: "paired"})).ID
+		for _, place := range []string{"flows", "years"} {
+			file := must(jobfile.Load(writeJob(t, kernels.Job{Seed: place, Shards: 2, Assurance: "paired"})))
+			job := must(p.analyst.Submit(ctx, file, client.SubmitOptions{Set: set, Place: place, Sources: jobs}))
+			jobs = append(jobs, p.analyst.job("wait", job.ID).AsSource())
+		}
+		must(p.analyst.Change(ctx, set, client.Change{Complete: true}))
+		return set, jobs
+	}
+	set, jobs := run()
+	p.analyst.run("job", "delete", jobs[0].Job)
+	p.analyst.refused("can no longer be sealed", "seal", set)
+
+	run()
+	p.analyst.run("seal", set)
+	if study := p.analyst.job("wait", set); study.State != client.Sealed {
+		t.Errorf("the study is %+v", study)
 	}
 }

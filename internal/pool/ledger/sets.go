@@ -211,8 +211,8 @@ func (j *Job) Spoilt() bool { return j.Dispute() != nil || !j.isLive() }
 // Placed returns an order as it is within its set, and the earlier member that stands in for it, if one does.
 //
 // That is one of the same place that gives all that it asks. So a client that was interrupted, or that runs
-// a changed study, need not remember what it has submitted. A spoilt job is replaced, but only by a later run:
-// a repeat within the same one must not undo a cancellation.
+// a changed study, need not remember what it has submitted. A job that is spoilt or can never be sealed
+// is replaced, but only by a later run: a repeat within the same one must not undo a cancellation.
 func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier *Job, err error) {
 	order = submit.Order
 	s := book.Set(order.GetSet())
@@ -231,7 +231,7 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 	}
 	if order.Extends == 0 && !submit.Afresh {
 		for _, j := range slices.Backward(s.places[order.Place]) {
-			if fulfils(j.record.Order, order) && (s.inLatestRun(j) || !j.Spoilt()) {
+			if fulfils(j.record.Order, order) && (s.inLatestRun(j) || !j.Spoilt() && book.checkSealable(j.record.Order) == nil) {
 				return order, j, nil
 			}
 		}
