@@ -3,6 +3,7 @@ package study
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -120,12 +121,24 @@ func (l *loader) pointsOfLine(line [][]float64) (points []point, err error) {
 		if len(written) != 2 {
 			return nil, fmt.Errorf("point %d is not [x, y]", i+1)
 		}
-		points = append(points, point{written[0], written[1]})
+		points = append(points, l.withinEdges(point{written[0], written[1]}))
 		if _, inside := l.cellAt(points[i]); !inside {
 			return nil, fmt.Errorf("point %d is off the terrain, which covers %s", i+1, l.Frame.Extent())
 		}
 	}
 	return points, nil
+}
+
+// withinEdges moves a point that lies on the terrain's east or south edge, which belongs to no cell, just inside it.
+func (l *loader) withinEdges(p point) point {
+	at, hair := l.onGrid(p), l.Frame.CellSize/1000
+	if math.Abs(at.X-float64(l.Frame.Columns)) < 1e-6 {
+		p.x -= hair
+	}
+	if math.Abs(at.Y-float64(l.Frame.Rows)) < 1e-6 {
+		p.y += hair
+	}
+	return p
 }
 
 // raiseCells gives a terrain beds of its own, and returns how many each levee has raised.

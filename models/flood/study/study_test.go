@@ -153,6 +153,17 @@ func TestLeveeLineHasNoGap(t *testing.T) {
 	}
 }
 
+func TestALeveeMayEndExactlyOnAnyEdge(t *testing.T) {
+	frame := load(t, brook.New()).Frame
+	east, north := frame.West+float64(frame.Columns)*frame.CellSize, frame.North()
+	for line, faces := range map[string]int{fmt.Sprintf("[[0, 610], [%v, 610]]", east): frame.Columns, fmt.Sprintf("[[1410, 0], [1410, %v]]", north): frame.Rows} {
+		s := load(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\n[[scenario.levee]]\nraise = 1\nline = "+line))
+		if weirs := s.Scenarios[1].Site.River.Terrain.Weirs; len(weirs) != faces {
+			t.Errorf("%s is on %d faces, want %d", line, len(weirs), faces)
+		}
+	}
+}
+
 func TestEdgeSkipsAMarginOfMissingData(t *testing.T) {
 	inlets := load(t, brook.New().Replace("terrain.asc", "\n102 ", "\n-9999 ")).Scenarios[0].Site.River.Inflows[0].Cells
 	if !slices.Equal(inlets, []int{4*16 + 1}) {
