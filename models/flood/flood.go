@@ -40,6 +40,7 @@ type Plan struct {
 
 	asRead *study.Study      // with its sites on the terrain's cells
 	walls  map[int]wallTrial // by scenario
+	ranked rankedFloods
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.

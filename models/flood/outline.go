@@ -54,6 +54,9 @@ func floodsBeforeYears(s *study.Study) uint64 {
 	if canSplit(&s.Scenarios[0].Site.River) {
 		floods = splitFloods * splitCost
 	}
+	if len(s.Origins) > 1 { // for rankFloods
+		floods += s.Ladder.Rungs
+	}
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws

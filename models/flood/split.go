@@ -30,12 +30,12 @@ func (p planner) measureSplit(ctx context.Context, plan *Plan) error {
 	if !canSplit(&baseline.Site.River) {
 		return nil
 	}
-	ladder := priceLadder(floodsOf(plan.Scenarios[0].Flows), &baseline.Portfolio)
+	ladder := priceLadder(floodsOf(plan.ranked.jobs), &baseline.Portfolio)
 	rungs, chosen := ladder.typicalRungs(), sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: splitFloods}
 	for _, rung := range rungs {
 		chosen.Chosen = append(chosen.Chosen, ladder.floods[rung].flow())
 	}
-	file := jobFile{Args: []string{sim.Split}, Seed: "none", Shards: splitFloods, site: &baseline.Site, Outputs: map[string]output{
+	file := jobFile{Args: []string{sim.Split}, Seed: "none", Shards: splitFloods, site: plan.ranked.site, Outputs: map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(baseline.Site.Plots), Reduce: contract.Concat},
 		sim.TilesOutput:  {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
 	}}

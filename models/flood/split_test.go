@@ -62,7 +62,7 @@ func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testin
 	}
 	p := planner{splitMuncie(t, 1), t.TempDir(), Local{}}
 	flows, err := p.solveFloods(t.Context(), &p.study.Scenarios[0])
-	plan := &Plan{Cells: new(Cells), Scenarios: []ScenarioJobs{{Flows: flows}}}
+	plan := &Plan{Cells: new(Cells), ranked: rankedFloods{&p.study.Scenarios[0].Site, flows}}
 	if err != nil || p.measureSplit(t.Context(), plan) != nil {
 		t.Fatal("the error was not measured", err)
 	}

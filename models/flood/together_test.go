@@ -1,0 +1,30 @@
+package flood
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+func TestAPierThatTheSeaSeldomDamagesIsPricedBesideARiver(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	site := brook.Estuary().Replace("study.toml", "river_sea = 0.5", "river_sea = -0.5").Append("buildings.csv", "pier,1450,450,,HOME,2.3,200000,0\n")
+	r := run(t, load(t, site, func(f *study.File) { f.Years = 32 }), t.TempDir(), nil)
+	if chance := r.Scenarios[0].BuildingChance[12]; r.LeftOut != nil || chance < 0.1 || chance > 0.7 {
+		t.Errorf("it is hit in %v of the years, and %+v is left out", chance, r.LeftOut)
+	}
+}
+
+// The sea fills this land like a bath, so the cells' size cannot matter.
+func TestTheCellsErrorFollowsTheSeaWhereTheRiverDoesNoDamage(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	site := brook.Estuary().Replace("study.toml", "river_sea = 0.5", "river_sea = 0").Replace("study.toml", "log_mean = 2", "log_mean = -0.5")
+	r := run(t, load(t, site, func(f *study.File) { f.Years = 32 }), t.TempDir(), nil)
+	if stated := *r.Cells.SplitError; stated > 0.1 || r.Scenarios[0].AverageAnnualLoss == 0 {
+		t.Errorf("a loss of %v has an error of %v", r.Scenarios[0].AverageAnnualLoss, stated)
+	}
+}
