@@ -31,5 +31,6 @@ No key widens a limit. An analyst who cannot meet it can drop the evidence, and 
 ## What was left
 
 - Tuning the roughness to the marks would hide a wrong terrain behind a wrong roughness.
+- A mark at a flood's edge lies on the ground, and a dry point is read at its ground. So a made-up river that was nearly 2 m too low fitted three such marks with an RMSE of 0.02 m. The headline now counts dry points, and calls a study with no wet one not calibrated. Reading the nearest wet cell instead would refuse that study. It was not built, since it needs the whole grid of each observed flood.
 - Requiring evidence would refuse every study that exists, and every place without a gauge. So a study without any is still accepted, and both bugs stay listed for it.
 - The search for seams still runs on a single grid, since it does find many. Giving a tile's unit in the study file is now the way past it.

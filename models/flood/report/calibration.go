@@ -17,16 +17,33 @@ func describeCalibration(c *flood.Calibration) Fact {
 	c = cmp.Or(c, &flood.Calibration{})
 	text := "This study is not calibrated: it was compared with no observed flood, and a foot of water can double a loss."
 	if len(c.Floods) > 0 {
-		points, squares := 0, 0.0
-		for _, fit := range c.Floods {
-			points, squares = points+fit.Points, squares+float64(float64(fit.RMSE*fit.RMSE)*float64(fit.Points))
-		}
-		text = fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.Plural(len(c.Floods), "observed flood", ""), math.Sqrt(squares/float64(points)), c.Unit)
+		text = describeObserved(c)
 	}
 	if c.Survey != nil {
 		text += fmt.Sprintf(" Its terrain fits %s with an RMSE of %.2f %s.", english.Plural(c.Survey.Points, "surveyed height", ""), c.Survey.RMSE, c.Unit)
 	}
 	return Fact{"Calibration", text}
+}
+
+// describeObserved counts the dry points. Their level is their ground, which fits a mark of the flood's edge however low the water is.
+func describeObserved(c *flood.Calibration) string {
+	points, dry, squares := 0, 0, 0.0
+	for _, fit := range c.Floods {
+		points, squares = points+fit.Points, squares+float64(float64(fit.RMSE*fit.RMSE)*float64(fit.Points))
+		for _, reading := range fit.Readings {
+			if reading.Depth == 0 {
+				dry++
+			}
+		}
+	}
+	if dry == points {
+		return "This study is not calibrated: the model leaves every observed point dry, so its water may be too low by any amount. Add levels from the channel, or from deep water."
+	}
+	text := fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.Plural(len(c.Floods), "observed flood", ""), math.Sqrt(squares/float64(points)), c.Unit)
+	if dry > 0 {
+		text += fmt.Sprintf(" The model leaves %s of those points dry. Such a point is read at its ground, so the water there may be lower than that figure shows.", count(dry))
+	}
+	return text
 }
 
 // describeEvidence says what was read, before anything is solved.
