@@ -217,3 +217,51 @@ func TestARestoreGoesOnWaitingWhenItsRivalIsRestored(t *testing.T) {
 	p.awaitReady("c1", "c2", "c3", "g1")
 	p.hasTheLaterAccount()
 }
+
+// The operator gave up c2 and c3 while they were silent, and left the restore alone when they came back.
+func TestAConfirmedRestoreThatNeverBeganWaitsAgainOnceThePoolIsBack(t *testing.T) {
+	tier.Long(t)
+	p, _ := restoreBesideThePool(t)
+	p.stop("c2", "c3")
+	p.start("c1")
+	p.check(p.recover("c1", "c2", "c3"))
+	p.start("c2", "c3")
+	p.awaitReady("c2", "c3", "g1")
+	p.says("c1", "c2 has other data")
+	p.stop("c3")
+	aside := p.config("c3").Data + ".aside"
+	p.check(os.Rename(p.config("c3").Data, aside))
+	p.start("c3")
+	p.thirdStaysOutside()
+	p.isHeldBackBy("--lost c2")
+
+	p.stop("c1", "c3")
+	p.empty("c1", "c3")
+	p.check(os.Rename(aside, p.config("c3").Data))
+	p.start("c1", "c3")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	p.hasTheLaterAccount()
+}
+
+// The backup is from before the pool grew, and the host that had c1 and the gateway is set up afresh.
+func TestRecoverAsksCoordinatorsThatCallOrThatOnlyThePlanNames(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.grow("c2", "c3")
+	added := filepath.Join(p.Folder("c1"), "added.toml")
+	planned := must(os.ReadFile(added))
+	p.setUpAfresh("c1", "g1")
+	p.check(p.restore("c1", backup))
+	p.start("c1")
+	p.awaitReady("c2", "c3")
+	if err := p.recover("c1"); err == nil || !strings.Contains(err.Error(), "c2 at") && !strings.Contains(err.Error(), "c3 at") {
+		t.Fatalf("beside two that call: %v", err)
+	}
+	p.stop("c1", "c2", "c3")
+	p.check(os.WriteFile(added, planned, 0o600))
+	p.start("c1")
+	p.isHeldBackBy("--lost c2,c3")
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -65,4 +66,51 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 	p.start("c1")
 	p.check(p.recover("c1"))
 	p.eventually("the job is back", func() bool { _, err := analyst.Status(t.Context(), job.ID); return err == nil })
+}
+
+func TestARestoreTakesTheNewestLedgerAcrossAnEarlierRestore(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	keep := func(path, name string) string {
+		p.check(os.Rename(path, filepath.Join(p.dir, name)))
+		return filepath.Join(p.dir, name)
+	}
+	workAndStop := func(name string) string {
+		p.eventually("an account is added", func() bool {
+			_, err := p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: name})
+			return err == nil
+		})
+		p.stop("c1")
+		return keep(p.config("c1").Data, name)
+	}
+	early := keep(p.backUp(), "early")
+	replaced := workAndStop("replaced")
+	p.check(p.restore("c1", early))
+	unused := keep(p.config("c1").Data, "unused")
+	p.check(p.restore("c1", early))
+	p.start("c1")
+	p.check(p.recover("c1"))
+	newest := workAndStop("newest")
+
+	for _, c := range []struct {
+		from        []string
+		taken, lost string
+	}{
+		{[]string{early, newest}, newest, ""},
+		{[]string{newest, early}, newest, ""},
+		{[]string{early, replaced}, replaced, ""},
+		{[]string{replaced, unused}, replaced, ""},
+		{[]string{unused, replaced}, unused, replaced},
+		{[]string{replaced, newest}, replaced, newest},
+		{[]string{newest, replaced}, newest, replaced},
+		{[]string{early, replaced, newest}, newest, replaced},
+	} {
+		p.empty("c1")
+		got, err := node.Restore(p.config("c1"), c.from, node.RestoreOptions{})
+		if got.From != c.taken || (err == nil) != (c.lost == "") || err != nil && !strings.Contains(err.Error(), c.lost+" has") {
+			t.Errorf("from %v: %+v, %v", c.from, got, err)
+		}
+	}
 }

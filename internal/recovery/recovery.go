@@ -21,6 +21,8 @@ import (
 // ErrNoRestore means that the coordinator runs, and has nothing to confirm.
 var ErrNoRestore = errors.New("holds no restore that waits")
 
+var errEarlierRelease = errors.New("it runs an earlier release: upgrade it")
+
 // A Host is a coordinator at one address. Its name is empty if only a gateway or a keeper knows of it.
 type Host struct {
 	Name    string `json:"name,omitempty"`
@@ -46,6 +48,8 @@ type Finding struct {
 
 	answer Holding
 	silent bool
+	// earlier says that it runs an earlier release. That would join the restored pool, and could lead it into an epoch that no node takes.
+	earlier bool
 }
 
 // A Survey is all that the pool's nodes know.
@@ -91,6 +95,7 @@ func (s Survey) find(host Host, ask func(Host) (Holding, error)) Finding {
 	answer, err := ask(host)
 	if err != nil {
 		f.silent, f.Holds = true, fmt.Sprintf("does not answer (%v)", cause(err))
+		f.earlier = errors.Is(cause(err), errEarlierRelease)
 		f.Lost = f.Lost || len(s.Findings) > 0 && s.Findings[0].replaces(host)
 		return f
 	}
@@ -107,7 +112,7 @@ func (h Host) goesBy(word string) bool { return word == h.Address || word == h.N
 
 func cause(err error) error {
 	if refusal, ok := errors.AsType[peer.Refusal](err); ok && refusal.Status == http.StatusNotFound {
-		return errors.New("it runs an earlier release: upgrade it")
+		return errEarlierRelease
 	}
 	if wrapped, ok := errors.AsType[*url.Error](err); ok {
 		return wrapped.Err
@@ -180,6 +185,8 @@ func (s Survey) Check() error {
 		switch {
 		case f.answer.Serving:
 			return fmt.Errorf("%s %s. If that is the pool, move the data folder of %s away, so that it rejoins. Otherwise stop it first", f.Host, f.Holds, own.Name)
+		case f.earlier:
+			return fmt.Errorf("%s runs an earlier release, which cannot take part in a restore: upgrade it, and start it again", f.Host)
 		case f.Lost || !f.silent && (f.answer.Standing == replica.Blank || f.answer.Group == s.Group):
 		default:
 			obstacles, words = append(obstacles, fmt.Sprint(f.Host, " ", f.Holds)), append(words, s.wordFor(f.Host))

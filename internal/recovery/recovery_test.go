@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -97,5 +98,18 @@ func TestTheSurveyHasTheLatestEpochOfAnyNodeThatIsNotGivenUp(t *testing.T) {
 	})
 	if s := w.survey("stolen"); s.Epoch != 8 || s.Group != 7 || s.Check() != nil {
 		t.Errorf("epoch %d, group %d: %v", s.Epoch, s.Group, s.Check())
+	}
+}
+
+func TestACoordinatorOfAnEarlierReleaseCannotBeGivenUpWhileItRuns(t *testing.T) {
+	w := restoreBesideEmptyDisks()
+	survey := Take(Host{"c1", "a:1"}, []string{"c2"}, func(host Host) (Holding, error) {
+		if host.Name == "c2" {
+			return Holding{}, peer.Refusal{Status: http.StatusNotFound}
+		}
+		return w[host.Address], nil
+	})
+	if err := survey.Check(); err == nil || !strings.Contains(err.Error(), "c2 at b:1 runs an earlier release") {
+		t.Error(err)
 	}
 }

@@ -129,7 +129,7 @@ func (n *Node) bootWithoutStore(damage error, note []byte, stored checkpoint) er
 	if err != nil || !n.log.Holds(noted.Applied) || stored.Applied.Index > noted.Applied.Index {
 		return damage
 	}
-	at, err := n.atCommit(noted) // whose roster may be long out of date
+	at, err := atCommit(noted, n.log, n.state) // whose roster may be long out of date
 	if err != nil {
 		return err
 	}

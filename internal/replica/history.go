@@ -75,6 +75,11 @@ func (h History) compare(other History) int {
 	return 0
 }
 
+// overlaps reports that both tell of some entry, so that they can be compared.
+func (h History) overlaps(other History) bool {
+	return len(h.Reigns) > 0 && len(other.Reigns) > 0 && max(h.Reigns[0].From, other.Reigns[0].From) <= min(h.Through, other.Through)
+}
+
 func reignAt(reigns []Reign, index uint64) (at int) {
 	for at+1 < len(reigns) && reigns[at+1].From <= index {
 		at++
@@ -85,16 +90,16 @@ func reignAt(reigns []Reign, index uint64) (at int) {
 // readHistory takes the history on from the store's checkpoint to all that the log knows to be committed.
 // A disk in doubt applies none of that, and may yet be the only one that has it.
 func (n *Node) readHistory() error {
-	at, err := n.atCommit(n.applied)
+	at, err := atCommit(n.applied, n.log, n.state)
 	n.bootHistory = at.history()
 	return err
 }
 
 // atCommit takes a checkpoint on through all that the log knows to be committed, without the machine.
-func (n *Node) atCommit(at checkpoint) (checkpoint, error) {
-	at.KnownIn = max(at.KnownIn, n.state.Term)
-	for last, _ := n.log.LastIndex(); at.Applied.Index < min(n.state.Commit, last); {
-		entries, err := n.log.Entries(at.Applied.Index+1, min(n.state.Commit, last)+1, applyBytes)
+func atCommit(at checkpoint, log *wal.Log, s state) (checkpoint, error) {
+	at.KnownIn = max(at.KnownIn, s.Term)
+	for last, _ := log.LastIndex(); at.Applied.Index < min(s.Commit, last); {
+		entries, err := log.Entries(at.Applied.Index+1, min(s.Commit, last)+1, applyBytes)
 		for _, e := range entries {
 			if e.GetType() == pb.EntryConfChangeV2 && err == nil {
 				_, err = at.noteChange(e)

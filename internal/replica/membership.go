@@ -133,6 +133,11 @@ func (n *Node) nextRoster() *Roster {
 	if r.staged() {
 		return nil
 	}
+	if n.confirmationLapsed(r) {
+		n.cfg.Logger.Warn("this restore waits for `tidepool recover` again", "because", "a coordinator has shown other data since it was confirmed")
+		r.Confirmed = false
+		return &r
+	}
 	for o := &n.office; len(o.requests) > 0; {
 		request := o.requests[0]
 		next, err := request.step(r)

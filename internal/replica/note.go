@@ -12,9 +12,9 @@ type Note struct {
 }
 
 // keepNote waits for a commit, since a group without one may yet prove stillborn, and be founded again.
-// A disk in doubt may know less than was noted before, and neither a staged restore nor a disk from before a restore is the pool.
+// A disk in doubt may know less than was noted before, and neither a restore that is held back nor a disk from before a restore is the pool.
 func (n *Node) keepNote() {
-	if n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.newest.staged() {
+	if n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.newest.Restored {
 		return
 	}
 	line := n.cfg.Timeline()

@@ -175,7 +175,7 @@ func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
-	if n.newest.staged() {
+	if n.newest.Restored {
 		return nil // an operator must answer for them
 	}
 	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))

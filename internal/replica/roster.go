@@ -22,9 +22,11 @@ type Roster struct {
 	Restored bool `json:"restored,omitempty"`
 	// Confirmed says that an operator has let the restored group begin. Until then it admits nobody.
 	Confirmed bool `json:"confirmed,omitempty"`
-	// Former has the addresses of the group that was restored, by name, until then.
+	// GivenUp says how far the coordinators with other data were known to have come by then, by name.
+	GivenUp map[string]uint64 `json:"given_up,omitempty"`
+	// Former has the addresses of the group that was restored, by name, while it is held back.
 	Former map[string]string `json:"former,omitempty"`
-	// Replaces is as in [Config], until then.
+	// Replaces is as in [Config], for as long.
 	Replaces bool `json:"replaces,omitempty"`
 }
 
@@ -120,7 +122,13 @@ func (r Roster) leavingJoint() Roster {
 	for i := range r.Seats {
 		r.Seats[i].Outgoing = 0
 	}
-	r.Restored = r.Restored && 2*len(r.confState().Voters) <= len(r.Seats)
+	return r.releasedIfMostVote()
+}
+
+func (r Roster) releasedIfMostVote() Roster {
+	if 2*len(r.confState().Voters) > len(r.Seats) {
+		r.Restored, r.GivenUp, r.Former, r.Replaces = false, nil, nil, false
+	}
 	return r
 }
 

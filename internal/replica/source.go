@@ -25,6 +25,8 @@ type Source struct {
 
 	at     checkpoint
 	chunks *chunkReader // of a backup, until they have been read
+	// The histories go as far as it knows to be committed, and to its end. They are empty if it cannot be opened.
+	committed, logged History
 
 	// The rest is for a folder.
 	lock  io.Closer
@@ -39,7 +41,7 @@ func OpenBackup(path string, backup io.Reader) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the backup %s: %w", path, err)
 	}
-	return &Source{Path: path, at: at, chunks: chunks}, nil
+	return &Source{Path: path, at: at, chunks: chunks, committed: at.history(), logged: at.history()}, nil
 }
 
 // OpenSurvivor opens the folder of a stopped coordinator, and changes nothing in it. Damage is no error: it makes the source unusable.
@@ -82,6 +84,10 @@ func (s *Source) openFolder(cfg Config) error {
 	if s.at, err = readCheckpoint(s.store, log); err != nil {
 		return fmt.Errorf("%s: %w", cfg.storeDir(s.state.Store), err)
 	}
+	// As far as it can be read: a restore that needs the rest fails then.
+	committed, _ := atCommit(s.at, log, s.state)
+	logged, _ := atCommit(committed, log, state{Commit: s.end().Index})
+	s.committed, s.logged = committed.history(), logged.history()
 	return nil
 }
 
@@ -150,37 +156,59 @@ func (s *Source) diskIDs() []uint64 {
 	return ids
 }
 
+// compareEnds ranks as an election would. A restore raises the term, so it comes after the source that it was made from.
+func compareEnds(a, b *Source) int {
+	return cmp.Or(cmp.Compare(a.end().Term, b.end().Term), cmp.Compare(a.end().Index, b.end().Index))
+}
+
+// historyBeside leaves a group's uncommitted entries to the election's rule. Between two groups all count, since a disk hears of commits late.
+func (s *Source) historyBeside(other *Source) History {
+	if s.sharesGroupWith(other) {
+		return s.committed
+	}
+	return s.logged
+}
+
+// mayLack reports that another source may have committed entries which this one has not.
+func (s *Source) mayLack(other *Source) bool {
+	ours, theirs := s.historyBeside(other), other.historyBeside(s)
+	unrelated := ours.Through > 0 && theirs.Through > 0 && !s.sharesGroupWith(other) && !ours.overlaps(theirs)
+	return unrelated || ours.compare(theirs) != 0 || theirs.Through > s.end().Index
+}
+
+// partsFrom reports that the later of the two does not continue the earlier.
+func (s *Source) partsFrom(other *Source) bool {
+	if compareEnds(s, other) < 0 {
+		return other.mayLack(s)
+	}
+	return s.mayLack(other)
+}
+
 // A Salvage is the newest state that some sources hold between them: the store of one, and the entries after it in the log of one.
 type Salvage struct {
 	Store, Log *Source
 	// Newer, if set, has later entries, but its store is unusable and its log continues no other.
 	Newer *Source
-	// Unranked are the sources whose age is unknown, since they cannot be read or are of another group than the first usable one.
+	// Unranked are the sources whose age is unknown, since they cannot be read.
 	Unranked []*Source
+	// Parted are the sources that may have committed entries of another history, as after a restore or a rollback.
+	Parted []*Source
 }
 
-// Newest ranks the sources as an election would, so it finds every entry that was committed on any of them.
+// Newest finds every entry that was committed on any of the sources, or says which have more.
+// Where histories part, it keeps to that of the first usable source.
 func Newest(sources ...*Source) (Salvage, error) {
 	var found Salvage
-	var ranked []*Source
 	first := slices.IndexFunc(sources, func(s *Source) bool { return s.Unusable == nil })
-	for _, s := range sources {
-		if first < 0 || !s.sharesGroupWith(sources[first]) {
-			found.Unranked = append(found.Unranked, s)
-		} else {
-			ranked = append(ranked, s)
-		}
-	}
-	slices.SortStableFunc(ranked, func(a, b *Source) int {
-		return cmp.Or(cmp.Compare(b.end().Term, a.end().Term), cmp.Compare(b.end().Index, a.end().Index))
-	})
+	ranked := slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return first < 0 || s.partsFrom(sources[first]) })
+	slices.SortStableFunc(ranked, func(a, b *Source) int { return compareEnds(b, a) })
 	for _, found.Log = range ranked {
 		for _, found.Store = range ranked {
-			continues := found.Log == found.Store || found.Log.log != nil && found.Log.log.Holds(found.Store.at.Applied)
-			if continues && found.Store.Unusable == nil && (len(sources) == 1 || found.Store.readsWell()) {
+			if found.Log.continues(found.Store) && found.Store.Unusable == nil && (len(sources) == 1 || found.Store.readsWell()) {
 				if found.Log.end() != ranked[0].end() {
 					found.Newer = ranked[0]
 				}
+				found.noteLeftOut(sources)
 				return found, nil
 			}
 		}
@@ -190,6 +218,23 @@ func Newest(sources ...*Source) (Salvage, error) {
 		failures = append(failures, s.Unusable)
 	}
 	return Salvage{}, errors.Join(failures...)
+}
+
+// continues reports that the source's log has all that follows another's store.
+func (s *Source) continues(store *Source) bool {
+	return s == store || s.log != nil && s.sharesGroupWith(store) && s.log.Holds(store.at.Applied)
+}
+
+func (s *Salvage) noteLeftOut(sources []*Source) {
+	for _, other := range sources {
+		switch {
+		case other == s.Newer:
+		case s.Log.mayLack(other) || s.Store.historyBeside(other).compare(other.historyBeside(s.Store)) != 0:
+			s.Parted = append(s.Parted, other)
+		case other.Unusable != nil && !other.sharesGroupWith(s.Log):
+			s.Unranked = append(s.Unranked, other)
+		}
+	}
 }
 
 // readsWell finds a folder's damage while another source can still be chosen.

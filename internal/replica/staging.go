@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
@@ -35,7 +36,7 @@ func (n *Node) Holding() Holding {
 	return Holding{
 		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
 		Epoch:   max(n.note.Epoch, n.cfg.Timeline().Epoch),
-		Members: n.newest.addresses(), Former: []map[string]string{n.newest.Former, n.note.Members}, Replaces: n.newest.Replaces,
+		Members: n.newest.addresses(), Former: []map[string]string{n.newest.Former, n.note.Members, n.otherCoordinators()}, Replaces: n.newest.Replaces,
 	}
 }
 
@@ -48,11 +49,40 @@ func (n *Node) Confirm(first []byte) (err error) {
 			return
 		}
 		if err = ErrNotLeader; r.staged() && n.settled() && n.raft.Propose(first) == nil {
-			next := Roster{Seats: r.Seats, Restored: len(r.Seats) > 1, Confirmed: true}
-			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next)) == nil
+			next := r
+			next.Confirmed, next.GivenUp = true, map[string]uint64{}
+			for _, p := range n.withOtherData() {
+				next.GivenUp[p.name] = p.hello.History.Through
+			}
+			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next.releasedIfMostVote())) == nil
 		}
 	})
 	return err
+}
+
+// withOtherData returns the peers that are heard on a disk of another group.
+func (n *Node) withOtherData() []*peer {
+	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !n.heardLately(p) || p.group == 0 || p.group == n.state.Group })
+}
+
+// confirmationLapsed reports that a restore has yet to begin, and hears of data that its operator has not seen. A
+// coordinator that was given up has come back, or gone on. So the pool may be alive, and must not lose its next empty disk to this.
+func (n *Node) confirmationLapsed(r Roster) bool {
+	return r.Restored && slices.ContainsFunc(n.withOtherData(), func(p *peer) bool { return p.hello.History.Through > r.GivenUp[p.name] })
+}
+
+// otherCoordinators has those that call with other data. A host without a note also goes by the plan, which keeps retired ones too.
+func (n *Node) otherCoordinators() map[string]string {
+	others := map[string]string{}
+	for name, address := range n.cfg.Others {
+		if address != "" && len(n.note.Members) == 0 && n.newest.staged() && n.newest.find(name) < 0 {
+			others[name] = address
+		}
+	}
+	for _, p := range n.withOtherData() {
+		others[p.name] = p.address
+	}
+	return others
 }
 
 // Holding is [Node.Holding].

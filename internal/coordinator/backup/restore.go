@@ -77,11 +77,11 @@ func Restore(ctx context.Context, config coordinator.Config, paths []string, opt
 func describe(newest replica.Salvage) Restored {
 	r := Restored{From: newest.Log.Path}
 	for _, s := range newest.Unranked {
-		why := "it is of another pool, or a restore lies between the two"
-		if s.Unusable != nil {
-			why = s.Unusable.Error()
-		}
-		r.Notes = append(r.Notes, fmt.Sprintf("%s gave only objects, and may be newer than %s: %s.", s.Path, r.From, why))
+		r.Notes = append(r.Notes, fmt.Sprintf("%s gave only objects, and may be newer than %s: %v.", s.Path, r.From, s.Unusable))
+	}
+	for _, s := range newest.Parted {
+		r.Losses = append(r.Losses, fmt.Sprintf("%s has changes that %s may lack: it is of another pool, or a restore or a rollback has parted the two. "+
+			"Name the one that is to count first, and leave the other out.", s.Path, r.From))
 	}
 	if newer := newest.Newer; newer != nil {
 		r.Losses = append(r.Losses, fmt.Sprintf("%s has later changes than %s, but they cannot be used: %v.", newer.Path, r.From, newer.Unusable))
