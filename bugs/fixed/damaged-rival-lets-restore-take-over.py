@@ -257,7 +257,7 @@ stop("c3")
 for path in [] if CONTROL else data("c3").rglob("MANIFEST-*"):
     path.write_bytes(b"x" * path.stat().st_size)
 start("c3", "c1")
-need(until(30, lambda: re.search("c3 has (an old, damaged|other data)", readyz("c1")[1])), f"c1 has not heard c3: {readyz('c1')}")
+need(until(30, lambda: re.search("c3 has (an old, damaged|a damaged store|other data)", readyz("c1")[1])), f"c1 has not heard c3: {readyz('c1')}")
 time.sleep(5)
 print("c1 says:", readyz("c1")[1])
 stop("c3")
