@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func unpaced(int) error { return nil }
@@ -128,5 +129,25 @@ func TestAHoleAfterTheLastEntryCostsNothingIfAVoteFollows(t *testing.T) {
 	l, found, err := Open(l.fs, "/log", small)
 	if must(t, err); found.Shortened != nil || !m.matches(l, found.State) {
 		t.Errorf("%+v", found)
+	}
+}
+
+func TestADamagedMarkBetweenBatchesCostsNoEntry(t *testing.T) {
+	for at := range markBytes {
+		l, _, err := Open(vfs.NewMem(), "/log", small)
+		m := model{state: "state"}
+		must(t, errors.Join(err, l.Rotate([]byte(m.state))))
+		var markAt int
+		for range 3 {
+			markAt = l.segments[0].bytes
+			m.entries = append(m.entries, &pb.Entry{Index: new(m.last() + 1), Term: new(uint64(1)), Data: []byte("data")})
+			must(t, l.Append(m.entries[len(m.entries)-1:], []byte(m.state)))
+		}
+		must(t, l.Close())
+		rewrite(t, l.fs, l.path(1), func(data []byte) []byte { data[markAt+at] ^= 1; return data })
+		l, found, err := Open(l.fs, "/log", small)
+		if must(t, err); !m.matches(l, found.State) {
+			t.Errorf("byte %d of the mark: %+v", at, found)
+		}
 	}
 }

@@ -30,6 +30,9 @@ const (
 
 const entryHead = 1 + 8 + 8 + 1
 
+// markBytes is the size of a frame that has only its kind.
+const markBytes = frameHead + 1
+
 var (
 	le         = binary.LittleEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)

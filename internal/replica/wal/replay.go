@@ -64,8 +64,11 @@ func (r *replay) readSegment(h header, limit uint64, finished bool) (tail, error
 			if !finished && !wasSynced(data, offset, s.salt) {
 				break
 			}
-			r.meetHole(damaged(path, "wrong checksum at byte %d", offset))
-			offset, batch, end = nextFrame(data, offset, s.salt), batch[:0], nil
+			next := nextFrame(data, offset, s.salt)
+			if offset != s.bytes || next-offset != markBytes { // else it has room only for the mark after a batch, which holds nothing
+				r.meetHole(damaged(path, "wrong checksum at byte %d", offset))
+			}
+			offset, batch, end = next, batch[:0], nil
 			continue
 		}
 		proven = synced
