@@ -21,8 +21,9 @@ type buildingLoss struct {
 	Value     float64 `json:"value"`
 	Loss      float64 `json:"average_annual_loss"`
 	Chance    float64 `json:"annual_chance_of_loss"`
-	Change    float64 `json:"change_from_baseline"`
-	LeftOut   bool    `json:"left_out"`
+	// Change is nil if it rests on a levee whose benefit the study cannot tell.
+	Change  *float64 `json:"change_from_baseline"`
+	LeftOut bool     `json:"left_out"`
 }
 
 func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
@@ -32,7 +33,20 @@ func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLos
 	if results.LeftOut != nil {
 		_, leftOut = slices.BinarySearch(results.LeftOut.Rows, i)
 	}
-	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i]), leftOut}
+	var change *float64
+	if holdsAgainstBaseline(results, scenario) {
+		change = new(toCents(loss - results.Scenarios[0].BuildingLoss[i]))
+	}
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], change, leftOut}
+}
+
+// holdsAgainstBaseline reports whether every comparison from a scenario back to the baseline has given a difference.
+func holdsAgainstBaseline(results *flood.Results, scenario *flood.Scenario) bool {
+	for scenario.Difference != nil {
+		against := scenario.Difference.Against
+		scenario = &results.Scenarios[slices.IndexFunc(results.Scenarios, func(other flood.Scenario) bool { return other.Name == against })]
+	}
+	return scenario.Name == results.Scenarios[0].Name
 }
 
 func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
@@ -41,10 +55,14 @@ func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scen
 	for i, b := range results.Study.Buildings {
 		loss := lossOf(results, scenario, i)
 		row := []string{client.TextCell(loss.ID), client.TextCell(loss.Occupancy)}
-		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance, loss.Change} {
+		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance} {
 			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
 		}
-		rows = append(rows, append(row, strconv.FormatBool(loss.LeftOut)))
+		change := ""
+		if loss.Change != nil {
+			change = strconv.FormatFloat(*loss.Change, 'f', -1, 64)
+		}
+		rows = append(rows, append(row, change, strconv.FormatBool(loss.LeftOut)))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -237,5 +237,9 @@ func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
 		if err != nil || !strings.Contains(string(page), step.want) || strings.Contains(string(page), "Saves") != (step.want == "Saves") {
 			t.Errorf("the page should say %q: %v", step.want, err)
 		}
+		table, _ := os.ReadFile(filepath.Join(dir, "scenarios", "dyke", "buildings.csv"))
+		if withheld := strings.Contains(string(table), ",,false"); len(table) == 0 || withheld == dyke.Walls.Holds {
+			t.Errorf("where the page says %q, the buildings' changes are\n%.300s", step.want, table)
+		}
 	}
 }
