@@ -48,6 +48,10 @@ func (n *Node) Confirm(first []byte) (err error) {
 		if !r.staged() && n.durable.Commit >= r.At.Index {
 			return
 		}
+		// A confirmation can lapse once the restore has more voters, and the operator cannot know which of them leads.
+		if r.staged() && n.raft != nil && !n.leads() {
+			n.raft.TransferLeader(n.state.ID)
+		}
 		if err = ErrNotLeader; r.staged() && n.settled() && n.raft.Propose(first) == nil {
 			next := r
 			next.Confirmed, next.GivenUp = true, map[string]uint64{}

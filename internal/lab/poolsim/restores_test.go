@@ -90,3 +90,35 @@ func TestARestoreIsRefusedUntilEveryDiskIsKnownToBeEmpty(t *testing.T) {
 		expect(true, "beside a survivor")
 	})
 }
+
+// A restore has two voters of five when a coordinator that was given up comes back, so it must be confirmed again.
+func TestARestoreIsConfirmedAgainOnAHostThatNoLongerLeadsIt(t *testing.T) {
+	withLateFounder(t, hasJoined, func(s *sim, late *member, others []*member) {
+		first, second, givenUp := others[0], others[1], others[2:]
+		for _, m := range others {
+			m.stop(false)
+		}
+		first.restartOn(s.restored(first, s.operator.backup))
+		second.restartOn(newDisk(&s.world))
+		s.history = newHistory() // the backup lacks the last writes
+		until := func(what string, holds func() bool) {
+			s.await(what, func() string {
+				if holds() {
+					return ""
+				}
+				return s.unsettled()
+			})
+		}
+		confirmed := func() bool {
+			s.confirm(first, append(givenUp, late))
+			return !first.process.node.Holding().Staged
+		}
+		until("a confirmation", confirmed)
+		until("a handover", first.process.node.HandOver)
+		until("another leader", func() bool { return second.process.node.Status().Leader == second.name })
+		givenUp[0].start()
+		until("a lapse", func() bool { return first.process.node.Holding().Staged })
+		s.runFor(time.Second)
+		until("a second confirmation", confirmed)
+	})
+}
