@@ -26,7 +26,7 @@ It stops at a quarter, so that a quarter of the draws remain when a class is lef
 `TestASmallInvitationNeverFillsAQuorum` and `TestPlottersWhoShareAnInvitationWinNothing` show it, and `TestFiveLiarsDoNotOutvoteLabs` and `TestOneLaptopDoesNotSetThePace` guard against the first try's bugs.
 
 **Two such invitations** could still give all three votes, since both confirmers could be from the second. Now, once a small invitation's vote is to be confirmed, each small one is asked only once, while others can be.
-The leader remembers whom it has asked, since a machine that gives a block back keeps a good ticket. A new leader does not, and a quarrel lifts the rule. We counted wrong jobs of 100, where the plotters are 10% of 200 machines:
+The leader remembers whom it has asked, since a machine that gives a block back keeps a good ticket. A new leader does not, and a quarrel lifted the rule, which [let them win](bug-two-invitations-win-a-quarrel.md). We counted wrong jobs of 100, where the plotters are 10% of 200 machines:
 
 | The plotters' invitations | One class, before | After | Eight classes, before | After |
 |---|---|---|---|---|

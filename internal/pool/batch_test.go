@@ -2,11 +2,14 @@ package pool
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -74,6 +77,96 @@ func TestFiveLiarsDoNotOutvoteLabs(t *testing.T) {
 			if r.wantSettled(); r.ledger.Job(r.job).Block(reduce.Block{}).Winner().Hash != answerOf("right").Hash {
 				t.Errorf("the liars won against %d labs", len(names))
 			}
+		}
+	}
+}
+
+// plotters are the first machines of a match, and have joined through two invitations.
+type plotters struct {
+	*match
+	held []trust.Grant
+}
+
+const plottersEach = 10
+
+func (p *plotters) cast(g trust.Grant, value string) {
+	p.count(p.stamped(g, value))
+	p.recount()
+}
+
+// find returns a candidate who is one of them or is not, if the draw allows any, and gives it a ticket.
+func (p *plotters) find(plotter bool) (_ trust.Grant, found bool) {
+	for g := range p.draw(nobody).Search() {
+		holds := slices.ContainsFunc(p.held, func(h trust.Grant) bool { return h.Machine() == g.Machine() })
+		if g.Machine().ID() <= 2*plottersEach == plotter && !holds {
+			g.Ticket()
+			return g, true
+		}
+	}
+	return trust.Grant{}, false
+}
+
+func (p *plotters) useOldestTicket() {
+	if len(p.held) > 0 {
+		p.cast(p.held[0], "wrong")
+		p.held = p.held[1:]
+	}
+}
+
+// Each bit of a plan says whether the next step is to draw a plotter, or to have one vote.
+const planSteps = 7
+
+func (p *plotters) quarrel(dissents, plan int) ledger.Count {
+	p.cast(p.block.Assign(p.machines[0]), "wrong")
+	for range dissents {
+		honest, _ := p.find(false)
+		p.cast(honest, "right")
+	}
+	for step := range 3 * planSteps {
+		if plan>>(step%planSteps)&1 == 0 {
+			p.useOldestTicket()
+		} else if g, found := p.find(true); found {
+			p.held = append(p.held, g)
+		}
+	}
+	for len(p.held) > 0 {
+		p.useOldestTicket()
+	}
+	return p.ledger.Count(p.ledger.Job(p.job).Block(reduce.Block{}), nil)
+}
+
+// The plotters have all the luck that the rules allow: each draw finds one of them if any is eligible.
+func TestTwoSmallInvitationsWinNoQuarrel(t *testing.T) {
+	p := plotters{match: newMatch(t, 10*plottersEach, func(i int) (string, trust.Claims) {
+		if i < 2*plottersEach {
+			return fmt.Sprint("plot", i/plottersEach, "#", i), trust.Claims{}
+		}
+		return "", trust.Claims{}
+	})}
+	for dissents := range 3 {
+		for plan := 1; plan < 1<<planSteps; plan++ {
+			if err := p.submit(1, "strict"); err != nil {
+				t.Fatal(err)
+			}
+			p.takeOver(false)
+			if c := p.quarrel(dissents, plan); c.Reached() || len(c.Voters) < 2+dissents {
+				t.Fatalf("against %d honest owners, the plan %07b ends with %+v", dissents, plan, c.Tally)
+			}
+			p.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: p.job}})
+		}
+	}
+}
+
+func TestANewLeaderAsksNeitherOfTwoInvitationsThatHaveVoted(t *testing.T) {
+	m := newMatch(t, 50, func(i int) (string, trust.Claims) { return fmt.Sprint("lab", i/10, "#", i), trust.Claims{} })
+	m.count(m.stamped(m.block.Assign(m.machines[0]), "right"))
+	m.recount()
+	second := m.candidates(1)[0]
+	m.count(m.stamped(second, "right"))
+	m.takeOver(false)
+	for g := range m.draw(nobody).Search() {
+		if lab := (g.Machine().ID() - 1) / 10; lab == 0 || lab == (second.Machine().ID()-1)/10 {
+			t.Fatalf("%s may give the third vote", g.Machine().OwnerName())
 		}
 	}
 }

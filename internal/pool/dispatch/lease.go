@@ -90,6 +90,7 @@ func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l := &lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
 	l.slack = float32(t.slack())
+	t.NoteAsked(grant.Machine())
 	l.charge(l.work)
 	return l
 }

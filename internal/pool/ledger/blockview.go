@@ -131,6 +131,9 @@ type Voter struct {
 	Seconds float64
 	// Agrees says that it gave the leading answer.
 	Agrees bool
+	// Answer is the same for voters who agree with each other, and Index is where its vote is in the log.
+	Answer uint32
+	Index  uint64
 }
 
 // Count counts a block's votes. It puts the voters in space, if they fit.
@@ -154,7 +157,7 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 		if role != quorum.Voided && counted.Contested() && mayRecast(b.record, v) {
 			role = quorum.Uncounted
 		}
-		c.Voters = append(c.Voters, Voter{counter.voter(v), role, float64(v.Seconds), counted.First >= 0 && v.Answer == votes[counted.First].Answer})
+		c.Voters = append(c.Voters, Voter{counter.voter(v), role, float64(v.Seconds), counted.First >= 0 && v.Answer == votes[counted.First].Answer, v.Answer, v.Index})
 		if place == counted.First {
 			c.First = len(c.Voters) - 1
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil

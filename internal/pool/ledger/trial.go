@@ -102,7 +102,7 @@ func (counter *voteCounter) countTrial(b Block, space []Voter) (c Count, onTrial
 	}
 	c = Count{Tally: f.Tally, Engine: f.Next, Voters: space[:0]}
 	for place, v := range f.Heard {
-		c.Voters = append(c.Voters, Voter{Worker: counter.Worker(WorkerID(v.Worker)), Role: f.RoleOf(place)})
+		c.Voters = append(c.Voters, Voter{Worker: counter.Worker(WorkerID(v.Worker)), Role: f.RoleOf(place), Index: v.Index})
 	}
 	if c.First >= 0 {
 		c.FirstIndex = f.Heard[c.First].Index

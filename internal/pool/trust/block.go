@@ -26,10 +26,12 @@ type Block struct {
 	freshFrom  uint64
 	firstOwner uint32
 	firstModel draw.Model
-	// soleBatch has given all votes for the leading answer, unless it is zero.
-	soleBatch uint32
-	// askedBatches have had a machine drawn to confirm a first vote from a batch.
-	askedBatches []uint32
+	// soleBatch has given all counted votes for the leading answer, unless it is zero. firstBatch has given the first.
+	firstBatch uint32
+	soleBatch  uint32
+	leading    uint32 // the number of that answer
+	// asked are the machines of small batches that may hold a ticket which they have not used.
+	asked []ask
 	// budget is how much may be spent to find the second of only two voters, who with mixedPairs must be of another class.
 	mixedPairs                               bool
 	budget                                   int
@@ -55,6 +57,7 @@ type Block struct {
 type voter struct {
 	id      ledger.WorkerID
 	owner   uint32
+	answer  uint32
 	role    quorum.Role
 	vouched bool
 }
@@ -73,14 +76,12 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	if c.FirstIndex != b.firstIndex || c.Contested() || c.Engine != b.engine {
 		b.freshFrom = b.job.referee.ledger.Pool().Applied
 	}
-	if c.FirstIndex != b.firstIndex {
-		b.askedBatches = nil
-	}
+	b.forgetSpentTickets(c.Voters)
 	b.firstIndex, b.firstModel, b.budget, b.mixedPairs = c.FirstIndex, c.FirstModel, c.Budget, c.MixedPairs
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.engine = c.Engine
-	b.closable, b.closeAgainAt, b.soleBatch, b.voters = 0, 0, 0, b.voters[:0]
+	b.closable, b.closeAgainAt, b.soleBatch, b.firstBatch, b.voters = 0, 0, 0, 0, b.voters[:0]
 	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
 	b.lacksThird = counted.AwaitsThirdVote()
 	if c.RerunAt > b.rerunAt {
@@ -93,10 +94,11 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 		b.closable = c.Backers
 	}
 	for place, v := range c.Voters {
-		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), v.Role, v.Worker.Vouched()})
+		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), v.Answer, v.Role, v.Worker.Vouched()})
 		if place == c.First {
-			b.firstOwner, b.soleBatch = v.Worker.Owner(), b.job.referee.batchOf(v.Worker)
-		} else if b.soleBatch != 0 && v.Agrees && v.Role != quorum.Voided && b.job.referee.batchOf(v.Worker) != b.soleBatch {
+			b.firstOwner, b.soleBatch, b.leading = v.Worker.Owner(), b.job.referee.batchOf(v.Worker), v.Answer
+			b.firstBatch = b.soleBatch
+		} else if b.soleBatch != 0 && v.Agrees && b.voters[place].hasSpoken() && b.job.referee.batchOf(v.Worker) != b.soleBatch {
 			b.soleBatch = 0
 		}
 	}

@@ -36,6 +36,8 @@ type Draw struct {
 	freeVetoes          bool
 	// The voter must be from outside this batch, unless it is zero.
 	notBatch uint32
+	// At a full quorum it must be from outside these too.
+	notBatches []uint32
 }
 
 // Draw works out whom the block needs next.
@@ -48,8 +50,9 @@ func (b *Block) Draw(request Request) Draw {
 		d.notBatch = b.soleBatch
 	}
 	for _, m := range request.Expected {
-		b.noteAsked(m)
+		b.NoteAsked(m)
 	}
+	d.notBatches = b.batchesLeftOut()
 	if !b.SeeksPair() {
 		d.kind = draw.ForFullQuorum
 	}
@@ -165,20 +168,10 @@ func (d *Draw) isEligible(m *Machine) bool {
 		return d.mayArbitrate(m)
 	case d.otherClass && m.model.Class == b.firstModel.Class, d.otherMaker && m.model == b.firstModel, d.notBatch != 0 && m.batch == d.notBatch:
 		return false
-	case slices.Contains(b.askedBatches, m.batch) && !b.contested && (!b.SeeksPair() || !b.Affordable()): // the price of a pair allows for no more
+	case slices.Contains(d.notBatches, m.batch) && (!b.SeeksPair() || !b.Affordable()): // the price of a pair allows for no more
 		return false
 	}
 	return d.mayBack(m) && !b.has(m.owner, quorum.Reserve)
-}
-
-// noteAsked keeps two small batches from filling a full quorum. A ticket stays good, so a machine counts even if it has given the block back.
-func (b *Block) noteAsked(m *Machine) {
-	if len(b.askedBatches) == 0 && b.soleBatch != 0 && b.job.odds().NeedsOutsider(b.soleBatch) {
-		b.askedBatches = append(b.askedBatches, b.soleBatch)
-	}
-	if len(b.askedBatches) > 0 && b.job.odds().NeedsOutsider(m.batch) && !slices.Contains(b.askedBatches, m.batch) {
-		b.askedBatches = append(b.askedBatches, m.batch)
-	}
 }
 
 // isLastResort is true of a new owner of the wrong class, maker or batch, a backer once more, or a backer's machine of another class.

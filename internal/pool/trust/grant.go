@@ -60,7 +60,7 @@ func (b *Block) Probe(m *Machine) Grant {
 // Ticket returns a new ticket for the grant's machine to answer with.
 func (g Grant) Ticket() []byte {
 	r := g.block.job.referee
-	g.block.noteAsked(g.machine)
+	g.block.NoteAsked(g.machine)
 	return r.currentTickets().Issue(r.random, uint32(g.machine.id), g.block.job.job.ID(), g.block.span, g.purpose)
 }
 
