@@ -9,3 +9,5 @@
 **Fix.** A hole of 17 bytes, between the end of a batch and a sound frame, has no room for an entry or a state. It is passed over. The daily check still reports it, and has it trimmed away.
 
 **Test.** `TestADamagedMarkBetweenBatchesCostsNoEntry`.
+
+**A limit that stays.** At seed 437, holes took the log's copy of the checkpoint on two of three disks, and then both stores broke. Neither member knew its roster any more, so both gave up their votes, and the pool waited for a restore. The pool promises to mend itself only while most logs are sound, so the simulator no longer counts that as harmless damage. A check does not report a hole that cost only that copy. The next segment or the next start writes it again.
