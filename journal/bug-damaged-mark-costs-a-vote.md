@@ -10,4 +10,4 @@
 
 **Test.** `TestADamagedMarkBetweenBatchesCostsNoEntry`.
 
-**A limit that stays.** At seed 437, holes took the log's copy of the checkpoint on two of three disks, and then both stores broke. Neither member knew its roster any more, so both gave up their votes, and the pool waited for a restore. The pool promises to mend itself only while most logs are sound, so the simulator no longer counts that as harmless damage. A check does not report a hole that cost only that copy. The next segment or the next start writes it again.
+**Beside it.** A hole that takes the log's copy of the checkpoint [can still cost a vote](bug-twice-damaged-disks-wait-for-a-restore.md).

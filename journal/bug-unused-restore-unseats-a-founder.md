@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUnusedRestoreCostsNoFounderItsVote`. `TestFoundingSurvivesEmptiedDisks` passed 10,000 seeds without the rule.
 
-**A false alarm** in the same sweep, at seed 7874, said that `recover` would confirm a restore though nothing was given up. The simulator had destroyed four disks, and the fifth was that of a founder which had never joined. So all were up and empty, and `recover` was right. The check now demands a refusal unless every other coordinator answers and has no entry in its log or in a store, which it reads from the disks. Asking for no store at all was too much: at seed 304107 a founder lost power between building its empty store and naming it. `TestARestoreIsRefusedUntilEveryDiskIsKnownToBeEmpty` goes through that case.
+**A false alarm** in the same sweep, at seed 7874, said that `recover` would confirm a restore though nothing was given up. The simulator had destroyed four disks, and the fifth was that of a founder which had never joined. So all were up and empty, and `recover` was right. The check now demands a refusal unless every other coordinator answers and has no entry in its log or in a store, which it reads from the disks. Asking for no store at all was too much: at seed 304107 a founder lost power between building its empty store and naming it. `TestARestoreIsRefusedUntilEveryDiskIsKnownToBeEmpty` goes through the first of those cases.

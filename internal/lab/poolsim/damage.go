@@ -58,7 +58,6 @@ func (s *sim) damageMost(sound *member) bool {
 }
 
 // breakStore leaves a store alone unless the sound member could catch up from its member's log. Otherwise the pool rightly waits.
-// So it does if a hole has taken that log's copy of the checkpoint: a member with neither knows no roster, and has lost its disk.
 func (s *sim) breakStore(m *member, sound folder) bool {
 	own, ok := m.disk.inspect()
 	running := s.chance(0.5)
@@ -66,7 +65,7 @@ func (s *sim) breakStore(m *member, sound folder) bool {
 	if running {
 		from = own.flushed // up to which it may be about to compact
 	}
-	if !ok || !own.noted || !sound.log.Holds(from) && sound.start.Index < from.Index {
+	if !ok || !sound.log.Holds(from) && sound.start.Index < from.Index {
 		return false
 	}
 	s.note("%s's store breaks", m.name)
@@ -110,8 +109,6 @@ type folder struct {
 	log *wal.Log
 	// The log goes on after start, and the store has all up to flushed.
 	start, flushed wal.Position
-	// noted says that the log has a copy of a checkpoint that it continues.
-	noted bool
 }
 
 // inspect settles the disk, and reports whether it has a sound log and just one store.
@@ -130,9 +127,7 @@ func (d *disk) inspect() (f folder, sound bool) {
 	}
 	first, _ := log.FirstIndex()
 	term, _ := log.Term(first - 1)
-	var note struct{ Applied wal.Position }
-	noted := json.Unmarshal(found.Note, &note) == nil && log.Holds(note.Applied)
-	return folder{log, wal.Position{Index: first - 1, Term: term}, flushed, noted}, found.Shortened == nil && !found.Copied && log.Holds(flushed)
+	return folder{log, wal.Position{Index: first - 1, Term: term}, flushed}, found.Shortened == nil && !found.Copied && log.Holds(flushed)
 }
 
 func (d *disk) tables() []string {
