@@ -44,6 +44,9 @@ func muncieLoss(t *testing.T, height func(g *grid.Grid, cell int) float64) float
 		t.Log(err)
 		return math.NaN()
 	}
+	if results.LeftOut != nil {
+		t.Errorf("the terrain is accepted, and %d buildings on dry land are left out as standing in the river", len(results.LeftOut.IDs))
+	}
 	return results.Scenarios[0].AverageAnnualLoss
 }
 
