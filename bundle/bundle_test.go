@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -92,6 +93,7 @@ func TestEveryAlterationNamesItsPart(t *testing.T) {
 }
 
 func TestAnyChangeToTheFileIsRefused(t *testing.T) {
+	tier.Long(t)
 	archive := sampleJob().Export(t, exporttest.Key)
 	wantRefusal(t, append(bytes.Clone(archive), 0), "bytes follow its end")
 	for offset := range archive {
@@ -203,6 +205,7 @@ func TestStrayEntriesAreRefused(t *testing.T) {
 }
 
 func TestBombsCostLittleMemory(t *testing.T) {
+	tier.Long(t)
 	job := sampleJob()
 	entries := exporttest.Unpack(t, job.Export(t, exporttest.Key))
 	zeros := make([]byte, 64<<20)

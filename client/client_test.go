@@ -21,6 +21,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -112,6 +113,7 @@ func TestASubmissionGetsPastGatewaysThatNeverShakeHands(t *testing.T) {
 }
 
 func TestARefusedSubmissionIsKnownToHaveNoEffect(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	_, err := must(client.New(gateways(t, nil, noLeader))).Submit(t.Context(), jobFile(t), client.SubmitOptions{})
 	if !errors.Is(err, client.ErrUnavailable) || errors.As(err, new(*client.UnknownOutcomeError)) {
@@ -120,6 +122,7 @@ func TestARefusedSubmissionIsKnownToHaveNoEffect(t *testing.T) {
 }
 
 func TestASubmissionKeepsOneKeyAndTellsItWhenItsOutcomeIsUnknown(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var keys sync.Map
 	respond := inTurn(lostLeader, noLeader)
@@ -165,6 +168,7 @@ func TestOnlyMissingFilesAreUploaded(t *testing.T) {
 
 // An upload has no deadline, so only quick requests may find out whether the pool is back.
 func TestABrokenUploadIsNotRepeatedWithoutALeader(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	missing := answer(http.StatusConflict, client.Error{Message: "missing", Missing: []contract.Hash{contract.HashOf([]byte("terrain"))}})
 	config := gateways(t, inTurn(missing, lostLeader, func(w http.ResponseWriter, r *http.Request) {
@@ -240,6 +244,7 @@ func TestAChangeWhoseLostRefusalNoLongerHoldsIsSentAnew(t *testing.T) {
 }
 
 func TestWaitRidesOutWhatOtherCallsGiveUpOn(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var outlasted atomic.Bool
 	halted := answer(http.StatusLocked, client.Error{Message: "halted"})
@@ -293,6 +298,7 @@ func TestTheLastReceiptOutlivesTheProcess(t *testing.T) {
 }
 
 func TestADownloadThatIsCutShortFails(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	cut := func(w http.ResponseWriter, r *http.Request) {
 		_, _ = w.Write(make([]byte, 100_000))

@@ -134,6 +134,7 @@ func TestAnExportGoesOnForAsLongAsItGetsFurther(t *testing.T) {
 }
 
 func TestAnExportThatGetsNoFurtherIsRefused(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	if _, err := export(t, serving(randomFile(1), hangUp)); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("got %v", err)
@@ -141,6 +142,7 @@ func TestAnExportThatGetsNoFurtherIsRefused(t *testing.T) {
 }
 
 func TestAnExportIsRefusedOnceEveryGatewayHasFrozen(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	if _, err := export(t, freezingAfter(randomFile(1)), frozen, frozen); !errors.Is(err, client.ErrUnavailable) {
 		t.Fatalf("got %v", err)

@@ -13,10 +13,12 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func TestABrokenUploadWaitsForASlowPoolToStoreWhatCame(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const storing = 2 * time.Second
 	input := bytes.Repeat([]byte("terrain"), 100_000)

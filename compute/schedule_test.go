@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -111,6 +112,7 @@ func TestASlowShardDoesNotLetValuesPileUp(t *testing.T) {
 }
 
 func TestPiecesOfAConcatStaySmall(t *testing.T) {
+	tier.Long(t)
 	synctest.Test(t, func(t *testing.T) {
 		const shardBytes = 1 << 20
 		s := schedule{c: floatSum(1<<20, 1), cores: 1}

@@ -149,6 +149,7 @@ func (s *tally) Expect(_ context.Context, _ int, chunks []Chunk) {
 func (s *tally) Discard(context.Context, int, Chunk) { s.onDiscard() }
 
 func TestReadsGiveTheBytes(t *testing.T) {
+	tier.Long(t)
 	data := noise(residentBytes+9<<20, 1)
 	var files []File
 	var starts []int

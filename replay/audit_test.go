@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/replay"
 )
 
@@ -29,6 +30,7 @@ func audit(t *testing.T, export *bundle.Export, seed string, share float64) (pla
 }
 
 func TestAuditsCatchForgeriesAsOftenAsTheyClaim(t *testing.T) {
+	tier.Long(t)
 	shards, share, trials, counts := uint64(100), 0.1, 2000, []int{0, 1, 5, 20}
 	if *audits > 0 {
 		shards, share, trials, counts = 2_000_000, 0.01, *audits, []int{1, 10, 100, 300}
@@ -115,6 +117,7 @@ func TestAForgeryInOneColumnCannotHideBehindAnother(t *testing.T) {
 
 // An output can be so wide that a job keeps only one subtree of each size.
 func TestASubtreeWithNoPeerIsAlwaysRecomputed(t *testing.T) {
+	tier.Long(t)
 	job := newJob(3, nil)
 	job.Contract.Outputs[0].Length = contract.MaxOutputValues/2 + 1
 	zeros := make([]byte, job.Contract.Outputs[0].Length)

@@ -45,6 +45,7 @@ func TestBitsOfExtremeFunctions(t *testing.T) {
 
 // Go's linker makes a segment of each row of a sparse table.
 func TestVeryManyDataSegmentsArePlaced(t *testing.T) {
+	tier.Long(t)
 	const count, first, stride = 40_000, 1024, 300
 	var segments strings.Builder
 	want := make([]byte, count*stride)

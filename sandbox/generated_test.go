@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
@@ -296,6 +297,7 @@ func (g *generator) branch(depth int) {
 
 // Cleaning every result is plainly right, so it is the oracle that needs no wasmtime.
 func TestBitsOfGeneratedModules(t *testing.T) {
+	tier.Long(t)
 	for seed := range *modules / 8 {
 		module := generate(t, seed)
 		want := output(t, job{module: module, mode: rewrite.Everywhere}.load(t, DefaultEngine), 0)

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 const childVariable = "SANDBOX_TEST_CHILD"
@@ -99,6 +101,7 @@ func TestShortageIsTheHostsFault(t *testing.T) {
 }
 
 func TestASmallStackChangesNoAnswer(t *testing.T) {
+	tier.Long(t)
 	if !inChild() {
 		execute(t, []string{childVariable + "=1"}, "sh", "-c", `ulimit -s 1024 && exec "$0" -test.run="^$1\$"`, os.Args[0], t.Name())
 		return

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func isolate(t testing.TB, e Engine, c *contract.Contract, admitted []byte, set *inputs.Set) *Isolated {
@@ -48,6 +49,7 @@ func TestSuspendedRunsKeepNoOtherOutOfACell(t *testing.T) {
 }
 
 func TestIsolatedShardsEndAsOthersDo(t *testing.T) {
+	tier.Long(t)
 	c, admitted := admitText(t, command(`(memory 1) (func $deep (call $deep))
 		(func $main (param $shard i32)
 			(drop (memory.grow (i32.const 100)))

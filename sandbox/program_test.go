@@ -64,6 +64,7 @@ func TestFailuresAreTheSameOnEveryEngine(t *testing.T) {
 }
 
 func TestTheInterpreterHoldsTheMostFramesThatThereCanBe(t *testing.T) {
+	tier.Long(t)
 	if testing.Short() {
 		t.Skip("takes half a GiB of stack, and gigabytes under the race detector")
 	}
@@ -184,6 +185,7 @@ func recursion(vectors int) string {
 }
 
 func TestDepthStopsAtTheSameFrameOnEveryEngine(t *testing.T) {
+	tier.Long(t)
 	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		for _, vectors := range []int{0, 20, 1000} {
 			got := failure(t, job{module: wat(t, recursion(vectors))}.load(t, e), 0)

@@ -48,6 +48,7 @@ func TestTimeoutStopsStraightCode(t *testing.T) {
 }
 
 func TestTimeoutStopsEveryKindOfEndlessKernel(t *testing.T) {
+	tier.Long(t)
 	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		p := job{module: wat(t, endless)}.load(t, e)
 		for shard := uint64(1); shard <= 4; shard++ {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -184,6 +185,7 @@ func TestIndex(t *testing.T) {
 }
 
 func TestExports(t *testing.T) {
+	tier.Long(t)
 	for _, v := range readIndex(t).Exports {
 		for _, engine := range sandbox.Engines() {
 			hash, err := replay.File(t.Context(), v.File, engine, nil)

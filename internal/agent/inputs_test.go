@@ -62,6 +62,7 @@ func TestJobsShareChunks(t *testing.T) {
 }
 
 func TestAnInputMayBeLargerThanTheCache(t *testing.T) {
+	tier.Long(t)
 	dir := t.TempDir()
 	job, source := jobWithChunks(noise(4 * largeBytes))
 	if wantRightResult(t, openKernels(t, dir, largeBytes), job, source); diskUse(t, dir) > largeBytes {

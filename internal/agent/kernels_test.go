@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -143,6 +144,7 @@ func TestWrongDownloadIsNeverRunOrKept(t *testing.T) {
 }
 
 func TestDiskAndOpenFilesLevelOffOverManyJobs(t *testing.T) {
+	tier.Long(t)
 	const limit = 3.5 * inputBytes
 	dir := t.TempDir()
 	k := openKernels(t, dir, limit)

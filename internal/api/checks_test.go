@@ -15,6 +15,7 @@ import (
 const pairedShards = 600
 
 func TestIdleMachinesGiveEachPairAThirdVote(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	p.join(paced(4, 0), "")
 	p.analyst.refused("operator", "pool", "idle-checks", "off")

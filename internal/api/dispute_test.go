@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -30,6 +31,7 @@ func (u user) export(id string) (path string) {
 }
 
 func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
+	tier.Long(t)
 	p, ctx := startPool(t, smallPool(0)), t.Context()
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
 	base := p.analyst.finish(kernels.Job{Shards: 1})
@@ -102,6 +104,7 @@ func writeReader(t *testing.T, source client.Job, export string) (path string) {
 }
 
 func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
 	source := p.analyst.finish(kernels.Job{Shards: 1})

@@ -120,6 +120,7 @@ func TestJobsAreListedLabelledAndControlled(t *testing.T) {
 }
 
 func TestProvisionalOutputsAreThoseOfTheFirstShards(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	spec, dir := kernels.Job{Shards: 4000, Sums: 2}, t.TempDir()
 	job := p.analyst.submit(spec)

@@ -22,6 +22,7 @@ import (
 )
 
 func TestABackupSaysThatItLacksObjectsAndReplacesNoOther(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	p.analyst.finish(kernels.Job{Shards: 1, Input: noise(1<<20, 1)})
 	whole, lacking := filepath.Join(p.Dir, "whole.backup"), filepath.Join(p.Dir, "lacking.backup")
@@ -177,6 +178,7 @@ func TestSubmissionsOutliveTheDeletionOfJobsWithTheSameFiles(t *testing.T) {
 }
 
 func TestARunningJobSaysThatItsFilesAreLost(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	submit := []string{"submit", writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})}
 	job := p.analyst.job(submit...)

@@ -88,6 +88,7 @@ func awaitStopped(t *testing.T, pid int) {
 }
 
 func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
+	tier.Long(t)
 	p, address := startPool(t, launch.Options{Coordinators: 1, Gateways: 2}), must(loopback.FreeAddress())
 	lines := strings.Replace(nginxLines("operating.md", p.Analyst.Gateways...), "443 ssl", address, 1)
 	runNginx(t, regexp.MustCompile(`(ssl_certificate|proxy_ssl_verify|proxy_ssl_trusted).*;`).ReplaceAllString(lines, ""), address)

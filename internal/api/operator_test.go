@@ -25,6 +25,7 @@ import (
 )
 
 func TestAnOperatorManagesAccounts(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	hydrology := p.addAccount("hydrology", "--share", "2")
 	p.operator.refused("exists", "account", "add", "hydrology")

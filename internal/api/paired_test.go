@@ -14,6 +14,7 @@ import (
 )
 
 func TestAPairedJobIsNotSealedUntilItsPairsHaveAThirdVote(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	p.join(paced(8, 0), "")
 	path := writeJob(t, kernels.Job{Shards: 2000, Assurance: "paired"})

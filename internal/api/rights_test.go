@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 var wildcard = regexp.MustCompile(`\{\w+\}`)
@@ -29,6 +30,7 @@ func (u user) cookie() string {
 }
 
 func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(0))
 	exAnalyst, exOperator, renewed := p.addAccount("gone"), p.addAccount("retired", "--role", "operator"), p.addAccount("renewed")
 	revokedCookies := []string{exAnalyst.cookie(), exOperator.cookie(), renewed.cookie()}
@@ -103,6 +105,7 @@ func TestTheRouteTableKeepsRightsApartAndIsDocumented(t *testing.T) {
 }
 
 func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	ctx, other := t.Context(), p.addAccount("rival")
 	secret := []byte("confidential terrain")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestARetriedExtensionFindsItsJobThoughTheBaseIsDeleted(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	base := p.analyst.finish(kernels.Job{Shards: 2})
 	extend := []string{"job", "extend", base.ID, "--key", "longer", "--shards"}

@@ -249,6 +249,7 @@ Pool().submit(job)`
 }
 
 func TestThePythonExampleUploadsAgainWhatThePoolLacks(t *testing.T) {
+	tier.Long(t)
 	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
 		t.Skip("Python 3.11 is not installed")
 	}

@@ -68,6 +68,7 @@ func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
 }
 
 func TestASealedJobCanBeCutAgainOnceItsShorterJobIsDeleted(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	long := p.analyst.finish(kernels.Job{Shards: 4})
 	for range 3 {
@@ -80,6 +81,7 @@ func TestASealedJobCanBeCutAgainOnceItsShorterJobIsDeleted(t *testing.T) {
 }
 
 func TestAStopOfAScreenedJobCanBeRepeatedOnceThatIsSealed(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	long := p.analyst.job("wait", p.analyst.submit(kernels.Job{Shards: 4, Assurance: "screening"}).ID)
 	short := p.analyst.job("stop", long.ID, "--shards", "2")
@@ -91,6 +93,7 @@ func TestAStopOfAScreenedJobCanBeRepeatedOnceThatIsSealed(t *testing.T) {
 }
 
 func TestARepeatedStopLeavesAJobThatIsBeingSealed(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	long := p.analyst.job("wait", p.analyst.submit(kernels.Job{Shards: 4, Assurance: "screening"}).ID)
 	stop := []string{"stop", long.ID, "--shards", "2"}
@@ -190,6 +193,7 @@ func TestALabelCannotPassForAParameter(t *testing.T) {
 }
 
 func TestAnotherAnalystCanNeitherStopASweepNorSlipAJobIntoIt(t *testing.T) {
+	tier.Long(t)
 	p, ctx := startPool(t, smallPool(0)), t.Context()
 	rival, path := p.addAccount("rival"), writeSweep(t, 10)
 	p.analyst.run("sweep", "submit", path, "--id", "walls")
@@ -213,6 +217,7 @@ func TestAnotherAnalystCanNeitherStopASweepNorSlipAJobIntoIt(t *testing.T) {
 }
 
 func TestEndingASweepLeavesNoEarlierExtensionRunning(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	for _, command := range [][]string{{"sweep", "cancel", "first"}, {"sweep", "stop", "second", "--shards", "8"}} {
 		id := command[2]
@@ -239,6 +244,7 @@ func TestEndingASweepLeavesNoEarlierExtensionRunning(t *testing.T) {
 }
 
 func TestStoppingASweepKeepsTheOnlyRunningJobOfAVariantThatItDoesNotCut(t *testing.T) {
+	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	variants := must(p.analyst.SubmitSweep(t.Context(), "s", must(jobfile.LoadSweep(writeSweep(t, 4)))[:2], client.SubmitOptions{}))
 	p.analyst.run("sweep", "table", "s", "--wait")

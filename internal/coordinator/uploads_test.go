@@ -536,6 +536,7 @@ func TestAHolderThatLeavesOrKeepsSilentCostsOneRun(t *testing.T) {
 }
 
 func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	m := newMapsRig(t, 1000, 1, 2, 3)
 	m.until("some were accepted", func() bool { return m.job().Accepted() > 10 })

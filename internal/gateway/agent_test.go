@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -128,6 +129,7 @@ func TestMalformedFramesEndTheSession(t *testing.T) {
 }
 
 func TestSilenceEndsASessionAndHeartbeatsKeepOne(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	r, _, l := withLeader(t)
 	silent, alive := r.join(l), r.join(l)
@@ -187,6 +189,7 @@ func TestAnAgentThatDoesNotReadIsDroppedAlone(t *testing.T) {
 }
 
 func TestASlowLeaderSlowsAgentsAndLosesNothing(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	r, _, l := withLeader(t)
 	j := newJob(1, 3000) // 15 KB a value

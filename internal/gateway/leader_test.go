@@ -201,6 +201,7 @@ func TestWithoutALeaderARequestIsSurelyNotForwarded(t *testing.T) {
 }
 
 func TestALongPollEndsWithItsLeader(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, lose := range map[string]func(*link){
 		"steps down": func(l *link) { l.send(&wire.ToGateway{Leadership: &wire.Leadership{Term: 2}}) },

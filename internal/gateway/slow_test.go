@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -154,6 +155,7 @@ func TestADownloadEndsWithItsSession(t *testing.T) {
 }
 
 func TestAFrameOnASlowLinkIsAwaitedAndOneThatStallsIsNot(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	r, _, l := withLeader(t)
 	slow, stalled := r.join(l), r.join(l)

@@ -146,6 +146,7 @@ func TestNoGatewayOrKeeperOfThePoolFollowsADrill(t *testing.T) {
 }
 
 func TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")

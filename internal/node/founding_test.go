@@ -271,6 +271,7 @@ func TestNoCoordinatorStartsAfterAFailedRestore(t *testing.T) {
 }
 
 func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 2, "c1", "c2", "g1")
 	p.start("c1", "c2", "g1")
 	p.awaitReady("c1", "c2", "g1")
@@ -343,6 +344,7 @@ func TestNewKeysFromInitStartANewPoolBesideTheOldNotes(t *testing.T) {
 }
 
 func TestAPoolThatGoesOnFromCopiesGivesOutNoIDAgain(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

@@ -232,6 +232,7 @@ func TestHostsAreAddedAndRemovedWhileThePoolRuns(t *testing.T) {
 }
 
 func TestALostPoolIsRestored(t *testing.T) {
+	tier.Long(t)
 	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
 	coordinators := []string{"c1", "c2", "c3"}
 	p.start("c1", "c2", "c3", "g1")

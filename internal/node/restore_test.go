@@ -158,6 +158,7 @@ func (p *pool) restoreAlone(backup, note string) {
 }
 
 func TestARestoreSupersedesWhatAnyNodeHasSeen(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")

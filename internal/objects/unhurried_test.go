@@ -16,6 +16,7 @@ import (
 )
 
 func TestAFetchGoesOnForAsLongAsItMoves(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const patience, pieces = time.Second, 30
 	data := make([]byte, pieces*pieceBytes)

@@ -10,10 +10,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // Offices with caches are the first into a heavy job's crew. If theirs is a small class, it must not confirm itself there.
 func TestAClassThatFillsACrewIsNotDominant(t *testing.T) {
+	tier.Long(t)
 	const agents, inOffices = 2000, 800
 	r := newRig(t, ledger.DefaultRules())
 	r.onApply = func(command *schema.Command) {

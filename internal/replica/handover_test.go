@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A busyLedger takes a lock to apply, as the coordinator does.
@@ -23,6 +25,7 @@ func (b *busyLedger) Apply(index uint64, entry []byte, w Writer) any {
 }
 
 func TestBusyMachineIsNoReasonToHandOver(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	var lock sync.Mutex
 	g := newGroup(t, 3, crashable)

@@ -19,6 +19,7 @@ import (
 
 // A's and B's disks hold writes. B's goes back unseen, and B and C go on so far that A would be sent a snapshot.
 func TestAWitnessTakesNoSnapshot(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newCrashableGroup(t)
 	a, b, c := g.members[0], g.members[1], g.members[2]

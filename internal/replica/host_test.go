@@ -21,6 +21,7 @@ func startGroup(t *testing.T, size int) *group {
 }
 
 func TestRestartsKeepEverything(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, size := range []int{1, 3, 5} {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {

@@ -25,6 +25,7 @@ func (g *group) leadPassesFrom(old *member) {
 }
 
 func TestALeaderThatNoClientReachesHandsOver(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	g := newGroup(t, 3, crashable)
 	var cutOff atomic.Pointer[member]

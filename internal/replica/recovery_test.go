@@ -23,6 +23,7 @@ func copyOf(t *testing.T, m *member) (restore func()) {
 
 // Only A and B hold a write. B forgets it while A is down. B and C must wait for A.
 func TestHardOrder(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, why := range []string{"its disk is empty", "its files are copies"} {
 		t.Run(why, func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestHardOrder(t *testing.T) {
 }
 
 func TestMovedPoolResumes(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, size := range []int{1, 3} {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {
@@ -346,6 +348,7 @@ func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 }
 
 func TestAVoterTakesItsNameBackFromALearner(t *testing.T) {
+	tier.Long(t)
 	g := startGroup(t, 3)
 	leader := g.leader()
 	voter := g.others(leader)[0]

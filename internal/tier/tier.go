@@ -3,7 +3,7 @@ package tier
 
 import "testing"
 
-// Long skips a test unless the long tier was asked for. Call it first in any test that takes over 1.5 CPU-seconds, or waits for over four seconds.
+// Long skips a test unless the long tier was asked for. Call it first in any test that takes over a CPU-second, or waits for over three seconds.
 func Long(t testing.TB) {
 	t.Helper()
 	if !long {

@@ -81,6 +81,7 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 }
 
 func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	plan, err := Prepare(t.Context(), load(t, brook.New(), nil), t.TempDir(), Local{})
 	if err != nil {
@@ -155,6 +156,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 }
 
 func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	dir := t.TempDir()
 	computed := func(site brook.Site) (labels []string) {
@@ -274,6 +276,7 @@ func TestTheRowsOfEveryJobAreCounted(t *testing.T) {
 }
 
 func TestAResultWithOtherRowsThanItsKernelWritesStopsTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s, dir := load(t, brook.New(), nil), t.TempDir()
 	if _, err := Run(t.Context(), s, dir, wrongRows{}); err == nil || !strings.Contains(err.Error(), "baseline-flows: its result is wrong") {

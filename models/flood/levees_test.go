@@ -406,6 +406,7 @@ scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).A
 }
 
 func TestALeveeOfUnevenPointsIsRefusedIfItHasAHole(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	draw := rand.New(rand.NewPCG(5, 6))
 	for range 200 {

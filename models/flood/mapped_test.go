@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -29,6 +30,7 @@ func TestLossIsLinearInTheLogarithmOfAMapsPeriod(t *testing.T) {
 }
 
 func TestABuildingLosesAsOftenAsItsCellIsWet(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := load(t, brook.Mapped("depth"), func(f *study.File) { f.Years, f.Uncertainty = 100_000, false })
 	got, chances := run(t, s, t.TempDir(), nil).Scenarios[0], map[string]bool{}
@@ -78,6 +80,7 @@ files = { 10 = '%[1]s/depth_10yr.tif', 50 = '%[1]s/depth_50yr.tif', 100 = '%[1]s
 }
 
 func TestDepthsBetweenTwoMaps(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, holds := range []string{"depth", "level"} {
 		results := run(t, load(t, brook.Mapped(holds), nil), t.TempDir(), nil)

@@ -65,6 +65,7 @@ func TestEachRoundOfAPrecisionIsWholeShards(t *testing.T) {
 }
 
 func TestPrecisionEndsWhereNoYearHasALoss(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := load(t, oneHouse(425, 1.5, "precision = 0.01"), nil)
 	results, err := Run(t.Context(), s, t.TempDir(), oneRound{Local{}, s.Years})

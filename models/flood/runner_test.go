@@ -22,6 +22,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -135,6 +136,7 @@ func (p lazyPool) runningGroups() (groups []string) {
 }
 
 func TestAGroupWithdrawsTheJobsOfEveryEarlierVersionOfAStudy(t *testing.T) {
+	tier.Long(t)
 	p := startLazyPool(t)
 	old := p.job("of-an-earlier-release", 9, "")
 	loose, err := p.Submit(t.Context(), old.File, client.SubmitOptions{})

@@ -114,6 +114,7 @@ func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
 }
 
 func TestAPolderThatHasYetToReachItsFloorsStopsTheStudy(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	site := madeUp(12, 16, 100, func(x, y float64) float64 {
 		switch {

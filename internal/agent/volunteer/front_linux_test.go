@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // inviteThroughProxy starts a reverse proxy before the pool, and writes its certificate to roots. All such have the same.
@@ -31,6 +32,7 @@ func inviteThroughProxy(t *testing.T, pool *launch.Pool, roots string) pki.Invit
 }
 
 func TestAMemberTellsItsPoolFromAnotherWhenBothAreBehindProxies(t *testing.T) {
+	tier.Long(t)
 	v, other := newVillage(t, 0), pooltest.Start(t, launch.Options{Coordinators: 1})
 	roots, home := filepath.Join(t.TempDir(), "roots.pem"), Home(t.TempDir())
 	first, moved, foreign := inviteThroughProxy(t, v.pool, roots), inviteThroughProxy(t, v.pool, roots), inviteThroughProxy(t, other, roots)

@@ -5,9 +5,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestMapsNeedRoomOnlyForTheWorkInFlight(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const agents, disk, mapBytes = 60, 256 << 20, 480_000
 	day := fleet.Full()

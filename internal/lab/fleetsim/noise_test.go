@@ -41,6 +41,7 @@ func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
 }
 
 func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for agents, noise := range map[int]float64{3: 0.5, 6: 0.02, 30: 0.02, 40: 0.2} {
 		if _, failure := noisyJob(agents, 200*uint64(agents), noise, 1); !strings.Contains(failure, "wrong answers") {

@@ -169,6 +169,7 @@ func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
 }
 
 func TestVouchedMachinesClearTheHonestWhenMostLie(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Always, 0.6)
 	trial.Agents, trial.Shards = 60, 300

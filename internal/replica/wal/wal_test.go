@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 var small = Limits{SegmentBytes: 16 << 10, CacheBytes: 4 << 10}
@@ -85,6 +87,7 @@ func (m model) step(random *rand.Rand, l *Log, term uint64) (model, error) {
 }
 
 func TestPowerCutKeepsWholeWrites(t *testing.T) {
+	tier.Long(t)
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		disk := vfs.NewCrashableMem()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -58,6 +59,7 @@ func beach(seed uint64, seconds float64) hydro.River {
 }
 
 func TestASeaThatRisesAbruptlyMakesNoSpike(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{2, 5, 11} {
 		for _, seconds := range []float64{1, 36, 180} {

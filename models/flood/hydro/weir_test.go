@@ -67,6 +67,7 @@ func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
 
 // Each is longer than it is thick. In a narrower channel, water cannot turn to cross a levee squarely.
 func TestALeveeThatSlantsPassesAWeirsFlowWhateverItsSides(t *testing.T) {
+	tier.Long(t)
 	for size, levees := range map[float64][]levee{
 		1:   {{rows: 12, angle: 0.2}, {rows: 12, angle: 0.4, top: 2, batter: 2}},
 		2.5: {{rows: 12, angle: 0.4, top: 4, batter: 3}, {rows: 12, angle: 0.4, top: 10, batter: 1.5}, {rows: 16, angle: math.Pi / 4, top: 4, batter: 3}},

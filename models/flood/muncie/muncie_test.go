@@ -190,6 +190,7 @@ func TestFloodsAreThoseOfTheOracleAndOfHalfTheStep(t *testing.T) {
 }
 
 func TestLakeAt936FeetStaysAtRest(t *testing.T) {
+	tier.Long(t)
 	const level = 936 * foot
 	_, s := central(t)
 	river := hydro.River{Terrain: s.Site.River.Terrain, Settings: s.Site.River.Settings, Seconds: 3600}

@@ -306,6 +306,7 @@ func TestAStudyAcrossNewKeysVerifiesIfEachIsVouchedFor(t *testing.T) {
 }
 
 func TestAStudyFileWithALatin1NameVerifies(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	s := sealed{&notary{t: t}, brook.Mapped("depth").Write(t), t.TempDir()}
 	latin1 := filepath.Join(filepath.Dir(s.path), "M\xfcnster.toml")

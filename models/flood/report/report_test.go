@@ -56,6 +56,7 @@ func write(t *testing.T, results *flood.Results) func(name string) string {
 }
 
 func TestFiles(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	results := run(t, brook.New().
 		Replace("study.toml", "seed", "name = '<script>alert(1)</script>'\ncurrency = '<b>'\nseed").
@@ -184,6 +185,7 @@ func TestMoney(t *testing.T) {
 }
 
 func TestAScenariosOwnPageTellsOfNoOther(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	const levee = "levee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n"
 	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\n"+levee+"[[scenario]]\nname = 'stilts'\nraise_floors = 0.125\n"+levee))
@@ -209,6 +211,7 @@ func TestAScenariosOwnPageTellsOfNoOther(t *testing.T) {
 }
 
 func TestThePageLeadsWithTheRecordsRange(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	results := run(t, brook.New().Replace("study.toml", "log_sd", "record_years = 30\nlog_sd"))
 	page, baseline, money := write(t, results)(report.PageFile), results.Scenarios[0], report.Money("USD")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
+	tier.Long(t)
 	const side = 80
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))

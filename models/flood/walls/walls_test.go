@@ -32,6 +32,7 @@ func leaks(l *Layout, to Point, level float64) bool {
 
 // Rough ground is full of narrow channels, which move the anchors. Some corners lie on centres, sides and corners of cells.
 func TestARingIsTightOnAnyGroundAndHoldsWhatIsInIt(t *testing.T) {
+	tier.Long(t)
 	draw := rand.New(rand.NewPCG(1, 2))
 	for trial := range 400 {
 		terrain, middle, radius := flat(16, 16, 10), Point{7 + 2*draw.Float64(), 7 + 2*draw.Float64()}, 0.3+4*draw.Float64()
