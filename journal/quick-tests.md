@@ -97,10 +97,11 @@ I timed each of the 1,500 tests in a process of its own, with its children, and 
 |---|---|---|
 | 3 CPU-seconds, or 8 s on the clock | 190 | 462 |
 | 2, or 5 | 279 | 287 |
-| **1.5, or 4** | **331** | **210** |
-| 1, or 3 | 410 | 135 |
+| 1.5, or 4 | 331 | 210 |
+| **1, or 3** | **410** | **135** |
 
-Two cores give 960 CPU-seconds in eight minutes, and in a fresh clone compiling and linking take more than half of that. The third row leaves some room, and still keeps about 80 tests of the API, most of them on a real pool.
+Two cores give 960 CPU-seconds in eight minutes, and in a fresh clone compiling and linking take more than half of that. I expected the third row to leave room. It took 8 min 23 s, once new tests had been added. The last row took 6 min 44 s.
+Each is one run in a fresh clone with an empty build cache, on two cores of a machine whose others ran every check. Nothing else ran on those two.
 
 | How to mark them | Verdict |
 |---|---|
