@@ -66,6 +66,8 @@ The second is as calm, and is 5% of the blocks on the small town and 2% on the l
 
 The tighter bound gives the small town 5% more steps, and Muncie 9 to 10% more. Each step also stores the depth before it. The large town takes 27% fewer steps. Muncie's average loss moves by $1 in $3.4 million, and the small town's by $2 in $81,000.
 
+Muncie's whole study took 63, 66 and 71 CPU-seconds at commit fe28ab70, against 51, 55 and 65 for release 0.5.0, by turns on a quiet machine. That fifth more includes every other change to the flood model between the two, which were not timed apart.
+
 ## What is left
 
 `TestDeepWaterPeaksAlikeAtAThirdOfTheStep` solves tidal and steady estuaries and wide bays, on their own cells and on a sub-grid. Of its 30 cases, 18 failed before. With `-estuaries 40`, all 120 cases on their own cells are within 1 cm, and 116 of 120 on a sub-grid.
