@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // A comparedLedger gives its count as a digest after each entry, and can be made to err.
@@ -120,6 +121,8 @@ func TestAMemberThatKeepsDifferingStaysOutUntilItIsRestarted(t *testing.T) {
 	planted[odd].miscounts.Store(true)
 	g.eventually("it gives up", func() bool {
 		g.write(1, 100)
+		// Each entry has a digest here, where a pool has one a second. Written flat out, they leave the kept few between two hellos.
+		time.Sleep(helloTicks * TickInterval)
 		return strings.Contains(odd.host().Status().Why, "even after it was rebuilt")
 	})
 	g.leaderSees(odd, "is out", func(m Member) bool { return m.Differences == maxDifferences && !m.Reachable })
