@@ -27,7 +27,7 @@ func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
 	tier.Long(t)
 	day := fleet.Field()
 	day.Fleet.Agents, day.Fleet.Offices.Count, day.Shards, day.SpeedUp, day.Jobs = 30, 5, 500, 1000, 2
-	scenario := Day(day)
+	scenario := Series(day)
 	scenario.Fleet.Liars = scenario.Fleet.Liars[:1]
 	result, err := scenario.Run(t.Context(), programs(t))
 	if err != nil {

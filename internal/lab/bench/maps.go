@@ -9,9 +9,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 )
 
-// Maps is a [Day] in which each shard writes a map that is a quarter wet.
+// Maps is a [Series] in which each shard writes a map that is a quarter wet.
 func Maps(run fleet.Run) Scenario {
-	s := Day(run)
+	s := Series(run)
 	s.Job = kernels.Job{Shards: s.Job.Shards, Sums: kernels.Map, Wet: kernels.MapWet}
 	return s
 }

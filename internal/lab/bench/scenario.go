@@ -45,13 +45,13 @@ type Step struct {
 }
 
 // Quick returns the scenario of [fleet.Quick].
-func Quick() Scenario { return Day(fleet.Quick()) }
+func Quick() Scenario { return Series(fleet.Quick()) }
 
 // Full returns the scenario of [fleet.Full].
-func Full() Scenario { return Day(fleet.Full()) }
+func Full() Scenario { return Series(fleet.Full()) }
 
-// Day measures the stretch of each of a run's jobs, on a new pool.
-func Day(run fleet.Run) Scenario {
+// Series measures the stretch of each of a run's jobs, on a new pool.
+func Series(run fleet.Run) Scenario {
 	s := Scenario{
 		Name: run.Name, Fleet: run.Fleet.SpedUp(run.SpeedUp),
 		Job:        kernels.Job{Shards: run.Shards, Sums: kernels.MainRun, Top: true, Unread: true},

@@ -74,11 +74,9 @@ func (p Profile) Work(shards uint64) (seconds float64) {
 // the fleet was ready. Their pauses and an exodus lower it. Stalls and churn do not.
 func (p Profile) Offered(from, to time.Duration) (seconds float64) {
 	for _, s := range p.Seats() {
-		until := to
-		if s.Exodus != nil {
-			until = min(to, s.Exodus.After.Duration)
-		}
-		seconds += float64(s.Slots) * p.Rhythm(s).Work(from, until)
+		gone, back := s.Exodus.absence()
+		rhythm := p.Rhythm(s)
+		seconds += float64(s.Slots) * (rhythm.Work(from, min(to, gone)) + rhythm.Work(max(from, back), to))
 	}
 	return seconds
 }
@@ -91,7 +89,7 @@ func (p Profile) IdealTime(shards uint64) time.Duration {
 // SpeedAfter returns how many slots of speed 1 would do as much, on average, as the seats that are left after a time.
 func (p Profile) SpeedAfter(ready time.Duration) (total float64) {
 	for _, s := range p.Seats() {
-		if s.Exodus == nil || s.Exodus.After.Duration > ready {
+		if gone, back := s.Exodus.absence(); ready < gone || ready >= back {
 			total += s.Speed * float64(s.Slots)
 		}
 	}
@@ -112,7 +110,7 @@ type Seat struct {
 	Maker  int
 	Build  Build
 	Liars  *Liars  // nil for an honest seat
-	Exodus *Exodus // nil if it stays
+	Exodus *Exodus // nil if it stays; its After is this seat's own
 }
 
 // Kind is empty for an honest seat.
@@ -160,9 +158,12 @@ func (p Profile) Seats() []Seat {
 	}
 	deal = dealer(forExodus)
 	inOrder := slices.SortedStableFunc(slices.Values(p.Exodus), func(a, b Exodus) int { return cmp.Compare(a.After.Duration, b.After.Duration) })
-	for i := range inOrder {
-		for _, number := range deal(p.headCount(inOrder[i].Share)) {
-			seats[number].Exodus = &inOrder[i]
+	for _, exodus := range inOrder {
+		going := deal(p.headCount(exodus.Share))
+		for turn, number := range going {
+			own := exodus
+			own.After.Duration += exodus.Over.Duration / time.Duration(len(going)) * time.Duration(turn)
+			seats[number].Exodus = &own
 		}
 	}
 	deal = dealer(forBuilds)

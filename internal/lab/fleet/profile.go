@@ -87,6 +87,18 @@ type Offices struct {
 type Exodus struct {
 	After Duration `toml:"after"`
 	Share float64  `toml:"share"`
+	// Over spreads their going evenly over so long.
+	Over Duration `toml:"over,omitempty"`
+	// AwayFor, if set, has each only sleep for so long, as a laptop does that is shut.
+	AwayFor Duration `toml:"away_for,omitempty"`
+}
+
+// absence returns when a seat goes and when it is back. Either may be never.
+func (e *Exodus) absence() (from, until time.Duration) {
+	if e == nil {
+		return never, never
+	}
+	return e.After.Duration, e.After.Duration + cmp.Or(e.AwayFor.Duration, never)
 }
 
 // Liars is a share of the agents that are honest until After.

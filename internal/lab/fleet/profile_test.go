@@ -121,6 +121,18 @@ func TestSeatsFollowTheShares(t *testing.T) {
 	}
 }
 
+func TestAnEveningIsSpreadAndEnds(t *testing.T) {
+	p := profileOf(t, "agents = 10\n[[exodus]]\nafter = '10s'\nshare = 0.4\nover = '4s'\naway_for = '20s'")
+	for second, want := range map[time.Duration]float64{9: 10, 10: 9, 12: 7, 13: 6, 29: 6, 31: 8, 33: 10} {
+		if got := p.SpeedAfter(second * time.Second); got != want {
+			t.Errorf("after %d s the fleet's speed is %v, want %v", second, got, want)
+		}
+	}
+	if got := p.Offered(0, time.Minute); got != 10*60-4*20 {
+		t.Errorf("the fleet offered %v s in a minute", got)
+	}
+}
+
 func TestSpeedsHaveMedianOneAndCostsMeanOne(t *testing.T) {
 	const n = 100_000
 	p := Profile{Agents: n, Seed: 1, ShardTime: Duration{time.Second}, SpeedSigma: 0.5, CostSigma: 0.5}

@@ -20,7 +20,9 @@ type Run struct {
 }
 
 // Runs lists them all.
-func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field(), Brisk(), Noisy(), Terrain()} }
+func Runs() []Run {
+	return []Run{Quick(), Full(), InOffices(), Field(), Desktops(), Brisk(), Noisy(), Terrain()}
+}
 
 // Full has shards of a minute, on machines with one slot and their own owner. Each
 // hour 2% of them leave and 10% stall for two minutes. One in 500 lies.
@@ -65,6 +67,13 @@ func InOffices() Run {
 func Field() Run {
 	r := InOffices()
 	r.Name, r.SpeedUp, r.Fleet.Slots = "field", 6, []int{2, 4, 4, 8}
+	return r
+}
+
+// Desktops is [Field] with nine machines in ten on one platform.
+func Desktops() Run {
+	r := Field()
+	r.Name, r.Fleet.Platforms, r.Fleet.PlatformShares = "desktops", 0, []float64{90, 10}
 	return r
 }
 
@@ -120,7 +129,7 @@ func (p Profile) SpedUp(factor float64) Profile {
 	p.Exodus, p.Liars = slices.Clone(p.Exodus), slices.Clone(p.Liars)
 	times := []*Duration{&p.ShardTime, &p.StallFor, &p.PauseFor, &p.DriftEvery}
 	for i := range p.Exodus {
-		times = append(times, &p.Exodus[i].After)
+		times = append(times, &p.Exodus[i].After, &p.Exodus[i].Over, &p.Exodus[i].AwayFor)
 	}
 	for i := range p.Liars {
 		times = append(times, &p.Liars[i].After)

@@ -91,12 +91,8 @@ func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 	case <-f.ctx.Done():
 		return false
 	}
-	untilExodus := never
-	if in.seat.Exodus != nil {
-		untilExodus = in.seat.Exodus.After.Duration - time.Since(f.readyAt)
-	}
-	untilLeaving := gap(fate, profile.LeavePerHour)
-	end := time.After(min(untilExodus, untilLeaving))
+	gone, back := in.seat.Exodus.absence()
+	exodus, leave := time.After(gone-f.sinceReady()), time.NewTimer(gap(fate, profile.LeavePerHour))
 	stall, turn := time.NewTimer(gap(fate, profile.StallPerHour)), time.NewTimer(0)
 	for {
 		select {
@@ -109,8 +105,19 @@ func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 			paused, until := in.rhythm.Paused(now)
 			in.setPaused(paused)
 			turn.Reset(until - now)
-		case <-end:
-			return untilLeaving < untilExodus
+		case <-leave.C:
+			return true
+		case <-exodus:
+			if back >= never {
+				return false
+			}
+			if away := back - f.sinceReady(); away > 0 { // or it is a newcomer, who came after the return
+				in.slots.offer(0)
+				in.clock.freeze(away)
+				turn.Reset(away)
+				stall.Reset(away + gap(fate, profile.StallPerHour))
+				leave.Reset(away + gap(fate, profile.LeavePerHour))
+			}
 		case <-in.ctx.Done():
 			return false
 		}
