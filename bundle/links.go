@@ -9,7 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// One job's result becomes another's input as a folder. It has each output, as a kernel
+// One job's result becomes another's input as a folder. It has each output of rows, as a kernel
 // would write it, and the two things that the result hash is made of. So the later
 // contract commits to the earlier result, and its export alone can show that.
 // No output's name starts with a dot.
@@ -20,6 +20,9 @@ func ResultFolder(c *contract.Contract, root *reduce.Value) (*inputs.Content, er
 	names, data := []string{contractFile, rootFile}, [][]byte{c.Encode(), root.Encode()}
 	tables := root.Outputs()
 	for _, output := range c.Outputs {
+		if output.Reduce == contract.Files {
+			continue
+		}
 		file, ok := tables[output.Name].File()
 		if !ok {
 			return nil, fmt.Errorf("its output %q has a sum of more than 64 bits, which a kernel cannot read as an i64", output.Name)

@@ -45,10 +45,12 @@ type Limits struct {
 
 // Output declares one of a submission's outputs, as [contract.Output] does.
 type Output struct {
-	Type   contract.Type    `json:"type"`
-	Length uint32           `json:"length"`
+	Type   contract.Type    `json:"type,omitempty"`
+	Length uint32           `json:"length,omitempty"`
 	Reduce contract.Reducer `json:"reduce"`
 	Keep   uint32           `json:"keep,omitempty"`
+	// MaxSize bounds a kept file. It is a size such as "4MiB", or a number of bytes.
+	MaxSize Scalar `json:"max_size,omitempty"`
 	// Columns names them, outside the contract.
 	Columns []string `json:"columns,omitempty"`
 }
@@ -179,7 +181,11 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		}
 	}
 	for _, o := range terms.Outputs {
-		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep, Columns: file.Columns[o.Name]}
+		output := Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep, Columns: file.Columns[o.Name]}
+		if o.MaxBytes > 0 {
+			output.MaxSize = Scalar(fmt.Sprint(o.MaxBytes))
+		}
+		s.Outputs[o.Name] = output
 	}
 	s.RestsOn = append(s.RestsOn, options.RestsOn...)
 	return s, sealedAs

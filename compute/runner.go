@@ -30,6 +30,8 @@ type Runner struct {
 	Cores int
 	// Progress, if set, is told how many shards of the current call have run. Calls do not overlap.
 	Progress func(shards uint64)
+	// Keep, if set, is given the files that each shard keeps. Its error ends the run.
+	Keep KeepFunc
 
 	spent    sync.Pool // of *sandbox.Result, which have been folded
 	sameness sameness
@@ -112,6 +114,8 @@ func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder) error {
 	err = folder.AddShard(result.Outputs)
 	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
 		return &Failure{shard, err.Error(), result.Log}
+	} else if err == nil && r.Keep != nil {
+		return r.keep(shard, result.Outputs)
 	}
 	return err
 }

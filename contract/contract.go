@@ -6,6 +6,8 @@
 // other packages assume a valid one. docs/spec.md defines the bytes.
 package contract
 
+import "slices"
+
 // Contract is a job as a pure function: equal contracts have equal results.
 type Contract struct {
 	// Kernel is the hash of the module as admitted, after its rewrite.
@@ -22,11 +24,23 @@ type Contract struct {
 // Input is a file or a folder that every shard can read as /in/NAME.
 type Input struct {
 	Name string `json:"name"`
-	// Hash is that of its bytes if it is whole, and otherwise that of its index.
+	// Hash is that of its bytes if it is whole, that of its [Digest] if it is [Kept], and otherwise that of its index.
 	Hash Hash `json:"hash"`
 	// Size counts all of a folder's files.
 	Size uint64 `json:"size"`
 	Kind Kind   `json:"kind,omitempty"`
+	// Source is zero unless the input is [Kept].
+	Source Source `json:"source,omitzero"`
+}
+
+// Digest returns that of all the files of a [Kept] input.
+func (i Input) Digest() Digest { return Digest{i.Hash, i.Size} }
+
+// Source names the output of an earlier job whose files an input holds: one for each of its shards.
+type Source struct {
+	Contract Hash   `json:"contract"`
+	Output   string `json:"output"`
+	Shards   uint64 `json:"shards"`
 }
 
 // Kind says what an input is, and how its hash covers it.
@@ -38,16 +52,44 @@ const (
 	Whole   Kind = ""
 	Chunked Kind = "chunked"
 	Folder  Kind = "folder"
+	// Kept is a folder of the files that an earlier job kept. It has no index: the tree of their digests serves.
+	Kept Kind = "kept"
 )
 
-// Output is a file that every shard writes as /out/NAME, in rows of Length values.
+// Output is a file that every shard writes as /out/NAME, in rows of Length values unless it is kept as it is.
 type Output struct {
 	Name   string  `json:"name"`
-	Type   Type    `json:"type"`
-	Length uint32  `json:"length"`
+	Type   Type    `json:"type,omitempty"`
+	Length uint32  `json:"length,omitempty"`
 	Reduce Reducer `json:"reduce"`
 	// Keep is the number of rows that [Top] keeps, and zero for other reducers.
 	Keep uint32 `json:"keep,omitempty"`
+	// MaxBytes bounds one shard's file for [Files], and is zero for other reducers.
+	MaxBytes uint64 `json:"max_bytes,omitempty"`
+}
+
+// Width returns how many values the output counts for, in the limits of a job and of its kept subtrees.
+func (o Output) Width() uint64 {
+	if o.Reduce == Files {
+		return DigestBytes / ValueBytes
+	}
+	return uint64(o.Length) * uint64(max(o.Keep, 1))
+}
+
+// OutputIndex returns the place of an output in Outputs, or -1.
+func (c *Contract) OutputIndex(name string) int {
+	return slices.IndexFunc(c.Outputs, func(o Output) bool { return o.Name == name })
+}
+
+// KeepsFiles reports whether any output has the reducer [Files].
+func (c *Contract) KeepsFiles() bool { return c.FileBytes() > 0 }
+
+// FileBytes returns the most that one shard can keep in files.
+func (c *Contract) FileBytes() (bytes uint64) {
+	for _, output := range c.Outputs {
+		bytes += output.MaxBytes
+	}
+	return bytes
 }
 
 // RowBytes returns the size of one row as a kernel writes it.
@@ -72,6 +114,8 @@ const (
 	Max    Reducer = "max"
 	Top    Reducer = "top"
 	Concat Reducer = "concat"
+	// Files keeps each shard's bytes as they are. Only their [Digest] is part of a value.
+	Files Reducer = "files"
 )
 
 // OneRow reports whether every shard writes exactly one row.

@@ -109,10 +109,44 @@ func FuzzDecode(f *testing.F) {
 		f.Add(encoded[:size])
 	}
 	f.Add(encoded)
+	f.Add(chained().Encode())
 	f.Add(append(bytes.Clone(encoded), 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := contract.Decode(data); err == nil && (c.Validate() != nil || !bytes.Equal(c.Encode(), data)) {
 			t.Errorf("accepted %+v", c)
 		}
 	})
+}
+
+// chained has every kind of clause.
+func chained() *contract.Contract {
+	c := sample()
+	c.Inputs[1] = contract.Input{Name: "b", Size: 1 << 40, Kind: contract.Kept, Source: contract.Source{Output: "wet", Shards: 2_000_000}}
+	c.Outputs[1] = contract.Output{Name: "worst", Reduce: contract.Files, MaxBytes: 100}
+	return c
+}
+
+func TestEveryClauseChangesTheHashAndShowsInTheDiff(t *testing.T) {
+	for i, change := range []func(*contract.Contract){
+		func(c *contract.Contract) { c.Inputs[1].Source.Contract[0]++ },
+		func(c *contract.Contract) { c.Inputs[1].Source.Output = "dry" },
+		func(c *contract.Contract) { c.Inputs[1].Source.Shards++ },
+		func(c *contract.Contract) { c.Outputs[1].MaxBytes++ },
+	} {
+		changed := chained()
+		change(changed)
+		if diff := contract.Diff(chained(), changed); changed.Hash() == chained().Hash() || len(diff) != 1 || changed.Version() != 3 {
+			t.Errorf("change %d: the diff is %v", i, diff)
+		}
+		if decoded, err := contract.Decode(changed.Encode()); err != nil || !reflect.DeepEqual(decoded, changed) {
+			t.Errorf("change %d: decoded %+v, %v", i, decoded, err)
+		}
+	}
+}
+
+func TestAClauseOfALaterReleaseIsRefusedByName(t *testing.T) {
+	encoded := bytes.Replace(chained().Encode(), []byte("source/b"), []byte("tide-mix"), 1)
+	if _, err := contract.Decode(encoded); err == nil || !strings.Contains(err.Error(), `"tide-mix"`) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -43,8 +43,15 @@ func (c *Contract) Fields() map[string]string {
 		if input.Kind != Whole {
 			fields["inputs."+input.Name] += " " + string(input.Kind)
 		}
+		if from := input.Source; input.Kind == Kept {
+			fields["inputs."+input.Name] += fmt.Sprintf(" as %s by %d shards of %v", from.Output, from.Shards, from.Contract)
+		}
 	}
 	for _, o := range c.Outputs {
+		if o.Reduce == Files {
+			fields["outputs."+o.Name] = fmt.Sprintf("files of at most %d bytes", o.MaxBytes)
+			continue
+		}
 		reducer := string(o.Reduce)
 		if o.Reduce == Top {
 			reducer = fmt.Sprintf("top %d", o.Keep)

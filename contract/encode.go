@@ -9,11 +9,14 @@ import (
 )
 
 // A magic starts every encoding. Its number is the version of the whole answer: this layout,
-// the seeds, the sandbox and the tree. Version 2 adds only the kind of each input.
-const magic1, magic2 = "tidepool/1/contract/", "tidepool/2/contract/"
+// the seeds, the sandbox and the tree. Version 2 adds the kind of each input, and version 3 clauses.
+var magics = []string{1: "tidepool/1/contract/", 2: "tidepool/2/contract/", 3: "tidepool/3/contract/"}
 
-// Version returns 1 if every input is whole, and otherwise 2.
+// Version returns the first that can hold the contract: 3 if it has a clause, 2 if an input is not whole, and otherwise 1.
 func (c *Contract) Version() int {
+	if len(c.clauses()) > 0 {
+		return 3
+	}
 	if slices.ContainsFunc(c.Inputs, func(input Input) bool { return input.Kind != Whole }) {
 		return 2
 	}
@@ -25,13 +28,12 @@ func (c *Contract) Version() int {
 //
 //	magic, kernel hash, seed, shards, memory bytes,
 //	count, { argument },
-//	count, { name, hash, size, and in version 2 kind },
-//	count, { name, type, length, reduce, keep }
+//	count, { name, hash, size, and from version 2 kind },
+//	count, { name, type, length, reduce, keep },
+//	and in version 3 count, { key, clause }
 func (c *Contract) Encode() []byte {
-	e, hasKinds := Encoder(magic1), c.Version() == 2
-	if hasKinds {
-		e = Encoder(magic2)
-	}
+	version := c.Version()
+	e := Encoder(magics[version])
 	e.Hash(c.Kernel)
 	e.Text(c.Seed)
 	e.Number(c.Shards)
@@ -45,7 +47,7 @@ func (c *Contract) Encode() []byte {
 		e.Text(input.Name)
 		e.Hash(input.Hash)
 		e.Number(input.Size)
-		if hasKinds {
+		if version >= 2 {
 			e.Text(string(input.Kind))
 		}
 	}
@@ -57,6 +59,9 @@ func (c *Contract) Encode() []byte {
 		e.Text(string(output.Reduce))
 		e.Number(uint64(output.Keep))
 	}
+	if version >= 3 {
+		e.clauses(c.clauses())
+	}
 	return e
 }
 
@@ -65,18 +70,18 @@ func Decode(encoded []byte) (*Contract, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("the contract has %d bytes, over the limit of %d", len(encoded), MaxEncodedBytes)
 	}
-	hasKinds := bytes.HasPrefix(encoded, []byte(magic2))
-	if !hasKinds && !bytes.HasPrefix(encoded, []byte(magic1)) {
-		return nil, fmt.Errorf("not a version 1 or 2 contract: it starts with %.20q", encoded)
+	version := slices.IndexFunc(magics, func(magic string) bool { return magic != "" && bytes.HasPrefix(encoded, []byte(magic)) })
+	if version < 0 {
+		return nil, fmt.Errorf("not a version 1, 2 or 3 contract: it starts with %.20q", encoded)
 	}
-	d := Decoder{Rest: encoded[len(magic1):]}
+	d := Decoder{Rest: encoded[len(magics[version]):]}
 	c := &Contract{Kernel: d.Hash(), Seed: d.Text(), Shards: d.Number(), MemoryBytes: d.Number()}
 	for n := d.Number(); n > 0 && !d.Short; n-- {
 		c.Args = append(c.Args, d.Text())
 	}
 	for n := d.Number(); n > 0 && !d.Short; n-- {
 		input := Input{Name: d.Text(), Hash: d.Hash(), Size: d.Number()}
-		if hasKinds {
+		if version >= 2 {
 			input.Kind = Kind(d.Text())
 		}
 		c.Inputs = append(c.Inputs, input)
@@ -86,11 +91,16 @@ func Decode(encoded []byte) (*Contract, error) {
 			Name: d.Text(), Type: Type(d.Text()), Length: uint32(d.Number()), Reduce: Reducer(d.Text()), Keep: uint32(d.Number()),
 		})
 	}
+	if version >= 3 {
+		if err := c.readClauses(&d); err != nil {
+			return nil, err
+		}
+	}
 	if d.Short {
 		return nil, errors.New("the contract is cut short")
 	}
 	if !bytes.Equal(c.Encode(), encoded) {
-		return nil, errors.New("the contract has bytes after its end, a number out of range, or the wrong version for its inputs")
+		return nil, errors.New("the contract has bytes after its end, a number out of range, a clause out of place, or the wrong version for what it holds")
 	}
 	if err := c.Validate(); err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ const (
 	MaxKernelBytes = 64 << 20
 	// MaxWholeInputBytes bounds the whole inputs together, which an agent may have to fetch.
 	MaxWholeInputBytes = 4 << 30
-	// MaxInputBytes bounds all inputs together, so that their indexes stay within their own limit.
+	// MaxInputBytes bounds all inputs but the kept ones together, so that their indexes stay within their own limit.
 	MaxInputBytes = 256 << 30
 
 	// MaxOutputValues bounds length × keep over all outputs, so that one
@@ -32,6 +32,13 @@ const (
 	MaxConcatBytes = 64 << 20
 	// MaxPoolConcatBytes bounds them together on a pool, whose servers have a job's whole value in memory several times.
 	MaxPoolConcatBytes = 4 * MaxConcatBytes
+
+	// DefaultFileBytes bounds a kept file unless the job says otherwise. A 1,000 × 1,000 map of 32-bit values fits.
+	DefaultFileBytes = 4 << 20
+	// MaxFileBytes is the highest such bound.
+	MaxFileBytes = 64 << 20
+	// MaxShardFileBytes limits a shard's bounds together, since a pool moves its files in one piece.
+	MaxShardFileBytes = 128 << 20
 
 	// MaxNameBytes leaves room for a suffix within the 255 that file systems allow.
 	MaxNameBytes = 200

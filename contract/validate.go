@@ -49,7 +49,15 @@ func (c *Contract) validateInputs() error {
 		if err := validateName(input.Name, previous); err != nil {
 			return fmt.Errorf("input %.220q: %w", input.Name, err)
 		}
+		if previous = input.Name; input.Kind == Kept {
+			if err := input.validateKept(); err != nil {
+				return fmt.Errorf("input %q: %w", input.Name, err)
+			}
+			continue
+		}
 		switch {
+		case input.Source != Source{}:
+			return fmt.Errorf("input %q names a source, but holds no kept files", input.Name)
 		case input.Kind != Whole && input.Kind != Chunked && input.Kind != Folder:
 			return fmt.Errorf("input %q is of the unknown kind %.40q", input.Name, input.Kind)
 		case input.Kind == Whole && input.Size > wholeRoom:
@@ -59,7 +67,20 @@ func (c *Contract) validateInputs() error {
 		case input.Kind == Whole:
 			wholeRoom -= input.Size
 		}
-		previous, room = input.Name, room-input.Size
+		room -= input.Size
+	}
+	return nil
+}
+
+func (i Input) validateKept() error {
+	switch {
+	case i.Source.Shards < 1 || i.Source.Shards > MaxShards:
+		return fmt.Errorf("its source has %d shards, but must have from 1 to %d", i.Source.Shards, MaxShards)
+	case i.Size > i.Source.Shards*MaxFileBytes:
+		return fmt.Errorf("%d files cannot have %d bytes", i.Source.Shards, i.Size)
+	}
+	if err := validateName(i.Source.Output, ""); err != nil {
+		return fmt.Errorf("its source's output: %w", err)
 	}
 	return nil
 }
@@ -73,21 +94,31 @@ func (c *Contract) validateOutputs() error {
 		if err := output.validate(previous); err != nil {
 			return fmt.Errorf("output %.220q: %w", output.Name, err)
 		}
-		values := uint64(output.Length) * uint64(max(output.Keep, 1))
+		values := output.Width()
 		if values > room {
 			return fmt.Errorf("output %q: its length (times keep) takes the outputs past their limit of %d values", output.Name, MaxOutputValues)
 		}
 		previous, room = output.Name, room-values
+	}
+	if c.FileBytes() > MaxShardFileBytes {
+		return fmt.Errorf("the outputs' max_size add up to over %d MiB", MaxShardFileBytes>>20)
 	}
 	return nil
 }
 
 func (o Output) validate(previousName string) error {
 	switch {
+	case o.Reduce == Files && (o.Type != "" || o.Length != 0 || o.Keep != 0):
+		return errors.New(`with reduce = "files" a shard may write any bytes, so leave out type, length and keep`)
+	case o.Reduce == Files && (o.MaxBytes < 1 || o.MaxBytes > MaxFileBytes):
+		return fmt.Errorf("max_size is %d bytes, but must be from 1 byte to %d MiB", o.MaxBytes, MaxFileBytes>>20)
+	case o.Reduce == Files:
+	case !o.Reduce.OneRow() && o.Reduce != Top && o.Reduce != Concat:
+		return fmt.Errorf(`reduce is %.40q, but must be "sum", "min", "max", "top", "concat" or "files"`, o.Reduce)
 	case o.Type != I64 && o.Type != F64:
 		return fmt.Errorf(`type is %.40q, but must be "i64" or "f64"`, o.Type)
-	case !o.Reduce.OneRow() && o.Reduce != Top && o.Reduce != Concat:
-		return fmt.Errorf(`reduce is %.40q, but must be "sum", "min", "max", "top" or "concat"`, o.Reduce)
+	case o.MaxBytes != 0:
+		return errors.New(`max_size applies only to reduce = "files"`)
 	case o.Length < 1:
 		return errors.New("length must be at least 1")
 	case o.Reduce == Top && o.Keep < 1:

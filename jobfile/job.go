@@ -127,6 +127,11 @@ func (s Spec) Outline() *contract.Contract {
 	}
 	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory}
 	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
+	for i, output := range c.Outputs {
+		if output.Reduce == contract.Files {
+			c.Outputs[i].MaxBytes = cmp.Or(output.MaxBytes, contract.DefaultFileBytes)
+		}
+	}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Inputs)), maps.Keys(s.InputPaths))
 	names = slices.AppendSeq(names, maps.Keys(s.InputResults))
 	slices.Sort(names)

@@ -123,10 +123,11 @@ func readSeed(t table) string {
 	return ""
 }
 
-// What [ParseTimeout] and [ParseMemory] want, for messages.
+// What [ParseTimeout], [ParseMemory] and [ParseFileSize] want, for messages.
 const (
-	TimeoutForm = `a time such as "90s", "20m" or "1h"`
-	MemoryForm  = `a size such as "256MiB", at least 64KiB and below 4GiB`
+	TimeoutForm  = `a time such as "90s", "20m" or "1h"`
+	MemoryForm   = `a size such as "256MiB", at least 64KiB and below 4GiB`
+	FileSizeForm = `a size such as "16MiB", of at most 64MiB`
 )
 
 // ParseTimeout reads a job's timeout.
@@ -137,9 +138,18 @@ func ParseTimeout(text string) (timeout time.Duration, ok bool) {
 
 // ParseMemory reads a job's memory limit.
 func ParseMemory(text string) (size uint64, ok bool) {
+	return parseSize(text, contract.PageBytes, contract.MaxMemoryBytes+contract.PageBytes-1)
+}
+
+// ParseFileSize reads the bound on a kept file.
+func ParseFileSize(text string) (size uint64, ok bool) {
+	return parseSize(text, 1, contract.MaxFileBytes)
+}
+
+func parseSize(text string, least, most uint64) (size uint64, ok bool) {
 	size, err := humanize.ParseBytes(text)
 	// The library drops commas, and would read "1,5 MiB" as 15.
-	if err != nil || strings.Contains(text, ",") || size < contract.PageBytes || size >= contract.MaxMemoryBytes+contract.PageBytes {
+	if err != nil || strings.Contains(text, ",") || size < least || size > most {
 		return 0, false
 	}
 	return size, true
@@ -158,6 +168,14 @@ func readMemory(t table) uint64 {
 	size, ok := ParseMemory(fmt.Sprint(t.values["memory"]))
 	if !ok {
 		t.refuse("memory", MemoryForm)
+	}
+	return size
+}
+
+func readFileSize(t table) uint64 {
+	size, ok := ParseFileSize(fmt.Sprint(t.values["max_size"]))
+	if !ok {
+		t.refuse("max_size", FileSizeForm)
 	}
 	return size
 }
@@ -181,17 +199,20 @@ func readOutputs(t table) (outputs []contract.Output, columns map[string][]strin
 	columns = map[string][]string{}
 	for _, name := range t.keys() {
 		o := t.table(name)
-		o.allow("type", "length", "reduce", "keep", "columns")
+		o.allow("type", "length", "reduce", "keep", "columns", "max_size")
 		if names := o.texts("columns"); len(names) > 0 {
 			columns[name] = names
 		}
-		o.require("type", "length", "reduce")
+		if reduce := contract.Reducer(o.text("reduce")); reduce == "" || reduce.OneRow() || reduce == contract.Top || reduce == contract.Concat {
+			o.require("type", "length", "reduce")
+		}
 		outputs = append(outputs, contract.Output{
-			Name:   name,
-			Type:   contract.Type(o.text("type")),
-			Length: uint32(o.count("length", contract.MaxOutputValues)),
-			Reduce: contract.Reducer(o.text("reduce")),
-			Keep:   uint32(o.count("keep", contract.MaxOutputValues)),
+			Name:     name,
+			Type:     contract.Type(o.text("type")),
+			Length:   uint32(o.count("length", contract.MaxOutputValues)),
+			Reduce:   contract.Reducer(o.text("reduce")),
+			Keep:     uint32(o.count("keep", contract.MaxOutputValues)),
+			MaxBytes: readFileSize(o),
 		})
 	}
 	return outputs, columns

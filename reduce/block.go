@@ -76,7 +76,7 @@ func Kept(c *contract.Contract) []Block {
 func KeptLevel(c *contract.Contract, shards uint64) uint8 {
 	values := uint64(0)
 	for _, output := range c.Outputs {
-		values += uint64(output.Length) * uint64(max(output.Keep, 1))
+		values += output.Width()
 	}
 	limit := min(MaxKept-maxEdge, keptValues/values)
 	level := uint8(0)

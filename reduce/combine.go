@@ -35,6 +35,8 @@ func (t *Table) absorb(o contract.Output, right *Table) error {
 		t.keepExtremes(right, o.Reduce == contract.Max)
 	case contract.Top:
 		t.mergeRows(right, int(o.Keep))
+	case contract.Files:
+		t.digest = t.digest.Join(right.digest)
 	case contract.Concat:
 		if (len(t.words)+len(right.words))*contract.ValueBytes > contract.MaxConcatBytes {
 			return fmt.Errorf("%w: output %s passes the limit of %d MiB for a concat", ErrOverflow, o.Name, contract.MaxConcatBytes>>20)

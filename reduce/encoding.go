@@ -15,6 +15,7 @@ var errCutShort = errors.New("is cut short")
 //
 //	top and concat: the number of rows, as an i64
 //	every value, row by row: an f64 as 8 little-endian bytes, an i64 as a varint
+//	files, in place of both: their digest's hash, and its size as an i64
 func (v *Value) Encode() []byte {
 	const typicalBytes = 5
 	size := 0
@@ -29,7 +30,9 @@ func (v *Value) Encode() []byte {
 
 func (v *Value) appendEncoding(out []byte) []byte {
 	for i, t := range v.tables {
-		if !v.outputs[i].Reduce.OneRow() {
+		if t.isFiles {
+			out = binary.AppendVarint(append(out, t.digest.Hash[:]...), int64(t.digest.Size))
+		} else if !v.outputs[i].Reduce.OneRow() {
 			out = binary.AppendVarint(out, int64(t.Rows()))
 		}
 		out = t.appendValues(out)
@@ -92,6 +95,10 @@ func Check(c *contract.Contract, b Block, encoded []byte) error {
 func MaxEncodedBytes(c *contract.Contract, b Block) int {
 	size := 0
 	for _, o := range c.Outputs {
+		if o.Reduce == contract.Files {
+			size += len(contract.Hash{}) + binary.MaxVarintLen64
+			continue
+		}
 		each := contract.ValueBytes
 		if o.Type == contract.I64 {
 			each = binary.MaxVarintLen64
@@ -135,6 +142,9 @@ func (v *Value) read(c *contract.Contract, shards uint64, rest []byte, onlyCheck
 }
 
 func (t *Table) decode(o contract.Output, shards uint64, rest []byte) (_ []byte, err error) {
+	if o.Reduce == contract.Files {
+		return t.readDigest(o, shards, rest)
+	}
 	rows := 1
 	if !o.Reduce.OneRow() {
 		if rows, rest, err = readRowCount(o, rest); err != nil {
@@ -155,6 +165,20 @@ func (t *Table) decode(o contract.Output, shards uint64, rest []byte) (_ []byte,
 		err = errors.New("has rows out of order")
 	}
 	return rest, err
+}
+
+func (t *Table) readDigest(o contract.Output, shards uint64, rest []byte) ([]byte, error) {
+	t.shape(o, 0)
+	rest = rest[copy(t.digest.Hash[:], rest):]
+	bytes, size, err := readVarint(rest)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.high != 0 || bytes.low > shards*o.MaxBytes {
+		return nil, fmt.Errorf("claims files of %v bytes, but can have 0 to %d", bytes.big(), shards*o.MaxBytes)
+	}
+	t.digest.Size = bytes.low
+	return rest[size:], nil
 }
 
 func readRowCount(o contract.Output, encoded []byte) (rows int, rest []byte, err error) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -39,8 +40,12 @@ func (t Table) MarshalJSON() ([]byte, error) {
 	return text.Bytes(), err
 }
 
-// WriteJSON streams the table as a list of rows, without spaces.
+// WriteJSON streams the table as a list of rows, without spaces. Kept files make one row: their digest's hash and size.
 func (t Table) WriteJSON(w io.Writer) error {
+	if t.isFiles {
+		_, err := fmt.Fprintf(w, `[["%v","%d"]]`, t.digest.Hash, t.digest.Size)
+		return err
+	}
 	quote := ""
 	if t.typ == contract.I64 {
 		quote = `"`
@@ -74,6 +79,11 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	if !isList {
 		return errNotRows
 	}
+	if cells := digestRow.FindSubmatch(rows); cells != nil {
+		size, err := strconv.ParseUint(string(cells[2]), 10, 63)
+		t.isFiles, t.digest.Size = true, size
+		return errors.Join(err, t.digest.Hash.UnmarshalText(cells[1]))
+	}
 	for rows = bytes.TrimSpace(rows); len(rows) > 0; {
 		end := bytes.IndexByte(rows, ']') + 1
 		row, isList := unwrap(bytes.TrimPrefix(rows[:end], comma), "[", "]")
@@ -89,6 +99,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 }
 
 var (
+	digestRow  = regexp.MustCompile(`^\s*\[\s*"([0-9a-f]{64})"\s*,\s*"([0-9]+)"\s*\]\s*$`)
 	comma      = []byte(",")
 	errNotRows = errors.New("an output must be a list of rows")
 )

@@ -20,7 +20,14 @@ type Table struct {
 	words  []uint64 // row by row: the bits of an f64, or the low 64 of an integer
 	highs  []int64  // the high 64 bits of each word, or empty if all fit in 64
 	notSum bool     // set by [Outputs.Declare]
+
+	// The table of an output with [contract.Files] has no rows, but a digest.
+	isFiles bool
+	digest  contract.Digest
 }
+
+// Digest returns that of the output's files, or false if it has rows instead.
+func (t Table) Digest() (contract.Digest, bool) { return t.digest, t.isFiles }
 
 // isWide reports whether the output's values can need more than 64 bits.
 func isWide(o contract.Output) bool { return o.Type == contract.I64 && o.Reduce == contract.Sum }
@@ -28,6 +35,7 @@ func isWide(o contract.Output) bool { return o.Type == contract.I64 && o.Reduce 
 // shape sizes the table, keeping any memory that it has. The caller fills it.
 func (t *Table) shape(o contract.Output, rows int) {
 	t.typ, t.length = o.Type, int(o.Length)
+	t.isFiles, t.digest = o.Reduce == contract.Files, contract.Digest{}
 	t.words, t.highs = resize(t.words, rows*t.length), t.highs[:0]
 	if isWide(o) {
 		t.highs = resize(t.highs, len(t.words))

@@ -62,9 +62,12 @@ func (v *Value) Outputs() Outputs {
 	return outputs
 }
 
+// Digest returns that of the files of an output with [contract.Files], given its place in the contract.
+func (v *Value) Digest(output int) contract.Digest { return v.tables[output].digest }
+
 // MemoryBytes returns about how much memory the value takes.
 func (v *Value) MemoryBytes() int {
-	const tableBytes = 80
+	const tableBytes = 128
 	size := 0
 	for _, t := range v.tables {
 		size += tableBytes + (cap(t.words)+cap(t.highs))*contract.ValueBytes
@@ -82,6 +85,7 @@ func (v *Value) set(from *Value) {
 	for i, source := range from.tables {
 		t := &v.tables[i]
 		t.typ, t.length = source.typ, source.length
+		t.isFiles, t.digest = source.isFiles, source.digest
 		t.words = append(t.words[:0], source.words...)
 		t.highs = append(t.highs[:0], source.highs...)
 	}
@@ -102,6 +106,12 @@ func (v *Value) setLeaf(c *contract.Contract, files [][]byte) error {
 
 func (t *Table) setLeaf(o contract.Output, file []byte) error {
 	switch {
+	case o.Reduce == contract.Files && uint64(len(file)) > o.MaxBytes:
+		return fmt.Errorf("has %d bytes, over its max_size of %d", len(file), o.MaxBytes)
+	case o.Reduce == contract.Files:
+		t.shape(o, 0)
+		t.digest = contract.DigestOf(file)
+		return nil
 	case o.Reduce.OneRow() && len(file) != o.RowBytes():
 		return fmt.Errorf("has %d bytes, not the %d of one row", len(file), o.RowBytes())
 	case len(file)%o.RowBytes() != 0:

@@ -70,7 +70,7 @@ type RunOptions struct {
 	// Room, if not nil, is asked for the memory that the files in /out will take, in steps of 4 MiB
 	// after the first 4. Its error ends the run, and is returned with [ErrHost].
 	Room func(outBytes uint64) error
-	// RoomForRows is like Room, for a shard that has succeeded with over 256 KiB in concat and top outputs. It is asked before they are copied.
+	// RoomForRows is like Room, for a shard that has succeeded with over 256 KiB in concat, top and files outputs. It is asked before they are copied.
 	RoomForRows func(bytes uint64) error
 	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
 	// run may overwrite. It spares Go's collector, which otherwise slows short shards.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -142,6 +143,10 @@ func writeOutput(w io.Writer, name string, table reduce.Table, columns []string)
 }
 
 func writeTable(w io.Writer, name string, table reduce.Table, columns ...string) {
+	if digest, isFiles := table.Digest(); isFiles {
+		fmt.Fprintf(w, "\n%s (%s, kept as files)\n  %v\n", cli.Line(name), humanize.IBytes(digest.Size), digest.Hash)
+		return
+	}
 	fmt.Fprintf(w, "\n%s (%d × %d)\n", cli.Line(name), table.Rows(), table.Length())
 	if len(columns) > 0 {
 		fmt.Fprintln(w, " ", cli.Line(strings.Join(columns[:min(len(columns), shownColumns)], ", "))+":")

@@ -26,7 +26,11 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 	}
 	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory}
 	for name, o := range submission.Outputs {
-		spec.Outputs = append(spec.Outputs, contract.Output{Name: name, Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep})
+		maxBytes, ok := jobfile.ParseFileSize(string(o.MaxSize))
+		if !ok && o.MaxSize != "" {
+			return nil, invalid("the max_size of output %.220q must be %s", name, jobfile.FileSizeForm)
+		}
+		spec.Outputs = append(spec.Outputs, contract.Output{Name: name, Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep, MaxBytes: maxBytes})
 	}
 	terms := spec.Outline()
 	for _, name := range slices.Sorted(maps.Keys(submission.Inputs)) {

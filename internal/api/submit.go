@@ -19,6 +19,8 @@ import (
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
 const maxOpenJobs = 1000
 
+var errNoFilesYet = invalid(`this pool cannot keep files: run a job with reduce = "files" on your own machine`)
+
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
 func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	terms, badTerms := outline(submission)
@@ -27,6 +29,9 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	err := cmp.Or(badTerms, badOrder, checkSettings(settings))
 	if err != nil {
 		return nil, err
+	}
+	if terms.KeepsFiles() {
+		return nil, errNoFilesYet
 	}
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
