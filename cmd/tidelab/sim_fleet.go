@@ -40,6 +40,10 @@ func simRunNames() (names []string) {
 func (f *simRunFlags) add(cmd *cobra.Command) {
 	cmd.Args, cmd.ValidArgs = cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs), simRunNames()
 	cmd.Use += " " + strings.Join(cmd.ValidArgs, "|")
+	f.addFlags(cmd)
+}
+
+func (f *simRunFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.profile, "profile", "", "a fleet file, in place of the run's own fleet; it is not sped up")
 	flags.IntVar(&f.agents, "agents", 0, "the fleet's size; the job's and the gateways' change with it")

@@ -38,7 +38,7 @@ func (s *Sim) seatFleet() {
 		s.fillSeat(seat)
 		s.followPauses(seat)
 		if seat.Exodus != nil {
-			s.After(seat.Exodus.After.Duration, func() { s.vacate(seat) })
+			s.After(seat.Exodus.After.Duration, func() { s.joinExodus(seat) })
 		}
 	}
 	s.atRandom(profile.LeavePerHour, func(m *machine) {
@@ -214,6 +214,14 @@ func (s *Sim) Census() (lied, caught, framed int) {
 		}
 	}
 	return lied, caught, framed
+}
+
+func (s *Sim) joinExodus(seat *seat) {
+	if away := seat.Exodus.AwayFor.Duration; away > 0 && seat.occupant != nil {
+		seat.occupant.freeze(away)
+	} else {
+		s.vacate(seat)
+	}
 }
 
 func (s *Sim) vacate(seat *seat) {

@@ -23,6 +23,9 @@ type Order struct {
 	MaxBlock uint64
 	// Vouched asks for a vouched machine's vote on every block.
 	Vouched bool
+	// Sweep, if set, is the id of the sweep in which it is the variant with the name Variant.
+	Sweep   uint64
+	Variant string
 }
 
 // A Job is an order, and what has come of it.

@@ -35,11 +35,15 @@ func (j *Job) leaf(t twist, more ...[]byte) value {
 	return value{encoded, contract.HashOf(encoded)}
 }
 
-func (l *leader) submit(j *Job) {
-	j.contract = &contract.Contract{
-		Kernel: kernel, Shards: j.Shards, MemoryBytes: contract.PageBytes,
+func contractOf(shards uint64) *contract.Contract {
+	return &contract.Contract{
+		Kernel: kernel, Shards: shards, MemoryBytes: contract.PageBytes,
 		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 1, Reduce: contract.Sum}},
 	}
+}
+
+func (l *leader) submit(j *Job) {
+	j.contract = contractOf(j.Shards)
 	if j.InputBytes > 0 {
 		hash := contract.HashOf(fmt.Append(nil, "input ", j.ID))
 		j.contract.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
@@ -53,6 +57,7 @@ func (l *leader) submit(j *Job) {
 	j.contractHash = j.contract.Hash()
 	order := &schema.Order{
 		Id: j.ID, Analyst: j.Analyst, Contract: j.contract.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,
+		Set: j.Sweep, Place: j.Variant, Abreast: j.Sweep != 0,
 	}
 	l.start(j, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 }
