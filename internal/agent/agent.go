@@ -66,12 +66,15 @@ type Capacity struct {
 	Slots int
 	// MemoryBytes bounds all running shards together: their memory limits, and their files.
 	MemoryBytes uint64
-	// DiskBytes bounds kernels, inputs and compiled code. The pool hears only what is left for the first two.
+	// DiskBytes bounds kernels, inputs, files that are to be kept, and compiled code. The pool hears only what the code leaves.
 	DiskBytes uint64
 }
 
 func (c Capacity) frame() *wire.Capacity {
-	return &wire.Capacity{Slots: uint32(min(c.Slots, wire.MaxSlots)), MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes - bytesForCode(c.DiskBytes)}
+	return &wire.Capacity{
+		Slots: uint32(min(c.Slots, wire.MaxSlots)), MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes - bytesForCode(c.DiskBytes),
+		ContractVersion: wire.ContractVersion,
+	}
 }
 
 // Link is the state of an agent's connection: exactly one of Welcome and Err is set.

@@ -38,6 +38,8 @@ type lease struct {
 
 	// answer's lease may yet be replaced. A large value is packed, and is left in the spool until the pool asks for it.
 	answer *wire.Answer
+	// cargo is sent in place of that value, if the job keeps files.
+	cargo *cargo
 	// renewed is set until the pool has been sent the answer under its latest ticket.
 	renewed bool
 }
@@ -134,6 +136,7 @@ func (a *Agent) forget(l *lease) {
 		a.dequeue(l)
 	}
 	delete(a.leases, l.key)
+	l.cargo.discard()
 	if a.config.Spool.keeps(l.answer) {
 		a.warnOfSpool(a.config.Spool.remove(l.key))
 	}
@@ -232,6 +235,7 @@ func (a *Agent) resume() {
 		key := answer.Lease.GetBlock().Key()
 		a.leases[key] = &lease{grant: answer.Lease, key: key, answer: answer}
 	}
+	a.warnOfSpool(a.resumeCargoes())
 	for _, record := range started {
 		if l := a.take(record.grant, record.job); l != nil {
 			l.deaths = record.starts

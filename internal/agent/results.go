@@ -24,6 +24,7 @@ type results struct {
 	job        *Job
 	block      reduce.Block
 	earlyBytes atomic.Int64
+	cargo      *cargo // nil unless the job keeps files
 
 	mu     sync.Mutex
 	folder *reduce.Folder    // nil once the block has its answer
@@ -82,27 +83,45 @@ func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Ans
 		r.earlyBytes.Add(end.bytes())
 		return nil, nil
 	}
-	return r.foldFrom(end), nil
+	return r.foldFrom(end)
 }
 
 // foldFrom folds the shard that is due, and those that were waiting for it.
-func (r *results) foldFrom(end ending) *wire.Answer {
+func (r *results) foldFrom(end ending) (*wire.Answer, error) {
 	for {
 		if end.answer == nil {
 			end.answer = fold(r.folder, r.block, end.result)
+			if err := r.keepFiles(end); err != nil {
+				r.folder = nil
+				return nil, err
+			}
 		}
 		if end.answer != nil {
 			r.folder.Reset(0)
 			r.folder, r.early = nil, nil
-			return end.answer
+			return end.answer, nil
 		}
 		var ended bool
 		if end, ended = r.early[r.folder.Next()]; !ended {
-			return nil
+			return nil, nil
 		}
 		delete(r.early, r.folder.Next())
 		r.earlyBytes.Add(-end.bytes())
 	}
+}
+
+// keepFiles adds those of a shard that has been folded to the cargo, and after the block's last shard its value.
+func (r *results) keepFiles(end ending) error {
+	if r.cargo == nil || end.answer.GetKind() != wire.Answer_KIND_VALUE {
+		return nil
+	}
+	items := wire.AppendFiles(nil, r.job.Contract, end.result.Outputs)
+	if end.answer.GetValueBytes() > 0 {
+		items = wire.AppendPacked(items, end.answer.Value)
+	} else if end.answer != nil {
+		items = wire.AppendItem(items, end.answer.Value)
+	}
+	return r.cargo.add(items)
 }
 
 // fold adds the result of a block's next shard, and returns the block's answer once it is known.

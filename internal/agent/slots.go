@@ -88,7 +88,7 @@ func (a *Agent) nextToRun(asGuest bool) *lease {
 func (a *Agent) inLine(yield func(*lease) bool) {
 	for _, urgent := range []bool{true, false} {
 		for _, l := range a.unfinished {
-			if l.grant.Urgent == urgent && l.canStartShard() && !a.isStandingAside(l) && !yield(l) {
+			if l.grant.Urgent == urgent && l.canStartShard() && a.hasRoomForCargo(l) && !a.isStandingAside(l) && !yield(l) {
 				return
 			}
 		}
@@ -110,7 +110,8 @@ func (a *Agent) bookedBehind(l *lease) (booked uint64) {
 func (a *Agent) prepare(l *lease) {
 	fresh := l.results == nil
 	if fresh {
-		l.results = newResults(l.job, l.block())
+		l.results, l.cargo = newResults(l.job, l.block()), a.newCargo(l)
+		l.results.cargo = l.cargo
 	}
 	switch {
 	case l.suspect():

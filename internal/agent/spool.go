@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -29,6 +30,8 @@ const (
 type Spool struct {
 	dir, prefix string
 	onlyLarge   bool
+	cargoBytes  atomic.Int64
+	cache       *cache // that gives way to cargoes, or nil
 }
 
 // OpenSpool returns the spool in dir, which it makes if need be.

@@ -16,27 +16,41 @@ func (s *session) sendValue(l *lease, ack *wire.Ack) {
 
 // nextValue returns a frame with one piece, so that all else can go between two of them, or nil.
 func (a *Agent) nextValue(s *session) *wire.FromAgent {
-	for len(s.values) > 0 && !a.unshelve(s.values[0].lease) {
-		s.values = s.values[1:]
+	for len(s.values) > 0 {
+		asked := s.values[0]
+		data, size, ok := a.readValue(asked.lease, asked.offset, min(asked.length, wire.MaxPieceBytes))
+		if sent := uint64(len(data)); !ok || sent == asked.length || asked.offset+sent >= size {
+			s.values = s.values[1:]
+		} else {
+			s.values[0] = askedValue{asked.lease, asked.offset + sent, asked.length - sent}
+		}
+		if ok {
+			return &wire.FromAgent{Pieces: []*wire.Piece{{Block: asked.lease.grant.Block, Size: size, Offset: asked.offset, Data: data}}}
+		}
 	}
-	if len(s.values) == 0 {
-		return nil
+	return nil
+}
+
+// readValue returns up to length bytes of a lease's cargo or packed value, and the size of the whole. It lets go of the lock as unshelve does.
+func (a *Agent) readValue(l *lease, offset, length uint64) (data []byte, size uint64, ok bool) {
+	if l.cargo != nil {
+		a.mu.Unlock()
+		data, size, err := l.cargo.read(offset, length)
+		a.mu.Lock()
+		if err != nil && a.holds(l) {
+			a.release(l)
+		}
+		return data, size, a.holds(l)
 	}
-	asked := s.values[0]
-	answer := asked.lease.answer
-	packed := answer.Value
-	if answer.ValueBytes == 0 {
+	if !a.unshelve(l) {
+		return nil, 0, false
+	}
+	packed := l.answer.Value
+	if l.answer.ValueBytes == 0 {
 		packed = wire.Pack(packed)
 	}
-	size := uint64(len(packed))
-	rest := packed[min(asked.offset, size):]
-	data := rest[:min(uint64(len(rest)), asked.length, wire.MaxPieceBytes)]
-	if sent := uint64(len(data)); sent == asked.length || len(data) == len(rest) {
-		s.values = s.values[1:]
-	} else {
-		s.values[0] = askedValue{asked.lease, asked.offset + sent, asked.length - sent}
-	}
-	return &wire.FromAgent{Pieces: []*wire.Piece{{Block: asked.lease.grant.Block, Size: size, Offset: asked.offset, Data: data}}}
+	rest := packed[min(offset, uint64(len(packed))):]
+	return rest[:min(uint64(len(rest)), length)], uint64(len(packed)), true
 }
 
 // unshelve reports whether the agent holds a lease, and has its value in memory. It lets go of the

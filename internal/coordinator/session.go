@@ -108,6 +108,7 @@ func (t *sessionTable) sessionOf(worker ledger.WorkerID) *session {
 func poolCapacity(capacity *wire.Capacity) dispatch.Capacity {
 	return dispatch.Capacity{
 		Slots: int(min(capacity.GetSlots(), wire.MaxSlots)), MemoryBytes: capacity.GetMemoryBytes(), DiskBytes: capacity.GetDiskBytes(),
+		ContractVersion: int(capacity.GetContractVersion()),
 	}
 }
 

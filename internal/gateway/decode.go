@@ -175,7 +175,10 @@ func cleanLabel(label string) string {
 }
 
 func cleanCapacity(c *wire.Capacity) *wire.Capacity {
-	return &wire.Capacity{Slots: min(c.GetSlots(), wire.MaxSlots), MemoryBytes: c.GetMemoryBytes(), DiskBytes: c.GetDiskBytes()}
+	return &wire.Capacity{
+		Slots: min(c.GetSlots(), wire.MaxSlots), MemoryBytes: c.GetMemoryBytes(), DiskBytes: c.GetDiskBytes(),
+		ContractVersion: min(c.GetContractVersion(), wire.ContractVersion),
+	}
 }
 
 func cleanBlock(b *wire.Block) (*wire.Block, error) {

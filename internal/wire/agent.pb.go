@@ -793,10 +793,12 @@ type Capacity struct {
 	// leases, and its running shards stand still until it resumes.
 	Slots uint32 `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The largest kernel memory limit, and the largest kernel with inputs, that it can take.
-	MemoryBytes   uint64 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	DiskBytes     uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemoryBytes uint64 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DiskBytes   uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The newest version of contract that it and its gateway can read. Zero means 2.
+	ContractVersion uint32 `protobuf:"varint,4,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -846,6 +848,13 @@ func (x *Capacity) GetMemoryBytes() uint64 {
 func (x *Capacity) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetContractVersion() uint32 {
+	if x != nil {
+		return x.ContractVersion
 	}
 	return 0
 }
@@ -1516,7 +1525,7 @@ func (x *Ack) GetLength() uint64 {
 	return 0
 }
 
-// Some bytes of a value, as Pack returns it. There are at most MaxPieceBytes.
+// Some bytes of a value as Pack returns it, or of a cargo. There are at most MaxPieceBytes.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -1654,12 +1663,13 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"KeyRequest\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\fR\trecipient\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8d\x01\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"\x87\x02\n" +
+	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x12)\n" +
+	"\x10contract_version\x18\x04 \x01(\rR\x0fcontractVersion\"\x87\x02\n" +
 	"\aWelcome\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1a\n" +

@@ -94,6 +94,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	config.Spool.ShareDisk(d.kernels)
 	// Only now is the cache's size known, and with it the room on the disk.
 	d.governor.machine.disk = readDisk(d.home.path(cacheDir), d.kernels.CachedBytes())
 	d.decision = d.decide()

@@ -24,6 +24,7 @@ type kind struct {
 	memoryBytes, diskMiB uint64
 	assurance            schema.Assurance
 	vouched              bool
+	contractVersion      int
 	// recheckLine counts from 1, and is all that the kind of a sealed job has.
 	recheckLine uint64
 }
@@ -53,7 +54,7 @@ func (d *Dispatcher) joinLine(j *ledger.Job) {
 	}
 	const mib = 1 << 20
 	order := j.Order()
-	l := d.lineFor(kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched, 0})
+	l := d.lineFor(kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched, j.VersionNeeded(), 0})
 	at, _ := slices.BinarySearchFunc(l.rest, j, compareUnbegun)
 	l.rest, d.lineOf[j.ID()] = slices.Insert(l.rest, at, j), l
 }

@@ -33,3 +33,12 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migratePairs()
 	}
 }
+
+// VersionNeeded returns the version of contract that an agent or a keeper must say that it reads, or zero if all of them do.
+func (j *Job) VersionNeeded() int {
+	const readByAll = 2
+	if version := j.contract.Version(); version > readByAll {
+		return version
+	}
+	return 0
+}

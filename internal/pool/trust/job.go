@@ -27,6 +27,7 @@ type Job struct {
 	group   string
 	// A machine must offer so much to run it.
 	memoryBytes, diskBytes uint64
+	contractVersion        int
 
 	// fleet has the connected machines that may see it. Draws are from roster, which is the same unless it has a crew.
 	fleet, roster *Roster
@@ -50,7 +51,7 @@ type Job struct {
 // NewJob takes a job on. With a crew, only the machines that [Job.Recruit] lets in may run it.
 func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 	j := &Job{
-		referee: r, job: job, group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job),
+		referee: r, job: job, group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded(),
 		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised != 0 && (r.raised == job.ID() || r.raised == job.Order().Set),
 	}
 	j.fleet = r.Roster(j.group)
@@ -68,9 +69,10 @@ func (j *Job) Roster() *Roster { return j.roster }
 // shows reports whether a worker may see the job at all.
 func (j *Job) shows(w *ledger.Worker) bool { return j.group == "" || j.group == w.Group() }
 
-// Suits reports whether the machine may see the job, is large enough for it, and has an engine that it trusts.
+// Suits reports whether the machine may see the job, is large and new enough for it, and has an engine that it trusts.
 func (j *Job) Suits(m *Machine) bool {
-	return j.shows(m.Worker) && m.capacity.MemoryBytes >= j.memoryBytes && m.capacity.DiskBytes >= j.diskBytes && j.HasEngine(m)
+	return j.shows(m.Worker) && m.capacity.MemoryBytes >= j.memoryBytes && m.capacity.DiskBytes >= j.diskBytes &&
+		m.capacity.ContractVersion >= j.contractVersion && j.HasEngine(m)
 }
 
 // Admits reports whether the machine may be given some of the job now.

@@ -15,6 +15,8 @@ type Capacity struct {
 	Slots       int
 	MemoryBytes uint64
 	DiskBytes   uint64
+	// ContractVersion is the newest that it can read, or zero if it has not said.
+	ContractVersion int
 }
 
 // Claims are what an agent says of itself when it connects. A colluder can claim anything.

@@ -1,0 +1,163 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A block's kept files go to the spool as its shards end, and stay until its lease does.
+// They count against the volunteer's cap on the disk, so the cache gives way to them.
+
+const (
+	cargoSuffix = ".files"
+	// Cargoes may take one part in cargoShare of that cap. From half as much, no more blocks that keep files are started.
+	cargoShare = 2
+)
+
+var errDiscarded = errors.New("its lease has ended")
+
+// A cargo is what [wire.AppendItem] describes. It is safe for concurrent use.
+type cargo struct {
+	spool *Spool
+	key   wire.BlockKey
+	// limit bounds all the spool's cargoes together.
+	limit uint64
+
+	mu        sync.Mutex
+	size      uint64
+	data      []byte // if there is no spool
+	discarded bool
+}
+
+// hasRoomForCargo reports whether a lease may start a shard, as far as the disk goes. It needs the lock held.
+func (a *Agent) hasRoomForCargo(l *lease) bool {
+	return l.results != nil || a.config.Spool.CargoBytes() <= a.capacity.DiskBytes/cargoShare/2 || !l.job.Contract.KeepsFiles()
+}
+
+// newCargo returns nil for a job that keeps no files. It needs the lock held.
+func (a *Agent) newCargo(l *lease) *cargo {
+	if !l.job.Contract.KeepsFiles() {
+		return nil
+	}
+	return &cargo{spool: a.config.Spool, key: l.key, limit: a.capacity.DiskBytes / cargoShare}
+}
+
+func (c *cargo) path() string { return c.spool.path(c.key) + cargoSuffix }
+
+func (c *cargo) add(items []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.discarded:
+		return errDiscarded
+	case c.spool == nil:
+		c.data, c.size = append(c.data, items...), c.size+uint64(len(items))
+		return nil
+	}
+	flags := os.O_WRONLY | os.O_APPEND
+	if c.size == 0 {
+		flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	}
+	c.size += uint64(len(items))
+	if c.spool.countCargo(int64(len(items))) > c.limit {
+		return fmt.Errorf("%w for the files that are to be kept: they may take %s", errCacheFull, humanize.IBytes(c.limit))
+	}
+	file, err := os.OpenFile(c.path(), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(items)
+	return errors.Join(err, file.Close())
+}
+
+// read returns up to length bytes from offset, and the size of the whole.
+func (c *cargo) read(offset, length uint64) (data []byte, size uint64, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offset = min(offset, c.size)
+	length = min(length, c.size-offset)
+	if c.discarded {
+		return nil, 0, errDiscarded
+	} else if c.spool == nil {
+		return c.data[offset:][:length], c.size, nil
+	}
+	file, err := os.Open(c.path())
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	data = make([]byte, length)
+	_, err = file.ReadAt(data, int64(offset))
+	return data, c.size, err
+}
+
+// discard does nothing to a nil cargo.
+func (c *cargo) discard() {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.spool != nil && !c.discarded {
+		_ = os.Remove(c.path()) // or else the next start does
+		c.spool.countCargo(-int64(c.size))
+	}
+	c.discarded = true
+}
+
+// ShareDisk has a cache give way to the spool's cargoes. Call it before the spool is used.
+func (s *Spool) ShareDisk(k *Kernels) { s.cache = k.cache }
+
+// CargoBytes returns the size of the kept files that the pool may yet ask for.
+func (s *Spool) CargoBytes() uint64 {
+	if s == nil {
+		return 0
+	}
+	return uint64(s.cargoBytes.Load())
+}
+
+func (s *Spool) countCargo(bytes int64) (all uint64) {
+	if s.cache != nil {
+		s.cache.lend(bytes)
+	}
+	return uint64(s.cargoBytes.Add(bytes))
+}
+
+// lend counts so many more bytes that lie elsewhere against the cache's limit.
+func (c *cache) lend(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bytes += uint64(bytes)
+	c.evict()
+}
+
+// resumeCargoes gives the answers from before a restart their cargoes, and deletes all others. It needs the lock held.
+func (a *Agent) resumeCargoes() error {
+	s := a.config.Spool
+	if !s.keeps(nil) {
+		return nil
+	}
+	wanted := map[string]bool{}
+	for key, l := range a.leases {
+		c := &cargo{spool: s, key: key}
+		if info, err := os.Stat(c.path()); err == nil && l.answer != nil && l.answer.Kind == wire.Answer_KIND_VALUE {
+			l.cargo, c.size, wanted[info.Name()] = c, uint64(info.Size()), true
+			s.countCargo(info.Size())
+		}
+	}
+	entries, err := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		if name, isCargo := strings.CutSuffix(entry.Name(), cargoSuffix); isCargo && spoolName.MatchString(name) && !wanted[entry.Name()] {
+			err = errors.Join(err, os.Remove(filepath.Join(s.dir, entry.Name())))
+		}
+	}
+	return err
+}
