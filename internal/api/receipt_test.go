@@ -5,15 +5,14 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -45,7 +44,7 @@ func ledgerWithJob(t testing.TB) *ledger.Ledger {
 
 // withProgress returns the ledger as it would load if job 7 had come so far.
 func withProgress(t *testing.T, l *ledger.Ledger, accepted, screened uint64) *ledger.Ledger {
-	store, job := records{}, l.Job(7).Snapshot()
+	store, job := memstore.Store{}, l.Job(7).Snapshot()
 	l.Checkpoint(store)
 	job.Accepted, job.Screened = accepted, screened
 	store[string(binary.BigEndian.AppendUint64([]byte("j"), job.Serial))], _ = job.MarshalVT()
@@ -183,23 +182,4 @@ func BenchmarkReceipt(b *testing.B) {
 			}
 		}
 	})
-}
-
-// records are a ledger's store, in memory.
-type records map[string][]byte
-
-func (r records) Set(key, value []byte) { r[string(key)] = slices.Clone(value) }
-func (r records) Delete(key []byte)     { delete(r, string(key)) }
-func (records) DeletePrefix([]byte)     {}
-
-func (r records) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if !strings.HasPrefix(key, string(prefix)) {
-			continue
-		}
-		if err := visit([]byte(key), r[key]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,11 +1,9 @@
 package pool
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
@@ -326,22 +325,4 @@ func (*rig) Retire(uint64) {}
 func (r *rig) Propose(command *schema.Command) { r.proposals = append(r.proposals, command) }
 
 // memory is a store.
-type memory map[string][]byte
-
-func (m memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
-func (m memory) Delete(key []byte)     { delete(m, string(key)) }
-
-func (m memory) DeletePrefix(prefix []byte) {
-	maps.DeleteFunc(m, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
-}
-
-func (m memory) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(m)) {
-		if strings.HasPrefix(key, string(prefix)) {
-			if err := visit([]byte(key), m[key]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
+type memory = memstore.Store

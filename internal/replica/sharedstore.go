@@ -87,7 +87,11 @@ func (r liveReader) Get(key []byte) (value []byte, err error) {
 }
 
 func (r liveReader) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	return r.with(func(store Reader) error { return store.Scan(prefix, visit) })
+	return r.ScanFrom(prefix, prefix, visit)
+}
+
+func (r liveReader) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
+	return r.with(func(store Reader) error { return store.ScanFrom(prefix, first, visit) })
 }
 
 func (r liveReader) with(read func(Reader) error) error {

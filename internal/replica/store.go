@@ -42,7 +42,11 @@ type machineReader struct{ store Reader }
 func (r machineReader) Get(key []byte) ([]byte, error) { return r.store.Get(machineKey(key)) }
 
 func (r machineReader) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	return r.store.Scan(machineKey(prefix), func(key, value []byte) error { return visit(key[1:], value) })
+	return r.ScanFrom(prefix, prefix, visit)
+}
+
+func (r machineReader) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
+	return r.store.ScanFrom(machineKey(prefix), machineKey(first), func(key, value []byte) error { return visit(key[1:], value) })
 }
 
 type machineWriter struct{ batch Writer }

@@ -63,7 +63,11 @@ func (s store) Get(key []byte) ([]byte, error) {
 }
 
 func (s store) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for key, value := range s.records.Ascend(btreemap.GE(keyOf(prefix)), btreemap.Max[storeKey]()) {
+	return s.ScanFrom(prefix, prefix, visit)
+}
+
+func (s store) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
+	for key, value := range s.records.Ascend(btreemap.GE(keyOf(first)), btreemap.Max[storeKey]()) {
 		if !strings.HasPrefix(key.whole, string(prefix)) {
 			break
 		}

@@ -24,10 +24,20 @@ func (s Store) Get(key []byte) ([]byte, error) {
 
 // Scan visits the keys that have a prefix, in order.
 func (s Store) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if !strings.HasPrefix(key, string(prefix)) {
-			continue
+	return s.ScanFrom(prefix, prefix, visit)
+}
+
+// ScanFrom is Scan, but leaves out the keys before first.
+func (s Store) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
+	var keys []string
+	start, least := string(prefix), string(first)
+	for key := range s {
+		if strings.HasPrefix(key, start) && key >= least {
+			keys = append(keys, key)
 		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
 		if err := visit([]byte(key), s[key]); err != nil {
 			return err
 		}

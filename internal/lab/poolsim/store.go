@@ -85,9 +85,13 @@ func (r records) Get(key []byte) ([]byte, error) {
 }
 
 func (r records) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	return r.ScanFrom(prefix, prefix, visit)
+}
+
+func (r records) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
 	var keys []string
 	for key := range r {
-		if strings.HasPrefix(key, string(prefix)) {
+		if strings.HasPrefix(key, string(prefix)) && key >= string(first) {
 			keys = append(keys, key)
 		}
 	}

@@ -6,15 +6,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 )
 
 // A Reader reads what [Ledger.Checkpoint] wrote.
-type Reader interface {
-	// Scan visits the keys with the prefix in ascending order. The slices are valid only during the visit.
-	Scan(prefix []byte, visit func(key, value []byte) error) error
-}
+type Reader = keyvalue.Reader
 
 type record interface {
 	SizeVT() int

@@ -141,3 +141,14 @@ func (book *jobBook) loadJob(_ []byte, r *schema.Job) error {
 	}
 	return err
 }
+
+// JobsToCheck returns the first so many jobs after a serial that [Job.NeedsChecks] of some kind.
+func (book *jobBook) JobsToCheck(after uint64, most int) (jobs []*Job) {
+	from, _ := slices.BinarySearchFunc(book.jobs, after+1, compareSerial)
+	for _, j := range book.jobs[from:] {
+		if len(jobs) < most && slices.ContainsFunc(CheckKinds, j.NeedsChecks) {
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs
+}

@@ -14,16 +14,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Writer takes the ledger's changes to its store. It copies its arguments.
-type Writer interface {
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeletePrefix(prefix []byte)
-}
+type Writer = keyvalue.Writer
 
 // A Refusal says why the rules turned a command down. Nothing was changed.
 type Refusal string

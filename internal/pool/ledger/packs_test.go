@@ -1,13 +1,13 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -15,38 +15,22 @@ import (
 type packRig struct {
 	*testing.T
 	*Ledger
-	records map[string][]byte
+	records memstore.Store
 }
 
 func newPackRig(t *testing.T) *packRig {
-	r := &packRig{t, New(DefaultRules()), map[string][]byte{}}
+	r := &packRig{t, New(DefaultRules()), memstore.Store{}}
 	r.must("", &schema.Command{Op: &schema.Command_Found{Found: &schema.Found{
 		Secret: make([]byte, SecretBytes), Operator: &schema.Account{Name: "operator"}, Rules: schema.Version,
 	}}})
 	return r
 }
 
-func (r *packRig) Set(key, value []byte) { r.records[string(key)] = bytes.Clone(value) }
-func (r *packRig) Delete(key []byte)     { delete(r.records, string(key)) }
-
-func (r *packRig) DeletePrefix(prefix []byte) {
-	maps.DeleteFunc(r.records, func(key string, _ []byte) bool { return bytes.HasPrefix([]byte(key), prefix) })
-}
-
-func (r *packRig) Scan(prefix []byte, visit func(key, value []byte) error) (err error) {
-	for _, key := range slices.Sorted(maps.Keys(r.records)) {
-		if bytes.HasPrefix([]byte(key), prefix) && err == nil {
-			err = visit([]byte(key), r.records[key])
-		}
-	}
-	return err
-}
-
 func (r *packRig) apply(actor string, command *schema.Command) Outcome {
 	command.Actor = actor
-	outcome := r.Apply(r.pool.Applied+1, command, r)
-	r.Checkpoint(r)
-	loaded, err := Load(DefaultRules(), r)
+	outcome := r.Apply(r.pool.Applied+1, command, r.records)
+	r.Checkpoint(r.records)
+	loaded, err := Load(DefaultRules(), r.records)
 	if err != nil || loaded.StoredBytes()["ann"] != r.StoredBytes()["ann"] || !maps.Equal(loaded.objects, r.objects) {
 		r.Fatalf("loading changes the ledger, or %v", err)
 	}

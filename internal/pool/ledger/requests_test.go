@@ -13,7 +13,7 @@ import (
 func TestARequestIsForgottenOnlyOnceItIsOldAndManyHaveFollowed(t *testing.T) {
 	r := newPackRig(t)
 	ask := func(key string, time int64) Outcome {
-		return r.Apply(r.pool.Applied+1, &schema.Command{Time: time, Origin: &schema.Origin{Request: []byte(key)}, Op: &schema.Command_Note{}}, r)
+		return r.Apply(r.pool.Applied+1, &schema.Command{Time: time, Origin: &schema.Origin{Request: []byte(key)}, Op: &schema.Command_Note{}}, r.records)
 	}
 	ask("first", 0)
 	ask("after a jump of the clock", 2*requestSeconds)

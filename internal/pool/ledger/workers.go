@@ -282,3 +282,6 @@ func (w *Worker) TimedBlocks() uint32 { return w.record.TimedBlocks }
 
 // Vouched reports whether the operator vouches for the worker.
 func (w *Worker) Vouched() bool { return w.record.Vouched }
+
+// WorkerCount returns how many workers have ever joined.
+func (book *workerBook) WorkerCount() int { return len(book.workers) }

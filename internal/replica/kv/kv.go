@@ -5,16 +5,15 @@
 package kv
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 var (
 	// ErrNotFound means that the store has no such key.
-	ErrNotFound = errors.New("not found")
+	ErrNotFound = keyvalue.ErrNotFound
 	// ErrDamaged means that stored data is not what was written.
 	ErrDamaged = wal.ErrDamaged
 )
@@ -28,20 +27,10 @@ type Config struct {
 }
 
 // A Reader reads the store.
-type Reader interface {
-	// Get returns a copy of the key's value, or ErrNotFound.
-	Get(key []byte) ([]byte, error)
-	// Scan visits the keys with the prefix in ascending order, until visit
-	// fails. The slices are valid only during the visit.
-	Scan(prefix []byte, visit func(key, value []byte) error) error
-}
+type Reader = keyvalue.Reader
 
 // A Writer changes the store, in the order of the calls. It copies its arguments.
-type Writer interface {
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeletePrefix(prefix []byte)
-}
+type Writer = keyvalue.Writer
 
 // A Store is the key-value store under a machine. It is safe for concurrent use.
 // A crash loses only the newest batches, and none from before a Flush. Errors

@@ -276,10 +276,19 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 }
 
 func (r pebbleReader) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: afterPrefix(prefix)})
+	return r.ScanFrom(prefix, prefix, visit)
+}
+
+func (r pebbleReader) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) (err error) {
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: afterPrefix(prefix)})
 	if err != nil {
 		return pebbleError(r.dir, err)
 	}
+	defer func() { // visit may panic
+		if closing := iterator.Close(); err == nil {
+			err = pebbleError(r.dir, closing)
+		}
+	}()
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err != nil {
@@ -287,9 +296,6 @@ func (r pebbleReader) Scan(prefix []byte, visit func(key, value []byte) error) e
 		} else {
 			err = visit(iterator.Key(), value)
 		}
-	}
-	if closing := iterator.Close(); err == nil {
-		err = pebbleError(r.dir, closing)
 	}
 	return err
 }
