@@ -18,7 +18,7 @@ type Page struct{ page *page }
 func (j *Job) Page(number int) Page { return Page{j.peek(number)} }
 
 // PageOf returns the page that holds a shard.
-func (j *Job) PageOf(shard uint64) Page { return Page{j.pageOf(shard)} }
+func (j *Job) PageOf(shard uint64) Page { return j.Page(j.pageNumber(shard)) }
 
 // Number returns the page's place in [reduce.Kept].
 func (p Page) Number() int { return p.page.number }

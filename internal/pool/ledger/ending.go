@@ -55,7 +55,7 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 
 // complete reports whether every block has its votes, its sources' too, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
+	return j.Running() && !j.recounting() && !j.isHeld() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
 		j.SourceInDoubt() == nil && j.UnsealedSource() == nil
 }
 
@@ -123,6 +123,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	book.noteEnded(j)
 	if !j.Open() {
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
+		j.record.ReferredPages, j.record.Holds = nil, nil
 		book.dropValues(j)
 	}
 	if !j.mayHaveResult() {

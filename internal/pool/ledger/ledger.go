@@ -54,6 +54,8 @@ type Outcome struct {
 	Changed []*Job
 	// Reviewed lists the blocks that were counted again, and so may need more votes or none.
 	Reviewed []BlockRef
+	// Referred lists those of them that are not at their first home, or have just been settled elsewhere.
+	Referred []BlockRef
 	// Caught lists the verdicts that were given.
 	Caught []Catch
 	// Reopened lists the blocks that need more votes because their job's assurance was raised.
@@ -159,7 +161,10 @@ func (c *clerk) Founded() bool { return c.pool.Rules != 0 }
 func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
-	err := l.carryOutOnce(command)
+	err := l.admitSender(command.Sender)
+	if err == nil {
+		err = l.carryOutOnce(command)
+	}
 	l.finishReviews()
 	if l.newDispute {
 		l.newDispute = false
@@ -237,8 +242,12 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Lose:
 		return l.withJob(op.Lose.Job, func(j *Job) error { return l.lose(j, op.Lose) })
 	case *schema.Command_ObjectFloor:
-		l.pool.ObjectFloor = max(l.pool.ObjectFloor, op.ObjectFloor)
+		l.raiseFloor(command.Sender, op.ObjectFloor)
 		return nil
+	case *schema.Command_SetCells:
+		return l.setCells(op.SetCells)
+	case *schema.Command_Refer, *schema.Command_Widen, *schema.Command_Searched:
+		return l.carryOutForCell(command)
 	case *schema.Command_Finish:
 		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finish(j, op.Finish) })
 	case *schema.Command_Fail:

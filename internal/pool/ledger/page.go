@@ -77,7 +77,7 @@ func (j *Job) lookup(span reduce.Block) (b *block, free bool) {
 	if j.record.VotesDropped || span.Validate(j.contract) != nil {
 		return nil, false
 	}
-	p := j.pageOf(span.Start)
+	p := j.peek(j.pageNumber(span.Start))
 	b, free = p.search(span)
 	return b, free && span.Level <= p.span.Level && !j.record.Archived
 }

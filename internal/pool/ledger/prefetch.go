@@ -77,7 +77,7 @@ func (counter *voteCounter) prefetchCounts(blocks []*block) {
 
 // page returns nil if the job has no such page.
 func (r BlockRef) page() *page {
-	if len(r.Job.pages) == 0 || r.Span.Start >= r.Job.contract.Shards {
+	if len(r.Job.pages) == 0 || r.Span.Start >= r.Job.contract.Shards || r.Job.pageNumber(r.Span.Start) >= len(r.Job.pages) {
 		return nil
 	}
 	return r.Job.pageOf(r.Span.Start)

@@ -111,7 +111,7 @@ func (book *jobBook) checkStop(j *Job, shards uint64) error {
 // may have agreed on one of its blocks, and so it gives up its risk budget: every block then needs three votes.
 func (l *Ledger) losesSearch(stopped *Job, searchedThrough uint64) bool {
 	return l.RulesVersion() >= 3 && slices.ContainsFunc(l.CatchesIn(stopped), func(c Catch) bool {
-		return c.Verdict.Index > searchedThrough && c.Worker.ConfirmedShards() > 0
+		return (c.Verdict.Index > searchedThrough || stopped.isHeld()) && c.Worker.ConfirmedShards() > 0
 	})
 }
 
@@ -126,7 +126,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
-	r.AcceptedBefore = 0
+	r.AcceptedBefore, r.ReferredPages = 0, nil
 	for _, recount := range r.Recounts {
 		recount.Page = 0
 	}

@@ -34,6 +34,8 @@ type Command struct {
 	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
 	// With a new epoch. A restored pool logs it under any version of the rules, since a coordinator that does not know it must stop.
 	Fork *Fork `protobuf:"bytes,200,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The cell that proposed it, once the pool has a table of cells.
+	Sender *Sender `protobuf:"bytes,320,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Votes
@@ -47,6 +49,10 @@ type Command struct {
 	//	*Command_ObjectFloor
 	//	*Command_KeeperFault
 	//	*Command_AddBatch
+	//	*Command_SetCells
+	//	*Command_Refer
+	//	*Command_Widen
+	//	*Command_Searched
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -155,6 +161,13 @@ func (x *Command) GetFork() *Fork {
 	return nil
 }
 
+func (x *Command) GetSender() *Sender {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
 func (x *Command) GetOp() isCommand_Op {
 	if x != nil {
 		return x.Op
@@ -256,6 +269,42 @@ func (x *Command) GetAddBatch() *AddBatch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_AddBatch); ok {
 			return x.AddBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetCells() *Cells {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SetCells); ok {
+			return x.SetCells
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRefer() *Referral {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Refer); ok {
+			return x.Refer
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWiden() *Widening {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Widen); ok {
+			return x.Widen
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSearched() *Searched {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Searched); ok {
+			return x.Searched
 		}
 	}
 	return nil
@@ -654,6 +703,22 @@ type Command_AddBatch struct {
 	AddBatch *AddBatch `protobuf:"bytes,54,opt,name=add_batch,json=addBatch,proto3,oneof"`
 }
 
+type Command_SetCells struct {
+	SetCells *Cells `protobuf:"bytes,321,opt,name=set_cells,json=setCells,proto3,oneof"`
+}
+
+type Command_Refer struct {
+	Refer *Referral `protobuf:"bytes,322,opt,name=refer,proto3,oneof"`
+}
+
+type Command_Widen struct {
+	Widen *Widening `protobuf:"bytes,323,opt,name=widen,proto3,oneof"`
+}
+
+type Command_Searched struct {
+	Searched *Searched `protobuf:"bytes,324,opt,name=searched,proto3,oneof"`
+}
+
 type Command_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,10,opt,name=chunk,proto3,oneof"`
 }
@@ -847,6 +912,14 @@ func (*Command_KeeperFault) isCommand_Op() {}
 
 func (*Command_AddBatch) isCommand_Op() {}
 
+func (*Command_SetCells) isCommand_Op() {}
+
+func (*Command_Refer) isCommand_Op() {}
+
+func (*Command_Widen) isCommand_Op() {}
+
+func (*Command_Searched) isCommand_Op() {}
+
 func (*Command_Chunk) isCommand_Op() {}
 
 func (*Command_AddBlob) isCommand_Op() {}
@@ -987,6 +1060,495 @@ func (x *Origin) GetRefused() bool {
 	return false
 }
 
+type Sender struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// As in the cell's row of the table.
+	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Counts the commands of a named holder from 1.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sender) Reset() {
+	*x = Sender{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sender) ProtoMessage() {}
+
+func (x *Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
+func (*Sender) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sender) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Sender) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Sender) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Gives another cell some of the sender's work.
+type Referral struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Pages         []uint32               `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	Blocks        []*Span                `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Referral) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Referral) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Referral) GetPages() []uint32 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Referral) GetBlocks() []*Span {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Span) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Span) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+// Has the other cells look for machines that share a caught worker's bug.
+type Widening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The worker, and the log index of its verdict.
+	Worker  uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Verdict uint64 `protobuf:"varint,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The smallest range that is known to show the bug, and the wrong answer on it.
+	Span *Span  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	Lie  []byte `protobuf:"bytes,5,opt,name=lie,proto3" json:"lie,omitempty"`
+	// Another machine has given that answer, so all are to be asked.
+	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Widening) Reset() {
+	*x = Widening{}
+	mi := &file_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Widening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Widening) ProtoMessage() {}
+
+func (x *Widening) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Widening.ProtoReflect.Descriptor instead.
+func (*Widening) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Widening) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Widening) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Widening) GetVerdict() uint64 {
+	if x != nil {
+		return x.Verdict
+	}
+	return 0
+}
+
+func (x *Widening) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Widening) GetLie() []byte {
+	if x != nil {
+		return x.Lie
+	}
+	return nil
+}
+
+func (x *Widening) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+// Says that the sender's fault searches can void no more votes, for all that had happened by a log index.
+type Searched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Searched) Reset() {
+	*x = Searched{}
+	mi := &file_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Searched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Searched) ProtoMessage() {}
+
+func (x *Searched) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Searched.ProtoReflect.Descriptor instead.
+func (*Searched) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Searched) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Searched) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// What a coordinator tells the leader. It is not logged, and may be lost, repeated or overtaken.
+type Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Cell.
+	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Run    uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// How far it has applied the log, and how many gateways it has links to.
+	Epoch         uint64      `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Applied       uint64      `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Gateways      uint32      `protobuf:"varint,5,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	Cells         []*CellNews `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Relay) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Relay) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Relay) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Relay) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Relay) GetGateways() uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return 0
+}
+
+func (x *Relay) GetCells() []*CellNews {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type CellNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Since uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// The machines that are connected to it.
+	Machines uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
+	// Some of its commands for the log, encoded, and the number of the first.
+	Entries       [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	First         uint64   `protobuf:"varint,5,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellNews) Reset() {
+	*x = CellNews{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellNews) ProtoMessage() {}
+
+func (x *CellNews) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellNews.ProtoReflect.Descriptor instead.
+func (*CellNews) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CellNews) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CellNews) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *CellNews) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *CellNews) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *CellNews) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Votes []*Vote                `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
@@ -998,7 +1560,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1572,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1585,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -1097,7 +1659,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1671,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1684,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1331,7 +1893,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1905,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1918,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -1384,7 +1946,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1958,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1971,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -1438,7 +2000,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +2012,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +2025,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -1505,7 +2067,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +2079,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +2092,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -1561,7 +2123,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +2135,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +2148,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -1635,7 +2197,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +2209,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +2222,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -1690,7 +2252,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +2264,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +2277,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -1751,7 +2313,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +2325,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2338,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -1810,7 +2372,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2384,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2397,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -1869,7 +2431,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2443,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2456,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -1950,7 +2512,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2524,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2537,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2003,7 +2565,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2577,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2590,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2066,7 +2628,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2640,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2653,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -2134,7 +2696,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2708,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2721,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -2192,7 +2754,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2766,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2779,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -2265,7 +2827,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2839,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2852,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -2353,7 +2915,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2927,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2940,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -2427,7 +2989,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +3001,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +3014,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -2486,7 +3048,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +3060,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +3073,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -2539,7 +3101,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +3113,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +3126,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -2592,7 +3154,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +3166,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +3179,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -2644,7 +3206,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +3218,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +3231,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -2705,7 +3267,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +3279,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +3292,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -2799,7 +3361,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3373,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +3386,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -2881,7 +3443,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3455,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3468,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -2972,7 +3534,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3546,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3559,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3048,7 +3610,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3622,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3635,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3111,7 +3673,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3685,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3698,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3172,7 +3734,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3746,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3759,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -3234,7 +3796,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3808,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3821,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3280,14 +3842,15 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x91\x12\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x9d\x14\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
 	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12 \n" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
 	"shownEpoch\x12*\n" +
-	"\x04fork\x18\xc8\x01 \x01(\v2\x15.tidepool.schema.ForkR\x04fork\x12.\n" +
+	"\x04fork\x18\xc8\x01 \x01(\v2\x15.tidepool.schema.ForkR\x04fork\x120\n" +
+	"\x06sender\x18\xc0\x02 \x01(\v2\x17.tidepool.schema.SenderR\x06sender\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
@@ -3298,7 +3861,11 @@ const file_command_proto_rawDesc = "" +
 	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
 	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12A\n" +
 	"\fkeeper_fault\x185 \x01(\v2\x1c.tidepool.schema.KeeperFaultH\x00R\vkeeperFault\x128\n" +
-	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x12.\n" +
+	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x126\n" +
+	"\tset_cells\x18\xc1\x02 \x01(\v2\x16.tidepool.schema.CellsH\x00R\bsetCells\x122\n" +
+	"\x05refer\x18\xc2\x02 \x01(\v2\x19.tidepool.schema.ReferralH\x00R\x05refer\x122\n" +
+	"\x05widen\x18\xc3\x02 \x01(\v2\x19.tidepool.schema.WideningH\x00R\x05widen\x128\n" +
+	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -3346,7 +3913,42 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"S\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"J\n" +
+	"\x06Sender\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"q\n" +
+	"\bReferral\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
+	"\x05pages\x18\x03 \x03(\rR\x05pages\x12-\n" +
+	"\x06blocks\x18\x04 \x03(\v2\x15.tidepool.schema.SpanR\x06blocks\"2\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xa7\x01\n" +
+	"\bWidening\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
+	"\averdict\x18\x03 \x01(\x04R\averdict\x12)\n" +
+	"\x04span\x18\x04 \x01(\v2\x15.tidepool.schema.SpanR\x04span\x12\x10\n" +
+	"\x03lie\x18\x05 \x01(\fR\x03lie\x12\x1a\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\"6\n" +
+	"\bSearched\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\xae\x01\n" +
+	"\x05Relay\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1a\n" +
+	"\bgateways\x18\x05 \x01(\rR\bgateways\x12/\n" +
+	"\x05cells\x18\x06 \x03(\v2\x19.tidepool.schema.CellNewsR\x05cells\"\x80\x01\n" +
+	"\bCellNews\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1a\n" +
+	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
+	"\x05first\x18\x05 \x01(\x04R\x05first\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
@@ -3536,123 +4138,139 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
-	(*Votes)(nil),         // 2: tidepool.schema.Votes
-	(*Vote)(nil),          // 3: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 4: tidepool.schema.AddBatch
-	(*Tail)(nil),          // 5: tidepool.schema.Tail
-	(*Part)(nil),          // 6: tidepool.schema.Part
-	(*Folds)(nil),         // 7: tidepool.schema.Folds
-	(*Fold)(nil),          // 8: tidepool.schema.Fold
-	(*Witness)(nil),       // 9: tidepool.schema.Witness
-	(*Merges)(nil),        // 10: tidepool.schema.Merges
-	(*Merge)(nil),         // 11: tidepool.schema.Merge
-	(*Lose)(nil),          // 12: tidepool.schema.Lose
-	(*Finish)(nil),        // 13: tidepool.schema.Finish
-	(*Fail)(nil),          // 14: tidepool.schema.Fail
-	(*Chunk)(nil),         // 15: tidepool.schema.Chunk
-	(*Submit)(nil),        // 16: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 17: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 18: tidepool.schema.StopSet
-	(*Configure)(nil),     // 19: tidepool.schema.Configure
-	(*Stop)(nil),          // 20: tidepool.schema.Stop
-	(*Enrol)(nil),         // 21: tidepool.schema.Enrol
-	(*Ban)(nil),           // 22: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 23: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 24: tidepool.schema.Leave
-	(*Vouch)(nil),         // 25: tidepool.schema.Vouch
-	(*Close)(nil),         // 26: tidepool.schema.Close
-	(*Recall)(nil),        // 27: tidepool.schema.Recall
-	(*Checked)(nil),       // 28: tidepool.schema.Checked
-	(*Dissent)(nil),       // 29: tidepool.schema.Dissent
-	(*Found)(nil),         // 30: tidepool.schema.Found
-	(*Trim)(nil),          // 31: tidepool.schema.Trim
-	(*Rescue)(nil),        // 32: tidepool.schema.Rescue
-	(*Fork)(nil),          // 33: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 34: tidepool.schema.KeeperFault
-	(*Blob)(nil),          // 35: tidepool.schema.Blob
-	(*Pack)(nil),          // 36: tidepool.schema.Pack
-	(*Account)(nil),       // 37: tidepool.schema.Account
-	(*Invitation)(nil),    // 38: tidepool.schema.Invitation
-	(*Failure)(nil),       // 39: tidepool.schema.Failure
-	(*Object)(nil),        // 40: tidepool.schema.Object
-	(*Subtree)(nil),       // 41: tidepool.schema.Subtree
-	(*Result)(nil),        // 42: tidepool.schema.Result
-	(*Order)(nil),         // 43: tidepool.schema.Order
-	(*Settings)(nil),      // 44: tidepool.schema.Settings
-	(*Set)(nil),           // 45: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 46: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 47: tidepool.schema.CheckKind
+	(*Sender)(nil),        // 2: tidepool.schema.Sender
+	(*Referral)(nil),      // 3: tidepool.schema.Referral
+	(*Span)(nil),          // 4: tidepool.schema.Span
+	(*Widening)(nil),      // 5: tidepool.schema.Widening
+	(*Searched)(nil),      // 6: tidepool.schema.Searched
+	(*Relay)(nil),         // 7: tidepool.schema.Relay
+	(*CellNews)(nil),      // 8: tidepool.schema.CellNews
+	(*Votes)(nil),         // 9: tidepool.schema.Votes
+	(*Vote)(nil),          // 10: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 11: tidepool.schema.AddBatch
+	(*Tail)(nil),          // 12: tidepool.schema.Tail
+	(*Part)(nil),          // 13: tidepool.schema.Part
+	(*Folds)(nil),         // 14: tidepool.schema.Folds
+	(*Fold)(nil),          // 15: tidepool.schema.Fold
+	(*Witness)(nil),       // 16: tidepool.schema.Witness
+	(*Merges)(nil),        // 17: tidepool.schema.Merges
+	(*Merge)(nil),         // 18: tidepool.schema.Merge
+	(*Lose)(nil),          // 19: tidepool.schema.Lose
+	(*Finish)(nil),        // 20: tidepool.schema.Finish
+	(*Fail)(nil),          // 21: tidepool.schema.Fail
+	(*Chunk)(nil),         // 22: tidepool.schema.Chunk
+	(*Submit)(nil),        // 23: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 24: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 25: tidepool.schema.StopSet
+	(*Configure)(nil),     // 26: tidepool.schema.Configure
+	(*Stop)(nil),          // 27: tidepool.schema.Stop
+	(*Enrol)(nil),         // 28: tidepool.schema.Enrol
+	(*Ban)(nil),           // 29: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 30: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 31: tidepool.schema.Leave
+	(*Vouch)(nil),         // 32: tidepool.schema.Vouch
+	(*Close)(nil),         // 33: tidepool.schema.Close
+	(*Recall)(nil),        // 34: tidepool.schema.Recall
+	(*Checked)(nil),       // 35: tidepool.schema.Checked
+	(*Dissent)(nil),       // 36: tidepool.schema.Dissent
+	(*Found)(nil),         // 37: tidepool.schema.Found
+	(*Trim)(nil),          // 38: tidepool.schema.Trim
+	(*Rescue)(nil),        // 39: tidepool.schema.Rescue
+	(*Fork)(nil),          // 40: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 41: tidepool.schema.KeeperFault
+	(*Cells)(nil),         // 42: tidepool.schema.Cells
+	(*Blob)(nil),          // 43: tidepool.schema.Blob
+	(*Pack)(nil),          // 44: tidepool.schema.Pack
+	(*Account)(nil),       // 45: tidepool.schema.Account
+	(*Invitation)(nil),    // 46: tidepool.schema.Invitation
+	(*Failure)(nil),       // 47: tidepool.schema.Failure
+	(*Object)(nil),        // 48: tidepool.schema.Object
+	(*Subtree)(nil),       // 49: tidepool.schema.Subtree
+	(*Result)(nil),        // 50: tidepool.schema.Result
+	(*Order)(nil),         // 51: tidepool.schema.Order
+	(*Settings)(nil),      // 52: tidepool.schema.Settings
+	(*Set)(nil),           // 53: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 54: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 55: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	33, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
-	2,  // 2: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	6,  // 3: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	7,  // 4: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	13, // 5: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	14, // 6: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	26, // 7: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	10, // 8: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	12, // 9: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	34, // 10: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	4,  // 11: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	15, // 12: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	35, // 13: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	36, // 14: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	31, // 15: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	32, // 16: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	16, // 17: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	19, // 18: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	20, // 19: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	17, // 20: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	18, // 21: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	21, // 22: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	37, // 23: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	38, // 24: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	22, // 25: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	23, // 26: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	25, // 27: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	24, // 28: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	30, // 29: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	27, // 30: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	28, // 31: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	3,  // 32: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	39, // 33: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	5,  // 34: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	40, // 35: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	40, // 36: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	8,  // 37: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	5,  // 38: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	9,  // 39: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	11, // 40: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	41, // 41: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	9,  // 42: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	41, // 43: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	42, // 44: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	5,  // 45: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	9,  // 46: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	39, // 47: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	43, // 48: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	44, // 49: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	45, // 50: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	20, // 51: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	44, // 52: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	46, // 53: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	47, // 54: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	29, // 55: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	3,  // 56: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	37, // 57: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	36, // 58: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	36, // 59: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	40, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
+	9,  // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	13, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	14, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	20, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	21, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	33, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	17, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	19, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	41, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	11, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	42, // 13: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
+	3,  // 14: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
+	5,  // 15: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
+	6,  // 16: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
+	22, // 17: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	43, // 18: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	44, // 19: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	38, // 20: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	39, // 21: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	23, // 22: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	26, // 23: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	27, // 24: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	24, // 25: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	25, // 26: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	28, // 27: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	45, // 28: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	46, // 29: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	29, // 30: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	30, // 31: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	32, // 32: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	31, // 33: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	37, // 34: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	34, // 35: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	35, // 36: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	4,  // 37: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
+	4,  // 38: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
+	8,  // 39: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
+	10, // 40: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	47, // 41: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	12, // 42: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	48, // 43: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	48, // 44: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	15, // 45: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	12, // 46: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	16, // 47: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	18, // 48: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	49, // 49: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	16, // 50: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	49, // 51: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	50, // 52: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	12, // 53: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	16, // 54: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	47, // 55: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	51, // 56: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	52, // 57: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	53, // 58: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	27, // 59: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	52, // 60: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	54, // 61: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	55, // 62: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	36, // 63: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	10, // 64: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	45, // 65: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	44, // 66: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	44, // 67: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3673,6 +4291,10 @@ func file_command_proto_init() {
 		(*Command_ObjectFloor)(nil),
 		(*Command_KeeperFault)(nil),
 		(*Command_AddBatch)(nil),
+		(*Command_SetCells)(nil),
+		(*Command_Refer)(nil),
+		(*Command_Widen)(nil),
+		(*Command_Searched)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
@@ -3712,14 +4334,14 @@ func file_command_proto_init() {
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 	}
-	file_command_proto_msgTypes[3].OneofWrappers = []any{}
+	file_command_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

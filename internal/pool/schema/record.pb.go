@@ -327,7 +327,9 @@ type Pool struct {
 	// The last of each engine and kernel, oldest first.
 	EngineFaults []*EngineFault `protobuf:"bytes,230,rep,name=engine_faults,json=engineFaults,proto3" json:"engine_faults,omitempty"`
 	// The operator has said that idle machines are not to check sealed jobs.
-	ChecksOff     bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
+	ChecksOff bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
+	// Without a table, the pool is one cell.
+	Cells         *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,173 @@ func (x *Pool) GetChecksOff() bool {
 	return false
 }
 
+func (x *Pool) GetCells() *Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type Cells struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cells []*Cell                `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The groups that are large enough to be spread over the cells.
+	SpreadGroups []string `protobuf:"bytes,2,rep,name=spread_groups,json=spreadGroups,proto3" json:"spread_groups,omitempty"`
+	// A job is dealt to the cells in stripes of at least 2^stripe_level shards.
+	StripeLevel uint32 `protobuf:"varint,3,opt,name=stripe_level,json=stripeLevel,proto3" json:"stripe_level,omitempty"`
+	// The log index from which workers, pages and homes have had their places.
+	Since         uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cells) Reset() {
+	*x = Cells{}
+	mi := &file_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cells) ProtoMessage() {}
+
+func (x *Cells) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cells.ProtoReflect.Descriptor instead.
+func (*Cells) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cells) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Cells) GetSpreadGroups() []string {
+	if x != nil {
+		return x.SpreadGroups
+	}
+	return nil
+}
+
+func (x *Cells) GetStripeLevel() uint32 {
+	if x != nil {
+		return x.StripeLevel
+	}
+	return 0
+}
+
+func (x *Cells) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type Cell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The coordinator that runs it. Empty is whichever leads.
+	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// A random number that the holder draws whenever it loads its ledger, so that it takes up no cell from before that.
+	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Its weight among the cells.
+	Machines uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
+	// The rest is the ledger's: the log index at which the holder got it, and its commands since.
+	Since    uint64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Commands uint64 `protobuf:"varint,5,opt,name=commands,proto3" json:"commands,omitempty"`
+	// It puts no more objects with a lower stamp.
+	ObjectFloor   uint64 `protobuf:"varint,6,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cell) ProtoMessage() {}
+
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Cell) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Cell) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Cell) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *Cell) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Cell) GetCommands() uint64 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
+func (x *Cell) GetObjectFloor() uint64 {
+	if x != nil {
+		return x.ObjectFloor
+	}
+	return 0
+}
+
 // A server has got a value wrong, and others have overruled it.
 type KeeperFault struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +720,7 @@ type KeeperFault struct {
 
 func (x *KeeperFault) Reset() {
 	*x = KeeperFault{}
-	mi := &file_record_proto_msgTypes[1]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +732,7 @@ func (x *KeeperFault) String() string {
 func (*KeeperFault) ProtoMessage() {}
 
 func (x *KeeperFault) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[1]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +745,7 @@ func (x *KeeperFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperFault.ProtoReflect.Descriptor instead.
 func (*KeeperFault) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{1}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeeperFault) GetKeeper() string {
@@ -623,7 +792,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +804,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +817,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EngineFault) GetEngine() uint32 {
@@ -709,7 +878,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +890,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +903,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Period) GetSince() uint64 {
@@ -791,7 +960,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +972,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +985,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Account) GetName() string {
@@ -883,7 +1052,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1064,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1077,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Request) GetKey() []byte {
@@ -969,7 +1138,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1150,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1163,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1084,7 +1253,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1265,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1278,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Owner) GetName() string {
@@ -1193,7 +1362,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1374,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1387,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1394,7 +1563,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1575,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1588,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1452,7 +1621,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1633,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1646,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1545,7 +1714,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1726,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1739,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -1648,7 +1817,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1829,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1842,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -1730,7 +1899,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1911,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1924,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -1793,7 +1962,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1974,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1987,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Object) GetHash() []byte {
@@ -1861,7 +2030,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2042,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2055,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -1917,7 +2086,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2098,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2111,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1984,7 +2153,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2165,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2178,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2075,7 +2244,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2256,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2269,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2248,7 +2417,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2429,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2442,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2319,7 +2488,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2500,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2513,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Set) GetId() uint64 {
@@ -2451,7 +2620,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2632,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2645,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Settings) GetName() string {
@@ -2546,7 +2715,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2727,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2740,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2668,6 +2837,10 @@ type Job struct {
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
 	RaisedAt uint64 `protobuf:"varint,221,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
+	// For each page of an open job, one more than the cell that it was referred to, or zero.
+	ReferredPages []byte `protobuf:"bytes,320,opt,name=referred_pages,json=referredPages,proto3" json:"referred_pages,omitempty"`
+	// For each cell, the log index of the last event that it must search after before the job may end. It is empty if all are zero.
+	Holds []uint64 `protobuf:"varint,321,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
 	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2676,7 +2849,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2861,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2874,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3019,6 +3192,20 @@ func (x *Job) GetRaisedAt() uint64 {
 	return 0
 }
 
+func (x *Job) GetReferredPages() []byte {
+	if x != nil {
+		return x.ReferredPages
+	}
+	return nil
+}
+
+func (x *Job) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 func (x *Job) GetAcceptedBefore() uint64 {
 	if x != nil {
 		return x.AcceptedBefore
@@ -3038,7 +3225,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3237,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3250,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3108,7 +3295,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3307,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3320,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -3192,7 +3379,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3391,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3404,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -3262,7 +3449,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3461,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3474,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -3344,7 +3531,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3543,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3556,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -3399,7 +3586,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3598,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3611,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -3459,7 +3646,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3658,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3671,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -3517,7 +3704,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3716,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3729,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Page) GetFolded() bool {
@@ -3586,8 +3773,11 @@ type PageBlock struct {
 	Screened  bool   `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
 	Inherited bool   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Its quorum has only two backers. That is not changed after the seal.
-	OnTwo   bool     `protobuf:"varint,10,opt,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
-	Closing *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
+	OnTwo bool `protobuf:"varint,10,opt,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
+	// One more than the cell that it was referred to, or zero, and how often it has been referred since its last vote.
+	ReferredTo uint32   `protobuf:"varint,320,opt,name=referred_to,json=referredTo,proto3" json:"referred_to,omitempty"`
+	Referrals  uint32   `protobuf:"varint,321,opt,name=referrals,proto3" json:"referrals,omitempty"`
+	Closing    *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Set if it was recalled in a job that asked for vouched votes. These settle nothing, but weigh against a dispute.
 	Vouched       *ArchivedVotes `protobuf:"bytes,150,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Trial         *Trial         `protobuf:"bytes,230,opt,name=trial,proto3" json:"trial,omitempty"`
@@ -3597,7 +3787,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3799,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3812,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -3695,6 +3885,20 @@ func (x *PageBlock) GetOnTwo() bool {
 	return false
 }
 
+func (x *PageBlock) GetReferredTo() uint32 {
+	if x != nil {
+		return x.ReferredTo
+	}
+	return 0
+}
+
+func (x *PageBlock) GetReferrals() uint32 {
+	if x != nil {
+		return x.Referrals
+	}
+	return 0
+}
+
 func (x *PageBlock) GetClosing() *Closing {
 	if x != nil {
 		return x.Closing
@@ -3730,7 +3934,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3946,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3959,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -3794,7 +3998,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +4010,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +4023,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -3877,7 +4081,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4093,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4106,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -3949,7 +4153,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4165,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4178,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4034,7 +4238,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4250,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4263,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -4155,7 +4359,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4371,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4384,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -4327,7 +4531,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4543,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4556,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -4380,7 +4584,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xf7\x06\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xa6\a\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -4413,7 +4617,20 @@ const file_record_proto_rawDesc = "" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
-	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\"c\n" +
+	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12-\n" +
+	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\"\x92\x01\n" +
+	"\x05Cells\x12+\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
+	"\rspread_groups\x18\x02 \x03(\tR\fspreadGroups\x12!\n" +
+	"\fstripe_level\x18\x03 \x01(\rR\vstripeLevel\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\"\xa1\x01\n" +
+	"\x04Cell\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
+	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1a\n" +
+	"\bcommands\x18\x05 \x01(\x04R\bcommands\x12!\n" +
+	"\fobject_floor\x18\x06 \x01(\x04R\vobjectFloor\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
@@ -4602,7 +4819,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb5\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf4\r\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -4654,7 +4871,9 @@ const file_record_proto_rawDesc = "" +
 	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
 	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
-	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12(\n" +
+	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
+	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
+	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBeforeB\t\n" +
 	"\a_budget\"R\n" +
 	"\fEngineSample\x12\x12\n" +
@@ -4695,7 +4914,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\xdc\x03\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\x9d\x04\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -4707,7 +4926,10 @@ const file_record_proto_rawDesc = "" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x12\x15\n" +
 	"\x06on_two\x18\n" +
-	" \x01(\bR\x05onTwo\x122\n" +
+	" \x01(\bR\x05onTwo\x12 \n" +
+	"\vreferred_to\x18\xc0\x02 \x01(\rR\n" +
+	"referredTo\x12\x1d\n" +
+	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
 	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\x12-\n" +
 	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\x8f\x01\n" +
@@ -4806,7 +5028,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -4814,88 +5036,92 @@ var file_record_proto_goTypes = []any{
 	(SetKind)(0),          // 3: tidepool.schema.SetKind
 	(CheckKind)(0),        // 4: tidepool.schema.CheckKind
 	(*Pool)(nil),          // 5: tidepool.schema.Pool
-	(*KeeperFault)(nil),   // 6: tidepool.schema.KeeperFault
-	(*EngineFault)(nil),   // 7: tidepool.schema.EngineFault
-	(*Period)(nil),        // 8: tidepool.schema.Period
-	(*Account)(nil),       // 9: tidepool.schema.Account
-	(*Request)(nil),       // 10: tidepool.schema.Request
-	(*Invitation)(nil),    // 11: tidepool.schema.Invitation
-	(*Owner)(nil),         // 12: tidepool.schema.Owner
-	(*Worker)(nil),        // 13: tidepool.schema.Worker
-	(*Doubt)(nil),         // 14: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 15: tidepool.schema.Verdict
-	(*Blob)(nil),          // 16: tidepool.schema.Blob
-	(*Pack)(nil),          // 17: tidepool.schema.Pack
-	(*Extent)(nil),        // 18: tidepool.schema.Extent
-	(*Object)(nil),        // 19: tidepool.schema.Object
-	(*Batch)(nil),         // 20: tidepool.schema.Batch
-	(*Subtree)(nil),       // 21: tidepool.schema.Subtree
-	(*Upload)(nil),        // 22: tidepool.schema.Upload
-	(*Order)(nil),         // 23: tidepool.schema.Order
-	(*Reading)(nil),       // 24: tidepool.schema.Reading
-	(*Set)(nil),           // 25: tidepool.schema.Set
-	(*Settings)(nil),      // 26: tidepool.schema.Settings
-	(*Columns)(nil),       // 27: tidepool.schema.Columns
-	(*Job)(nil),           // 28: tidepool.schema.Job
-	(*EngineSample)(nil),  // 29: tidepool.schema.EngineSample
-	(*Recount)(nil),       // 30: tidepool.schema.Recount
-	(*Checks)(nil),        // 31: tidepool.schema.Checks
-	(*ArchivePart)(nil),   // 32: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 33: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 34: tidepool.schema.Result
-	(*Failure)(nil),       // 35: tidepool.schema.Failure
-	(*Page)(nil),          // 36: tidepool.schema.Page
-	(*PageBlock)(nil),     // 37: tidepool.schema.PageBlock
-	(*Trial)(nil),         // 38: tidepool.schema.Trial
-	(*TrialRun)(nil),      // 39: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),  // 40: tidepool.schema.TrialClosing
-	(*Closing)(nil),       // 41: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 42: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 43: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 44: tidepool.schema.AuditEntry
+	(*Cells)(nil),         // 6: tidepool.schema.Cells
+	(*Cell)(nil),          // 7: tidepool.schema.Cell
+	(*KeeperFault)(nil),   // 8: tidepool.schema.KeeperFault
+	(*EngineFault)(nil),   // 9: tidepool.schema.EngineFault
+	(*Period)(nil),        // 10: tidepool.schema.Period
+	(*Account)(nil),       // 11: tidepool.schema.Account
+	(*Request)(nil),       // 12: tidepool.schema.Request
+	(*Invitation)(nil),    // 13: tidepool.schema.Invitation
+	(*Owner)(nil),         // 14: tidepool.schema.Owner
+	(*Worker)(nil),        // 15: tidepool.schema.Worker
+	(*Doubt)(nil),         // 16: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 17: tidepool.schema.Verdict
+	(*Blob)(nil),          // 18: tidepool.schema.Blob
+	(*Pack)(nil),          // 19: tidepool.schema.Pack
+	(*Extent)(nil),        // 20: tidepool.schema.Extent
+	(*Object)(nil),        // 21: tidepool.schema.Object
+	(*Batch)(nil),         // 22: tidepool.schema.Batch
+	(*Subtree)(nil),       // 23: tidepool.schema.Subtree
+	(*Upload)(nil),        // 24: tidepool.schema.Upload
+	(*Order)(nil),         // 25: tidepool.schema.Order
+	(*Reading)(nil),       // 26: tidepool.schema.Reading
+	(*Set)(nil),           // 27: tidepool.schema.Set
+	(*Settings)(nil),      // 28: tidepool.schema.Settings
+	(*Columns)(nil),       // 29: tidepool.schema.Columns
+	(*Job)(nil),           // 30: tidepool.schema.Job
+	(*EngineSample)(nil),  // 31: tidepool.schema.EngineSample
+	(*Recount)(nil),       // 32: tidepool.schema.Recount
+	(*Checks)(nil),        // 33: tidepool.schema.Checks
+	(*ArchivePart)(nil),   // 34: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 35: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 36: tidepool.schema.Result
+	(*Failure)(nil),       // 37: tidepool.schema.Failure
+	(*Page)(nil),          // 38: tidepool.schema.Page
+	(*PageBlock)(nil),     // 39: tidepool.schema.PageBlock
+	(*Trial)(nil),         // 40: tidepool.schema.Trial
+	(*TrialRun)(nil),      // 41: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),  // 42: tidepool.schema.TrialClosing
+	(*Closing)(nil),       // 43: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 44: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 45: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 46: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	8,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
-	6,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	7,  // 2: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	0,  // 3: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	15, // 4: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	14, // 5: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	18, // 6: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	19, // 7: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	19, // 8: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	19, // 9: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 10: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	24, // 11: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 12: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	26, // 13: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 14: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	27, // 15: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	23, // 16: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	26, // 17: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 18: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	34, // 19: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	35, // 20: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	15, // 21: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	30, // 22: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	29, // 23: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	31, // 24: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 25: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	37, // 26: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	42, // 27: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	43, // 28: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	41, // 29: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	33, // 30: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	38, // 31: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	39, // 32: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	40, // 33: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	35, // 34: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	19, // 35: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	8,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
+	9,  // 2: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	6,  // 3: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
+	7,  // 4: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
+	0,  // 5: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	17, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	16, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	20, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	21, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	21, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	21, // 11: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 12: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	26, // 13: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 14: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	28, // 15: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 16: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	29, // 17: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	25, // 18: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	28, // 19: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 20: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	36, // 21: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	37, // 22: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	17, // 23: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	32, // 24: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	31, // 25: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	33, // 26: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 27: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	39, // 28: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	44, // 29: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	45, // 30: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	43, // 31: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	35, // 32: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	40, // 33: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	41, // 34: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	42, // 35: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	37, // 36: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	21, // 37: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -4903,15 +5129,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[23].OneofWrappers = []any{}
-	file_record_proto_msgTypes[30].OneofWrappers = []any{}
+	file_record_proto_msgTypes[25].OneofWrappers = []any{}
+	file_record_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
