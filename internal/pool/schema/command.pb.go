@@ -49,6 +49,8 @@ type Command struct {
 	//	*Command_ObjectFloor
 	//	*Command_KeeperFault
 	//	*Command_AddBatch
+	//	*Command_AddCrate
+	//	*Command_LoseCrates
 	//	*Command_SetCells
 	//	*Command_Refer
 	//	*Command_Widen
@@ -269,6 +271,24 @@ func (x *Command) GetAddBatch() *AddBatch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_AddBatch); ok {
 			return x.AddBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddCrate() *AddCrate {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddCrate); ok {
+			return x.AddCrate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLoseCrates() *LoseCrates {
+	if x != nil {
+		if x, ok := x.Op.(*Command_LoseCrates); ok {
+			return x.LoseCrates
 		}
 	}
 	return nil
@@ -703,6 +723,14 @@ type Command_AddBatch struct {
 	AddBatch *AddBatch `protobuf:"bytes,54,opt,name=add_batch,json=addBatch,proto3,oneof"`
 }
 
+type Command_AddCrate struct {
+	AddCrate *AddCrate `protobuf:"bytes,360,opt,name=add_crate,json=addCrate,proto3,oneof"`
+}
+
+type Command_LoseCrates struct {
+	LoseCrates *LoseCrates `protobuf:"bytes,361,opt,name=lose_crates,json=loseCrates,proto3,oneof"`
+}
+
 type Command_SetCells struct {
 	SetCells *Cells `protobuf:"bytes,321,opt,name=set_cells,json=setCells,proto3,oneof"`
 }
@@ -911,6 +939,10 @@ func (*Command_ObjectFloor) isCommand_Op() {}
 func (*Command_KeeperFault) isCommand_Op() {}
 
 func (*Command_AddBatch) isCommand_Op() {}
+
+func (*Command_AddCrate) isCommand_Op() {}
+
+func (*Command_LoseCrates) isCommand_Op() {}
 
 func (*Command_SetCells) isCommand_Op() {}
 
@@ -1935,6 +1967,140 @@ func (x *AddBatch) GetObject() *Object {
 	return nil
 }
 
+// Keeps the files of some blocks, which a keeper has checked.
+type AddCrate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Job    uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Object *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// In the object's order, each with the hash of the value that its files belong to.
+	Blocks []*Subtree `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The keeper's word on all that. Package ledger defines it.
+	Word          []byte `protobuf:"bytes,4,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddCrate) Reset() {
+	*x = AddCrate{}
+	mi := &file_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddCrate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddCrate) ProtoMessage() {}
+
+func (x *AddCrate) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
+func (*AddCrate) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AddCrate) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *AddCrate) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *AddCrate) GetBlocks() []*Subtree {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *AddCrate) GetWord() []byte {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// Has the files made again of some crates that no disk has.
+type LoseCrates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Their ids, in order.
+	Crates []uint64 `protobuf:"varint,2,rep,packed,name=crates,proto3" json:"crates,omitempty"`
+	// Chosen at random by the leader, in case that takes a new job.
+	NewId         uint64 `protobuf:"fixed64,3,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoseCrates) Reset() {
+	*x = LoseCrates{}
+	mi := &file_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoseCrates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoseCrates) ProtoMessage() {}
+
+func (x *LoseCrates) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
+func (*LoseCrates) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LoseCrates) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *LoseCrates) GetCrates() []uint64 {
+	if x != nil {
+		return x.Crates
+	}
+	return nil
+}
+
+func (x *LoseCrates) GetNewId() uint64 {
+	if x != nil {
+		return x.NewId
+	}
+	return 0
+}
+
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
 type Tail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1946,7 +2112,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2124,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2137,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2000,7 +2166,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2178,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2191,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2067,7 +2233,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2245,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2258,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2123,7 +2289,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2301,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2314,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2197,7 +2363,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2375,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2388,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2252,7 +2418,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2430,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2443,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2313,7 +2479,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2491,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2504,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2372,7 +2538,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2550,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2563,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2431,7 +2597,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2609,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2622,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2512,7 +2678,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2690,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2703,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2565,7 +2731,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2743,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2756,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2628,7 +2794,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2806,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2819,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -2696,7 +2862,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2874,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2887,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -2754,7 +2920,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2932,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2945,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -2827,7 +2993,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3005,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3018,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -2915,7 +3081,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3093,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3106,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -2989,7 +3155,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3167,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3180,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3048,7 +3214,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3226,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3239,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3101,7 +3267,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3279,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3292,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3154,7 +3320,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3332,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3345,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3206,7 +3372,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3384,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3397,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3267,7 +3433,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3445,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3458,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3361,7 +3527,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3539,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3552,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3443,7 +3609,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3621,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3634,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3534,7 +3700,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3712,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3725,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3610,7 +3776,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3788,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3801,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3673,7 +3839,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3851,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3864,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3734,7 +3900,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3912,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3925,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -3796,7 +3962,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3974,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3987,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3842,7 +4008,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x9d\x14\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x99\x15\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -3861,7 +4027,10 @@ const file_command_proto_rawDesc = "" +
 	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
 	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12A\n" +
 	"\fkeeper_fault\x185 \x01(\v2\x1c.tidepool.schema.KeeperFaultH\x00R\vkeeperFault\x128\n" +
-	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x126\n" +
+	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x129\n" +
+	"\tadd_crate\x18\xe8\x02 \x01(\v2\x19.tidepool.schema.AddCrateH\x00R\baddCrate\x12?\n" +
+	"\vlose_crates\x18\xe9\x02 \x01(\v2\x1b.tidepool.schema.LoseCratesH\x00R\n" +
+	"loseCrates\x126\n" +
 	"\tset_cells\x18\xc1\x02 \x01(\v2\x16.tidepool.schema.CellsH\x00R\bsetCells\x122\n" +
 	"\x05refer\x18\xc2\x02 \x01(\v2\x19.tidepool.schema.ReferralH\x00R\x05refer\x122\n" +
 	"\x05widen\x18\xc3\x02 \x01(\v2\x19.tidepool.schema.WideningH\x00R\x05widen\x128\n" +
@@ -3989,7 +4158,17 @@ const file_command_proto_rawDesc = "" +
 	"\a_budget\"M\n" +
 	"\bAddBatch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
-	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"2\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\x93\x01\n" +
+	"\bAddCrate\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x120\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x18.tidepool.schema.SubtreeR\x06blocks\x12\x12\n" +
+	"\x04word\x18\x04 \x01(\fR\x04word\"M\n" +
+	"\n" +
+	"LoseCrates\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
+	"\x06crates\x18\x02 \x03(\x04R\x06crates\x12\x15\n" +
+	"\x06new_id\x18\x03 \x01(\x06R\x05newId\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
@@ -4138,7 +4317,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -4152,125 +4331,131 @@ var file_command_proto_goTypes = []any{
 	(*Votes)(nil),         // 9: tidepool.schema.Votes
 	(*Vote)(nil),          // 10: tidepool.schema.Vote
 	(*AddBatch)(nil),      // 11: tidepool.schema.AddBatch
-	(*Tail)(nil),          // 12: tidepool.schema.Tail
-	(*Part)(nil),          // 13: tidepool.schema.Part
-	(*Folds)(nil),         // 14: tidepool.schema.Folds
-	(*Fold)(nil),          // 15: tidepool.schema.Fold
-	(*Witness)(nil),       // 16: tidepool.schema.Witness
-	(*Merges)(nil),        // 17: tidepool.schema.Merges
-	(*Merge)(nil),         // 18: tidepool.schema.Merge
-	(*Lose)(nil),          // 19: tidepool.schema.Lose
-	(*Finish)(nil),        // 20: tidepool.schema.Finish
-	(*Fail)(nil),          // 21: tidepool.schema.Fail
-	(*Chunk)(nil),         // 22: tidepool.schema.Chunk
-	(*Submit)(nil),        // 23: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 24: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 25: tidepool.schema.StopSet
-	(*Configure)(nil),     // 26: tidepool.schema.Configure
-	(*Stop)(nil),          // 27: tidepool.schema.Stop
-	(*Enrol)(nil),         // 28: tidepool.schema.Enrol
-	(*Ban)(nil),           // 29: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 30: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 31: tidepool.schema.Leave
-	(*Vouch)(nil),         // 32: tidepool.schema.Vouch
-	(*Close)(nil),         // 33: tidepool.schema.Close
-	(*Recall)(nil),        // 34: tidepool.schema.Recall
-	(*Checked)(nil),       // 35: tidepool.schema.Checked
-	(*Dissent)(nil),       // 36: tidepool.schema.Dissent
-	(*Found)(nil),         // 37: tidepool.schema.Found
-	(*Trim)(nil),          // 38: tidepool.schema.Trim
-	(*Rescue)(nil),        // 39: tidepool.schema.Rescue
-	(*Fork)(nil),          // 40: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 41: tidepool.schema.KeeperFault
-	(*Cells)(nil),         // 42: tidepool.schema.Cells
-	(*Blob)(nil),          // 43: tidepool.schema.Blob
-	(*Pack)(nil),          // 44: tidepool.schema.Pack
-	(*Account)(nil),       // 45: tidepool.schema.Account
-	(*Invitation)(nil),    // 46: tidepool.schema.Invitation
-	(*Failure)(nil),       // 47: tidepool.schema.Failure
-	(*Object)(nil),        // 48: tidepool.schema.Object
-	(*Subtree)(nil),       // 49: tidepool.schema.Subtree
-	(*Result)(nil),        // 50: tidepool.schema.Result
-	(*Order)(nil),         // 51: tidepool.schema.Order
-	(*Settings)(nil),      // 52: tidepool.schema.Settings
-	(*Set)(nil),           // 53: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 54: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 55: tidepool.schema.CheckKind
+	(*AddCrate)(nil),      // 12: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 13: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 14: tidepool.schema.Tail
+	(*Part)(nil),          // 15: tidepool.schema.Part
+	(*Folds)(nil),         // 16: tidepool.schema.Folds
+	(*Fold)(nil),          // 17: tidepool.schema.Fold
+	(*Witness)(nil),       // 18: tidepool.schema.Witness
+	(*Merges)(nil),        // 19: tidepool.schema.Merges
+	(*Merge)(nil),         // 20: tidepool.schema.Merge
+	(*Lose)(nil),          // 21: tidepool.schema.Lose
+	(*Finish)(nil),        // 22: tidepool.schema.Finish
+	(*Fail)(nil),          // 23: tidepool.schema.Fail
+	(*Chunk)(nil),         // 24: tidepool.schema.Chunk
+	(*Submit)(nil),        // 25: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 26: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 27: tidepool.schema.StopSet
+	(*Configure)(nil),     // 28: tidepool.schema.Configure
+	(*Stop)(nil),          // 29: tidepool.schema.Stop
+	(*Enrol)(nil),         // 30: tidepool.schema.Enrol
+	(*Ban)(nil),           // 31: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 32: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 33: tidepool.schema.Leave
+	(*Vouch)(nil),         // 34: tidepool.schema.Vouch
+	(*Close)(nil),         // 35: tidepool.schema.Close
+	(*Recall)(nil),        // 36: tidepool.schema.Recall
+	(*Checked)(nil),       // 37: tidepool.schema.Checked
+	(*Dissent)(nil),       // 38: tidepool.schema.Dissent
+	(*Found)(nil),         // 39: tidepool.schema.Found
+	(*Trim)(nil),          // 40: tidepool.schema.Trim
+	(*Rescue)(nil),        // 41: tidepool.schema.Rescue
+	(*Fork)(nil),          // 42: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 43: tidepool.schema.KeeperFault
+	(*Cells)(nil),         // 44: tidepool.schema.Cells
+	(*Blob)(nil),          // 45: tidepool.schema.Blob
+	(*Pack)(nil),          // 46: tidepool.schema.Pack
+	(*Account)(nil),       // 47: tidepool.schema.Account
+	(*Invitation)(nil),    // 48: tidepool.schema.Invitation
+	(*Failure)(nil),       // 49: tidepool.schema.Failure
+	(*Object)(nil),        // 50: tidepool.schema.Object
+	(*Subtree)(nil),       // 51: tidepool.schema.Subtree
+	(*Result)(nil),        // 52: tidepool.schema.Result
+	(*Order)(nil),         // 53: tidepool.schema.Order
+	(*Settings)(nil),      // 54: tidepool.schema.Settings
+	(*Set)(nil),           // 55: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 56: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 57: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	40, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	42, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
 	9,  // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	13, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	14, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	20, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	21, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	33, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	17, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	19, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	41, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	15, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	16, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	22, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	23, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	35, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	19, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	21, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	43, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
 	11, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	42, // 13: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
-	3,  // 14: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
-	5,  // 15: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
-	6,  // 16: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	22, // 17: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	43, // 18: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	44, // 19: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	38, // 20: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	39, // 21: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	23, // 22: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	26, // 23: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	27, // 24: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	24, // 25: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	25, // 26: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	28, // 27: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	45, // 28: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	46, // 29: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	29, // 30: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	30, // 31: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	32, // 32: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	31, // 33: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	37, // 34: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	34, // 35: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	35, // 36: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	4,  // 37: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
-	4,  // 38: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
-	8,  // 39: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	10, // 40: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	47, // 41: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	12, // 42: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	48, // 43: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	48, // 44: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	15, // 45: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	12, // 46: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	16, // 47: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	18, // 48: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	49, // 49: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	16, // 50: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	49, // 51: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	50, // 52: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	12, // 53: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	16, // 54: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	47, // 55: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	51, // 56: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	52, // 57: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	53, // 58: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	27, // 59: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	52, // 60: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	54, // 61: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	55, // 62: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	36, // 63: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	10, // 64: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	45, // 65: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	44, // 66: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	44, // 67: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	12, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	13, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	44, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
+	3,  // 16: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
+	5,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
+	6,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
+	24, // 19: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	45, // 20: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	46, // 21: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	40, // 22: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	41, // 23: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	25, // 24: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	28, // 25: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	29, // 26: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	26, // 27: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	27, // 28: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	30, // 29: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	47, // 30: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	48, // 31: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	31, // 32: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	32, // 33: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	34, // 34: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	33, // 35: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	39, // 36: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	36, // 37: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	37, // 38: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	4,  // 39: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
+	4,  // 40: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
+	8,  // 41: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
+	10, // 42: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	49, // 43: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	14, // 44: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	50, // 45: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	50, // 46: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	50, // 47: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	51, // 48: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	17, // 49: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	14, // 50: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	18, // 51: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	20, // 52: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	51, // 53: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	18, // 54: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	51, // 55: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	52, // 56: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	14, // 57: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	18, // 58: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	49, // 59: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	53, // 60: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	54, // 61: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	55, // 62: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	29, // 63: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	54, // 64: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	56, // 65: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	57, // 66: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	38, // 67: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	10, // 68: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	47, // 69: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	46, // 70: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	46, // 71: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4291,6 +4476,8 @@ func file_command_proto_init() {
 		(*Command_ObjectFloor)(nil),
 		(*Command_KeeperFault)(nil),
 		(*Command_AddBatch)(nil),
+		(*Command_AddCrate)(nil),
+		(*Command_LoseCrates)(nil),
 		(*Command_SetCells)(nil),
 		(*Command_Refer)(nil),
 		(*Command_Widen)(nil),
@@ -4341,7 +4528,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

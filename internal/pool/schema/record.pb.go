@@ -2072,6 +2072,87 @@ func (x *Batch) GetValues() uint32 {
 	return 0
 }
 
+// The kept files of some of a job's blocks, in one object.
+type Crate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of the command that added it.
+	Id     uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// The packed spans of the blocks whose files count, in order.
+	Spans []uint64 `protobuf:"varint,3,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	// For each of them, how many shards come before it in the object.
+	Places []uint32 `protobuf:"varint,4,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// Its blocks are those of a job that this one extends.
+	Inherited     bool `protobuf:"varint,5,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crate) Reset() {
+	*x = Crate{}
+	mi := &file_record_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crate) ProtoMessage() {}
+
+func (x *Crate) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crate.ProtoReflect.Descriptor instead.
+func (*Crate) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Crate) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Crate) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Crate) GetSpans() []uint64 {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Crate) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Crate) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 // The value of several blocks of a job, merged and packed.
 type Subtree struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2086,7 +2167,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2179,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2192,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2153,7 +2234,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2246,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2259,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2231,6 +2312,10 @@ type Order struct {
 	RestsOn []uint64 `protobuf:"fixed64,40,rep,packed,name=rests_on,json=restsOn,proto3" json:"rests_on,omitempty"`
 	// What a shard is expected to write to its concat outputs. Only the room that is kept for the job depends on it.
 	ConcatBytes float64 `protobuf:"fixed64,120,opt,name=concat_bytes,json=concatBytes,proto3" json:"concat_bytes,omitempty"`
+	// The same for its kept files, compressed.
+	FileBytes float64 `protobuf:"fixed64,360,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	// The pool has started it, to make this job's lost files again.
+	Mends uint64 `protobuf:"fixed64,361,opt,name=mends,proto3" json:"mends,omitempty"`
 	// The set that it belongs to, and what it stands for there, such as one variant of a sweep.
 	Set   uint64 `protobuf:"fixed64,240,opt,name=set,proto3" json:"set,omitempty"`
 	Place string `protobuf:"bytes,241,opt,name=place,proto3" json:"place,omitempty"`
@@ -2244,7 +2329,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2341,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2354,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2377,6 +2462,20 @@ func (x *Order) GetConcatBytes() float64 {
 	return 0
 }
 
+func (x *Order) GetFileBytes() float64 {
+	if x != nil {
+		return x.FileBytes
+	}
+	return 0
+}
+
+func (x *Order) GetMends() uint64 {
+	if x != nil {
+		return x.Mends
+	}
+	return 0
+}
+
 func (x *Order) GetSet() uint64 {
 	if x != nil {
 		return x.Set
@@ -2417,7 +2516,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2528,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2541,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2488,7 +2587,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2599,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2612,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Set) GetId() uint64 {
@@ -2620,7 +2719,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2731,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2744,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Settings) GetName() string {
@@ -2715,7 +2814,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2826,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2839,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2800,6 +2899,11 @@ type Job struct {
 	UnloggedBytes uint64 `protobuf:"varint,31,opt,name=unlogged_bytes,json=unloggedBytes,proto3" json:"unlogged_bytes,omitempty"`
 	// The size of the kept subtrees and the root that went through the log.
 	KeptBytes uint64 `protobuf:"varint,32,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The size of its crates, and the shards that they list.
+	CrateBytes   uint64 `protobuf:"varint,360,opt,name=crate_bytes,json=crateBytes,proto3" json:"crate_bytes,omitempty"`
+	CratedShards uint64 `protobuf:"varint,361,opt,name=crated_shards,json=cratedShards,proto3" json:"crated_shards,omitempty"`
+	// The last job that was started to make its lost files again.
+	MendedBy uint64 `protobuf:"fixed64,362,opt,name=mended_by,json=mendedBy,proto3" json:"mended_by,omitempty"`
 	// Counts the blocks whose winner has been replaced, so that a stale merge is refused.
 	Overturns uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
 	// It failed for lack of time, not for its answers, and can be resumed.
@@ -2849,7 +2953,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2965,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2978,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3059,6 +3163,27 @@ func (x *Job) GetKeptBytes() uint64 {
 	return 0
 }
 
+func (x *Job) GetCrateBytes() uint64 {
+	if x != nil {
+		return x.CrateBytes
+	}
+	return 0
+}
+
+func (x *Job) GetCratedShards() uint64 {
+	if x != nil {
+		return x.CratedShards
+	}
+	return 0
+}
+
+func (x *Job) GetMendedBy() uint64 {
+	if x != nil {
+		return x.MendedBy
+	}
+	return 0
+}
+
 func (x *Job) GetOverturns() uint64 {
 	if x != nil {
 		return x.Overturns
@@ -3225,7 +3350,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3362,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3375,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3295,7 +3420,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3432,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3445,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -3379,7 +3504,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3516,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3529,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -3449,7 +3574,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3586,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3599,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -3531,7 +3656,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3668,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3681,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -3586,7 +3711,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3723,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3736,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -3646,7 +3771,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3783,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3796,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -3704,7 +3829,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3841,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3854,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Page) GetFolded() bool {
@@ -3787,7 +3912,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3924,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3937,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -3934,7 +4059,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4071,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4084,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -3998,7 +4123,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4135,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4148,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4081,7 +4206,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4218,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4231,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4153,7 +4278,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4290,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4303,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4231,14 +4356,16 @@ type PageAnswer struct {
 	Offset uint32 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
 	// It was recalled from an archive, which has only the start of its hash.
-	Abridged      bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	Abridged bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// Its job keeps files, and no crate lists these.
+	Uncrated      bool `protobuf:"varint,10,opt,name=uncrated,proto3" json:"uncrated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4377,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4390,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -4329,6 +4456,13 @@ func (x *PageAnswer) GetAbridged() bool {
 	return false
 }
 
+func (x *PageAnswer) GetUncrated() bool {
+	if x != nil {
+		return x.Uncrated
+	}
+	return false
+}
+
 type PageVote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -4359,7 +4493,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4505,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4518,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -4531,7 +4665,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4677,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4690,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -4754,7 +4888,13 @@ const file_record_proto_rawDesc = "" +
 	"\x06spared\x182 \x01(\tR\x06spared\"P\n" +
 	"\x05Batch\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\rR\x06values\"z\n" +
+	"\x06values\x18\x02 \x01(\rR\x06values\"\x94\x01\n" +
+	"\x05Crate\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x14\n" +
+	"\x05spans\x18\x03 \x03(\x04R\x05spans\x12\x16\n" +
+	"\x06places\x18\x04 \x03(\rR\x06places\x12\x1c\n" +
+	"\tinherited\x18\x05 \x01(\bR\tinherited\"z\n" +
 	"\aSubtree\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12/\n" +
@@ -4764,7 +4904,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xba\x04\n" +
+	"idleSweeps\"\xf1\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -4782,7 +4922,10 @@ const file_record_proto_rawDesc = "" +
 	"\avouched\x18\x19 \x01(\bR\avouched\x12\x18\n" +
 	"\aabreast\x18F \x01(\bR\aabreast\x12\x19\n" +
 	"\brests_on\x18( \x03(\x06R\arestsOn\x12!\n" +
-	"\fconcat_bytes\x18x \x01(\x01R\vconcatBytes\x12\x11\n" +
+	"\fconcat_bytes\x18x \x01(\x01R\vconcatBytes\x12\x1e\n" +
+	"\n" +
+	"file_bytes\x18\xe8\x02 \x01(\x01R\tfileBytes\x12\x15\n" +
+	"\x05mends\x18\xe9\x02 \x01(\x06R\x05mends\x12\x11\n" +
 	"\x03set\x18\xf0\x01 \x01(\x06R\x03set\x12\x15\n" +
 	"\x05place\x18\xf1\x01 \x01(\tR\x05place\x12\x1f\n" +
 	"\n" +
@@ -4819,7 +4962,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf4\r\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xda\x0e\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -4849,7 +4992,11 @@ const file_record_proto_rawDesc = "" +
 	"\x05bulky\x18\x1e \x01(\bR\x05bulky\x12%\n" +
 	"\x0eunlogged_bytes\x18\x1f \x01(\x04R\runloggedBytes\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12\x1c\n" +
+	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12 \n" +
+	"\vcrate_bytes\x18\xe8\x02 \x01(\x04R\n" +
+	"crateBytes\x12$\n" +
+	"\rcrated_shards\x18\xe9\x02 \x01(\x04R\fcratedShards\x12\x1c\n" +
+	"\tmended_by\x18\xea\x02 \x01(\x06R\bmendedBy\x12\x1c\n" +
 	"\toverturns\x18! \x01(\x04R\toverturns\x12\x1b\n" +
 	"\twork_kept\x18( \x01(\bR\bworkKept\x12+\n" +
 	"\x11first_shards_kept\x18\xea\x01 \x01(\bR\x0ffirstShardsKept\x12\x18\n" +
@@ -4954,7 +5101,7 @@ const file_record_proto_rawDesc = "" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x19\n" +
 	"\brerun_at\x18\x04 \x01(\x04R\arerunAt\x12\x16\n" +
-	"\x06waiver\x18\x05 \x01(\bR\x06waiver\"\x9f\x02\n" +
+	"\x06waiver\x18\x05 \x01(\bR\x06waiver\"\xbb\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
@@ -4965,7 +5112,9 @@ const file_record_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\b \x01(\rR\x06length\x12\x1a\n" +
-	"\babridged\x18\t \x01(\bR\babridged\"\xec\x03\n" +
+	"\babridged\x18\t \x01(\bR\babridged\x12\x1a\n" +
+	"\buncrated\x18\n" +
+	" \x01(\bR\buncrated\"\xec\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -5028,7 +5177,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -5053,30 +5202,31 @@ var file_record_proto_goTypes = []any{
 	(*Extent)(nil),        // 20: tidepool.schema.Extent
 	(*Object)(nil),        // 21: tidepool.schema.Object
 	(*Batch)(nil),         // 22: tidepool.schema.Batch
-	(*Subtree)(nil),       // 23: tidepool.schema.Subtree
-	(*Upload)(nil),        // 24: tidepool.schema.Upload
-	(*Order)(nil),         // 25: tidepool.schema.Order
-	(*Reading)(nil),       // 26: tidepool.schema.Reading
-	(*Set)(nil),           // 27: tidepool.schema.Set
-	(*Settings)(nil),      // 28: tidepool.schema.Settings
-	(*Columns)(nil),       // 29: tidepool.schema.Columns
-	(*Job)(nil),           // 30: tidepool.schema.Job
-	(*EngineSample)(nil),  // 31: tidepool.schema.EngineSample
-	(*Recount)(nil),       // 32: tidepool.schema.Recount
-	(*Checks)(nil),        // 33: tidepool.schema.Checks
-	(*ArchivePart)(nil),   // 34: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 35: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 36: tidepool.schema.Result
-	(*Failure)(nil),       // 37: tidepool.schema.Failure
-	(*Page)(nil),          // 38: tidepool.schema.Page
-	(*PageBlock)(nil),     // 39: tidepool.schema.PageBlock
-	(*Trial)(nil),         // 40: tidepool.schema.Trial
-	(*TrialRun)(nil),      // 41: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),  // 42: tidepool.schema.TrialClosing
-	(*Closing)(nil),       // 43: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 44: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 45: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 46: tidepool.schema.AuditEntry
+	(*Crate)(nil),         // 23: tidepool.schema.Crate
+	(*Subtree)(nil),       // 24: tidepool.schema.Subtree
+	(*Upload)(nil),        // 25: tidepool.schema.Upload
+	(*Order)(nil),         // 26: tidepool.schema.Order
+	(*Reading)(nil),       // 27: tidepool.schema.Reading
+	(*Set)(nil),           // 28: tidepool.schema.Set
+	(*Settings)(nil),      // 29: tidepool.schema.Settings
+	(*Columns)(nil),       // 30: tidepool.schema.Columns
+	(*Job)(nil),           // 31: tidepool.schema.Job
+	(*EngineSample)(nil),  // 32: tidepool.schema.EngineSample
+	(*Recount)(nil),       // 33: tidepool.schema.Recount
+	(*Checks)(nil),        // 34: tidepool.schema.Checks
+	(*ArchivePart)(nil),   // 35: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 36: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 37: tidepool.schema.Result
+	(*Failure)(nil),       // 38: tidepool.schema.Failure
+	(*Page)(nil),          // 39: tidepool.schema.Page
+	(*PageBlock)(nil),     // 40: tidepool.schema.PageBlock
+	(*Trial)(nil),         // 41: tidepool.schema.Trial
+	(*TrialRun)(nil),      // 42: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),  // 43: tidepool.schema.TrialClosing
+	(*Closing)(nil),       // 44: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 45: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 46: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 47: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5090,38 +5240,39 @@ var file_record_proto_depIdxs = []int32{
 	20, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
 	21, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
 	21, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	21, // 11: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 12: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	26, // 13: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 14: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	28, // 15: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 16: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	29, // 17: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	25, // 18: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	28, // 19: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 20: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	36, // 21: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	37, // 22: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	17, // 23: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	32, // 24: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	31, // 25: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	33, // 26: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 27: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	39, // 28: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	44, // 29: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	45, // 30: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	43, // 31: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	35, // 32: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	40, // 33: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	41, // 34: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	42, // 35: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	37, // 36: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	21, // 37: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	21, // 11: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	21, // 12: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 13: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	27, // 14: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 15: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	29, // 16: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 17: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	30, // 18: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	26, // 19: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	29, // 20: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 21: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	37, // 22: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	38, // 23: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	17, // 24: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	33, // 25: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	32, // 26: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	34, // 27: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 28: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	40, // 29: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	45, // 30: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	46, // 31: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	44, // 32: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	36, // 33: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	41, // 34: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	42, // 35: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	43, // 36: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	38, // 37: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	21, // 38: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -5129,15 +5280,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[25].OneofWrappers = []any{}
-	file_record_proto_msgTypes[32].OneofWrappers = []any{}
+	file_record_proto_msgTypes[26].OneofWrappers = []any{}
+	file_record_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
