@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The directory may have freeDirectoryBytes, and entryBytes for each input file that it lists, which
+	// The directory may have freeDirectoryBytes, and entryBytes for each file of an input or a source, which
 	// allows for the longest path. That many entries fit maxDirectoryBytes with room to spare.
 	freeDirectoryBytes, entryBytes, maxDirectoryBytes = 1 << 20, 512, inputs.MaxEntries * entryBytes
 	// An archive that a tool has repacked may unpack to maxInflation times its
@@ -60,7 +60,8 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 }
 
 func isInputFolder(name string) bool {
-	return name == indexesFolder || strings.HasPrefix(name, inputsFolder) && strings.HasSuffix(name, "/") && isPlainPath(name)
+	inside := strings.HasPrefix(name, inputsFolder) || strings.HasPrefix(name, sourcesFolder)
+	return name == indexesFolder || inside && strings.HasSuffix(name, "/") && isPlainPath(name)
 }
 
 func isPlainPath(name string) bool {
@@ -165,7 +166,7 @@ func (m *medium) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := m.file.ReadAt(p, offset)
 	if !m.listed {
 		m.read += int64(n)
-		m.left += int64(entryBytes*bytes.Count(p[:n], []byte(inputsFolder)) - n)
+		m.left += int64(entryBytes*(bytes.Count(p[:n], []byte(inputsFolder))+bytes.Count(p[:n], []byte(sourcesFolder))) - n)
 		if m.left < 0 || m.read > maxDirectoryBytes {
 			return 0, errHugeDirectory
 		}

@@ -27,6 +27,7 @@ const (
 	submittedPart = "kernel-submitted.wasm"
 	inputsFolder  = "inputs/"
 	indexesFolder = "indexes/"
+	sourcesFolder = "sources/"
 	subtreesPart  = "subtrees.bin"
 	outputsPart   = "outputs.json"
 

@@ -19,22 +19,24 @@ const maxInflatedBytes = contract.MaxWholeInputBytes
 const copyBytes = 256 << 10
 
 // partsOf lists the files that hold an input, whose bytes are theirs joined.
-func partsOf(input contract.Input, index *inputs.Index) []Part {
-	if input.Kind != contract.Folder {
-		return []Part{{inputsFolder + input.Name, input.Size}}
+func partsOf(folder string, input contract.Input, index *inputs.Index) []Part {
+	if input.Kind == contract.Kept {
+		return nil
+	} else if input.Kind != contract.Folder {
+		return []Part{{folder + inputsFolder + input.Name, input.Size}}
 	}
 	parts := make([]Part, len(index.Files))
 	for i, file := range index.Files {
-		parts[i] = Part{inputsFolder + input.Name + "/" + file.Path, file.Size}
+		parts[i] = Part{folder + inputsFolder + input.Name + "/" + file.Path, file.Size}
 	}
 	return parts
 }
 
 // inputs writes each input's index, if it has one, and its files.
-func (w *writer) inputs() {
-	c := w.source.Contract
+func (w *writer) inputs(folder string, of Source) {
+	c := of.Contract
 	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
-		blob, err := w.source.Blob(input.Hash)
+		blob, err := of.Blob(input.Hash)
 		if err != nil {
 			return nil, err
 		}
@@ -47,12 +49,15 @@ func (w *writer) inputs() {
 	for i, index := range indexes {
 		input := c.Inputs[i]
 		if input.Kind == contract.Whole {
-			w.blob(inputsFolder+input.Name, input.Hash)
+			w.blob(folder+inputsFolder+input.Name, of, input.Hash)
+			continue
+		} else if input.Kind == contract.Kept {
+			w.kept(folder, of, i)
 			continue
 		}
-		w.bytes(indexesFolder+input.Name, index.Encode())
-		joined := &chunkReader{source: w.source, input: i, chunks: index.Chunks}
-		for _, part := range partsOf(input, index) {
+		w.bytes(folder+indexesFolder+input.Name, index.Encode())
+		joined := &chunkReader{source: of, input: i, chunks: index.Chunks}
+		for _, part := range partsOf(folder, input, index) {
 			w.part(part.Name, func(body io.Writer) error { return joined.copyTo(body, part.Size) })
 		}
 	}
@@ -87,25 +92,25 @@ func (r *chunkReader) copyTo(w io.Writer, size uint64) (err error) {
 }
 
 // checkInputs checks every index and input, and adds their parts to known.
-func (e *Export) checkInputs(known map[string]bool) (err error) {
-	e.indexes, err = inputs.LoadIndexes(e.Contract.Inputs, func(input contract.Input) ([]byte, error) {
-		known[indexesFolder+input.Name] = true
-		return e.archive.load(indexesFolder+input.Name, inputs.MaxIndexBytes, input.Hash)
+func (r *Recipe) checkInputs(known map[string]bool) (err error) {
+	r.indexes, err = inputs.LoadIndexes(r.Contract.Inputs, func(input contract.Input) ([]byte, error) {
+		known[r.Folder+indexesFolder+input.Name] = true
+		return r.archive.load(r.Folder+indexesFolder+input.Name, inputs.MaxIndexBytes, input.Hash)
 	})
 	if invalid, ok := errors.AsType[*inputs.IndexError](err); ok {
-		return refuse(indexesFolder+invalid.Input, "is invalid: %w", invalid.Err)
+		return refuse(r.Folder+indexesFolder+invalid.Input, "is invalid: %w", invalid.Err)
 	} else if err != nil {
 		return err
 	}
 	buffer := make([]byte, copyBytes)
-	for i, input := range e.Contract.Inputs {
-		checker := &chunkChecker{chunks: e.indexes[i].Chunks, hasher: sha256.New()}
-		for _, part := range partsOf(input, e.indexes[i]) {
+	for i, input := range r.Contract.Inputs {
+		checker := &chunkChecker{chunks: r.indexes[i].Chunks, hasher: sha256.New()}
+		for _, part := range partsOf(r.Folder, input, r.indexes[i]) {
 			known[part.Name] = true
-			if file := e.archive.byName[part.Name]; file != nil && file.UncompressedSize64 != part.Size {
+			if file := r.archive.byName[part.Name]; file != nil && file.UncompressedSize64 != part.Size {
 				return refuse(part.Name, "was altered: it has %d bytes, not %d", file.UncompressedSize64, part.Size)
 			}
-			err := e.archive.use(part.Name, part.Size, func(body io.Reader, _ uint64) error {
+			err := r.archive.use(part.Name, part.Size, func(body io.Reader, _ uint64) error {
 				if _, err := io.CopyBuffer(checker, body, buffer); err != nil {
 					return err
 				}
@@ -152,20 +157,31 @@ func (c *chunkChecker) endChunk() error {
 	return nil
 }
 
-// LocalInputs returns the inputs, to be read in place for as long as the export is open.
-func (e *Export) LocalInputs() (*inputs.Local, error) {
-	local := &inputs.Local{Inputs: e.Contract.Inputs, Indexes: e.indexes}
+// LocalInputs returns the inputs, to be read in place for as long as the export is open. No file of a kept one can be opened.
+func (r *Recipe) LocalInputs() (*inputs.Local, error) { return r.RemadeInputs(neverRemake) }
+
+// RemadeInputs is [Recipe.LocalInputs] for a caller that can make kept files again.
+func (r *Recipe) RemadeInputs(remake RemakeFunc) (*inputs.Local, error) {
+	local := &inputs.Local{Inputs: r.Contract.Inputs, Indexes: r.indexes}
 	room := uint64(maxInflatedBytes)
-	for i, input := range e.Contract.Inputs {
+	for i, input := range r.Contract.Inputs {
+		if input.Kind == contract.Kept {
+			content, err := r.keptContent(i, remake)
+			if err != nil {
+				return nil, err
+			}
+			local.Contents = append(local.Contents, content)
+			continue
+		}
 		var files []io.ReaderAt
-		for _, part := range partsOf(input, e.indexes[i]) {
-			if e.archive.byName[part.Name].Method != zip.Store {
+		for _, part := range partsOf(r.Folder, input, r.indexes[i]) {
+			if r.archive.byName[part.Name].Method != zip.Store {
 				if part.Size > room {
 					return nil, fmt.Errorf("over %d GiB of the inputs are compressed: pack the archive again with no compression, as by zip -0", maxInflatedBytes>>30)
 				}
 				room -= part.Size
 			}
-			file, err := e.archive.readerAt(part.Name)
+			file, err := r.archive.readerAt(part.Name)
 			if err != nil {
 				return nil, err
 			}
@@ -179,7 +195,7 @@ func (e *Export) LocalInputs() (*inputs.Local, error) {
 		}
 		content := inputs.NewFile(input.Size, read)
 		if input.Kind == contract.Folder {
-			content = inputs.NewFolder(e.indexes[i].Files, read)
+			content = inputs.NewFolder(r.indexes[i].Files, read)
 		}
 		local.Contents = append(local.Contents, content)
 	}
@@ -187,8 +203,8 @@ func (e *Export) LocalInputs() (*inputs.Local, error) {
 }
 
 // Inputs returns every input by name, in memory. It refuses a folder.
-func (e *Export) Inputs() (map[string][]byte, error) {
-	local, err := e.LocalInputs()
+func (r *Recipe) Inputs() (map[string][]byte, error) {
+	local, err := r.LocalInputs()
 	if err != nil {
 		return nil, err
 	}

@@ -17,14 +17,15 @@ import (
 
 // Export is an export whose parts all agree with its seal. It is not safe for concurrent use.
 type Export struct {
-	Seal     Seal
-	Contract *contract.Contract
+	Seal Seal
+	Recipe
+	// Sources are the jobs whose kept files it reads, and theirs in turn. Each comes after its own sources.
+	Sources  []*Recipe
 	Subtrees []Subtree
 	// Root is the fold of the subtrees. Its result hash is the seal's.
 	Root *reduce.Value
 
-	indexes []*inputs.Index
-	archive *archive
+	sources map[contract.Hash]*Recipe
 	file    *os.File // nil unless opened by path
 }
 
@@ -62,11 +63,13 @@ func Read(r io.ReaderAt, size int64, pinned PublicKey) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Export{archive: archive}
+	e := &Export{Recipe: Recipe{archive: archive}, sources: map[contract.Hash]*Recipe{}}
 	if err := e.readSeal(pinned); err != nil {
 		return nil, err
 	}
-	steps := []func() error{e.readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs, archive.checkContainer}
+	e.submitted = e.Seal.Submitted
+	readContract := func() error { return e.readContract(e.Seal.Contract) }
+	steps := []func() error{readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs, archive.checkContainer}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
@@ -110,30 +113,26 @@ func (e *Export) readSeal(pinned PublicKey) error {
 	}
 }
 
-func (e *Export) readContract() error {
-	encoded, err := e.archive.load(contractPart, contract.MaxEncodedBytes, e.Seal.Contract)
+func (r *Recipe) readContract(hash contract.Hash) error {
+	encoded, err := r.archive.load(r.Folder+contractPart, contract.MaxEncodedBytes, hash)
 	if err != nil {
 		return err
 	}
-	if e.Contract, err = contract.Decode(encoded); err != nil {
-		return refuse(contractPart, "is invalid: %w", err)
+	if r.Contract, err = contract.Decode(encoded); err != nil {
+		return refuse(r.Folder+contractPart, "is invalid: %w", err)
 	}
 	return nil
 }
 
 func (e *Export) checkFiles() error {
 	known := map[string]bool{}
-	for _, name := range []string{readmePart, sealPart, signaturePart, contractPart, kernelPart, submittedPart, subtreesPart, outputsPart} {
+	for _, name := range []string{readmePart, sealPart, signaturePart, subtreesPart, outputsPart} {
 		known[name] = true
 	}
-	if err := cmp.Or(
-		e.archive.check(readmePart, uint64(len(readme)), contract.HashOf(readme)),
-		e.archive.check(kernelPart, contract.MaxKernelBytes, e.Contract.Kernel),
-		e.archive.check(submittedPart, contract.MaxKernelBytes, e.Seal.Submitted),
-	); err != nil {
+	if err := e.archive.check(readmePart, uint64(len(readme)), contract.HashOf(readme)); err != nil {
 		return err
 	}
-	if err := e.checkInputs(known); err != nil {
+	if err := e.checkRecipe(&e.Recipe, known); err != nil {
 		return err
 	}
 	for _, file := range e.archive.files {
@@ -142,6 +141,27 @@ func (e *Export) checkFiles() error {
 		}
 	}
 	return nil
+}
+
+// checkRecipe checks a job's kernels, inputs and sources, and adds their parts to known.
+func (e *Export) checkRecipe(r *Recipe, known map[string]bool) error {
+	for _, name := range []string{contractPart, kernelPart, submittedPart} {
+		known[r.Folder+name] = true
+	}
+	err := cmp.Or(
+		r.archive.check(r.Folder+kernelPart, contract.MaxKernelBytes, r.Contract.Kernel),
+		r.archive.check(r.Folder+submittedPart, contract.MaxKernelBytes, r.submitted),
+	)
+	if err == nil {
+		err = r.checkInputs(known)
+	}
+	r.Origins, r.trees, r.digests = map[int]*Recipe{}, map[int]*inputs.Tree{}, map[int]io.ReaderAt{}
+	for i, input := range r.Contract.Inputs {
+		if err == nil && input.Kind == contract.Kept {
+			err = e.checkKept(r, i, known)
+		}
+	}
+	return err
 }
 
 func (e *Export) checkOutputs() error {
@@ -163,11 +183,11 @@ func (e *Export) Parts() []Part {
 
 // Kernel returns the kernel as admitted. Like the other loaders, it checks the
 // very bytes that it returns, in case the file has changed since it was opened.
-func (e *Export) Kernel() ([]byte, error) {
-	return e.archive.load(kernelPart, contract.MaxKernelBytes, e.Contract.Kernel)
+func (r *Recipe) Kernel() ([]byte, error) {
+	return r.archive.load(r.Folder+kernelPart, contract.MaxKernelBytes, r.Contract.Kernel)
 }
 
 // SubmittedKernel returns the kernel as it was before admission.
-func (e *Export) SubmittedKernel() ([]byte, error) {
-	return e.archive.load(submittedPart, contract.MaxKernelBytes, e.Seal.Submitted)
+func (r *Recipe) SubmittedKernel() ([]byte, error) {
+	return r.archive.load(r.Folder+submittedPart, contract.MaxKernelBytes, r.submitted)
 }

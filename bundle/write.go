@@ -22,6 +22,11 @@ type Source struct {
 	Blob func(contract.Hash) (io.ReadCloser, error)
 	// Chunk returns a chunk of an input that is not whole.
 	Chunk func(input int, chunk inputs.Chunk) ([]byte, error)
+	// Digests returns those of a kept input's files, from start up to end.
+	Digests func(input int, start, end uint64) ([]contract.Digest, error)
+	// Origin returns the job that made a kept input's files. It needs no seal or subtrees, but has Submitted: the hash of its kernel as submitted.
+	Origin    func(input int) (Source, error)
+	Submitted contract.Hash
 	// Subtree returns the encoded value of reduce.Kept(Contract)[index]. It is called once for each, in order.
 	Subtree func(index int, block reduce.Block) ([]byte, error)
 }
@@ -36,16 +41,15 @@ func Write(w io.Writer, source Source) error {
 		return err
 	}
 	c := source.Contract
-	out := &writer{archive: newChecksummedZIP(w), source: source, seal: seal}
+	out := &writer{archive: newChecksummedZIP(w), source: source, seal: seal, sources: map[contract.Hash]bool{}}
 	out.bytes(readmePart, readme)
 	out.bytes(sealPart, text)
 	if seal.PoolKey != nil {
 		out.bytes(signaturePart, signature)
 	}
 	out.part(contractPart, func(w io.Writer) error { return copyChecked(w, bytes.NewReader(c.Encode()), seal.Contract) })
-	out.blob(kernelPart, c.Kernel)
-	out.blob(submittedPart, seal.Submitted)
-	out.inputs()
+	source.Submitted = seal.Submitted
+	out.recipe("", source)
 	out.part(subtreesPart, out.subtrees)
 	out.part(outputsPart, func(w io.Writer) error { return writeOutputs(w, out.root) })
 	if out.err != nil {
@@ -61,6 +65,17 @@ type writer struct {
 	seal    Seal
 	root    *reduce.Value // known once the subtrees are written
 	err     error
+
+	sources map[contract.Hash]bool
+	// directoryBytes is about what the parts so far take in the archive's directory.
+	directoryBytes int
+}
+
+// recipe writes a job's kernels and inputs.
+func (w *writer) recipe(folder string, of Source) {
+	w.blob(folder+kernelPart, of, of.Contract.Kernel)
+	w.blob(folder+submittedPart, of, of.Submitted)
+	w.inputs(folder, of)
 }
 
 func (w *writer) part(name string, fill func(io.Writer) error) {
@@ -68,7 +83,10 @@ func (w *writer) part(name string, fill func(io.Writer) error) {
 		return
 	}
 	body, err := w.archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: w.seal.SealedAt})
-	if err == nil {
+	const headerBytes = 96
+	if w.directoryBytes += headerBytes + len(name); w.directoryBytes > maxDirectoryBytes-freeDirectoryBytes {
+		err = errors.New("the job and its sources have more input files than an export can list")
+	} else if err == nil {
 		err = fill(body)
 	}
 	if err != nil {
@@ -83,9 +101,9 @@ func (w *writer) bytes(name string, data []byte) {
 	})
 }
 
-func (w *writer) blob(name string, hash contract.Hash) {
+func (w *writer) blob(name string, of Source, hash contract.Hash) {
 	w.part(name, func(body io.Writer) error {
-		blob, err := w.source.Blob(hash)
+		blob, err := of.Blob(hash)
 		if err != nil {
 			return err
 		}

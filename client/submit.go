@@ -32,9 +32,18 @@ type Submission struct {
 	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
 	// InputKinds names the inputs whose hash is that of an index.
 	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
-	Limits     Limits                   `json:"limits,omitzero"`
-	Outputs    map[string]Output        `json:"outputs"`
+	// KeptInputs are further inputs: the files that earlier jobs have kept.
+	KeptInputs map[string]KeptInput `json:"kept_inputs,omitempty"`
+	Limits     Limits               `json:"limits,omitzero"`
+	Outputs    map[string]Output    `json:"outputs"`
 	SubmitOptions
+}
+
+// KeptInput names the files that a job has kept as one output. With Result, any job that is sealed with that hash will do.
+type KeptInput struct {
+	Job    string        `json:"job,omitempty"`
+	Result contract.Hash `json:"result,omitzero"`
+	Output string        `json:"output"`
 }
 
 // Limits are a submission's limits on each shard.
@@ -167,14 +176,19 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 	s = Submission{
 		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
-		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, Outputs: map[string]Output{},
+		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, KeptInputs: map[string]KeptInput{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		SubmitOptions: options,
 	}
 	s.RestsOn, s.Sources = nil, slices.Concat(file.Sources, options.Sources)
 	for _, input := range terms.Inputs {
-		if result, named := file.InputResults[input.Name]; named && result.Job == "" {
+		result, named := file.InputResults[input.Name]
+		if named && result.Job == "" {
 			s.RestsOn, sealedAs = append(s.RestsOn, result.Hash), append(sealedAs, file.SealedAs[input.Name])
+		}
+		if input.Kind == contract.Kept {
+			s.KeptInputs[input.Name] = KeptInput{cmp.Or(result.Job, file.SealedAs[input.Name]), result.Hash, input.Source.Output}
+			continue
 		}
 		if s.Inputs[input.Name] = input.Hash; input.Kind != contract.Whole {
 			s.InputKinds[input.Name] = input.Kind

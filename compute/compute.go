@@ -52,18 +52,37 @@ func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract,
 
 // ShardWithOptions is [ShardWithLog] for a caller that wants more of the sandbox, such as the shard's files.
 func ShardWithOptions(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, []byte, error) {
+	leaf, result, err := checkedRun(ctx, p, c, shard, opts)
+	return leaf, result.Log, err
+}
+
+// ShardFiles is [Shard], but returns the file of each output that keeps one, and nil for the others.
+func ShardFiles(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) ([][]byte, error) {
+	_, result, err := checkedRun(ctx, p, c, shard, sandbox.RunOptions{Timeout: timeout})
+	if err != nil {
+		return nil, err
+	}
+	for i, output := range c.Outputs {
+		if output.Reduce != contract.Files {
+			result.Outputs[i] = nil
+		}
+	}
+	return result.Outputs, nil
+}
+
+func checkedRun(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, sandbox.Result, error) {
 	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
-		return nil, nil, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
+		return nil, sandbox.Result{}, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
 	}
 	result, err := run(ctx, p, shard, opts)
 	if err != nil {
-		return nil, result.Log, err
+		return nil, result, err
 	}
 	leaf, err := reduce.Leaf(c, shard, result.Outputs)
 	if err != nil {
-		return nil, result.Log, &Failure{shard, err.Error(), result.Log}
+		return nil, result, &Failure{shard, err.Error(), result.Log}
 	}
-	return leaf, result.Log, nil
+	return leaf, result, nil
 }
 
 func run(ctx context.Context, p *sandbox.Program, shard uint64, opts sandbox.RunOptions) (sandbox.Result, error) {

@@ -32,6 +32,8 @@ type Runner struct {
 	Progress func(shards uint64)
 	// Keep, if set, is given the files that each shard keeps. Its error ends the run.
 	Keep KeepFunc
+	// OnClose, if set, frees what the runner's inputs need.
+	OnClose func()
 
 	spent    sync.Pool // of *sandbox.Result, which have been folded
 	sameness sameness
@@ -51,7 +53,11 @@ func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set *inp
 }
 
 // Close frees the compiled kernel.
-func (r *Runner) Close() { r.Program.Close() }
+func (r *Runner) Close() {
+	if r.Program.Close(); r.OnClose != nil {
+		r.OnClose()
+	}
+}
 
 // Job runs every shard and returns the root. Its errors are those of [Runner.Blocks].
 func (r *Runner) Job(ctx context.Context) (*reduce.Value, error) {

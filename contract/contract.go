@@ -6,7 +6,10 @@
 // other packages assume a valid one. docs/spec.md defines the bytes.
 package contract
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Contract is a job as a pure function: equal contracts have equal results.
 type Contract struct {
@@ -56,6 +59,9 @@ const (
 	Kept Kind = "kept"
 )
 
+// HasIndex reports whether such an input is cut into chunks.
+func (k Kind) HasIndex() bool { return k == Chunked || k == Folder }
+
 // Output is a file that every shard writes as /out/NAME, in rows of Length values unless it is kept as it is.
 type Output struct {
 	Name   string  `json:"name"`
@@ -79,6 +85,42 @@ func (o Output) Width() uint64 {
 // OutputIndex returns the place of an output in Outputs, or -1.
 func (c *Contract) OutputIndex(name string) int {
 	return slices.IndexFunc(c.Outputs, func(o Output) bool { return o.Name == name })
+}
+
+// FilesOutput is [Contract.OutputIndex] for an output that must keep files.
+func (c *Contract) FilesOutput(name string) (int, error) {
+	var others []string
+	for i, output := range c.Outputs {
+		if output.Reduce == Files && output.Name == name {
+			return i, nil
+		} else if output.Reduce == Files {
+			others = append(others, output.Name)
+		}
+	}
+	if len(others) == 0 {
+		return 0, fmt.Errorf(`that job keeps no files as %.220q: none of its outputs has reduce = "files"`, name)
+	}
+	return 0, fmt.Errorf("that job keeps no files as %.220q, but only as %q", name, others)
+}
+
+// BlobIndex returns the place of the input whose bytes or index have a hash, or -1. A [Kept] input has neither.
+func (c *Contract) BlobIndex(hash Hash) int {
+	return slices.IndexFunc(c.Inputs, func(input Input) bool { return input.Hash == hash && input.Kind != Kept })
+}
+
+// ReadsKeptFiles reports whether any input is [Kept].
+func (c *Contract) ReadsKeptFiles() bool {
+	return slices.ContainsFunc(c.Inputs, func(input Input) bool { return input.Kind == Kept })
+}
+
+// UploadedBytes returns the size of the inputs that come with the job: all but the kept ones.
+func (c *Contract) UploadedBytes() (bytes uint64) {
+	for _, input := range c.Inputs {
+		if input.Kind != Kept {
+			bytes += input.Size
+		}
+	}
+	return bytes
 }
 
 // KeepsFiles reports whether any output has the reducer [Files].

@@ -49,6 +49,8 @@ const (
 	MaxArgBytes = 64 << 10
 	// MaxInputs keeps a contract small enough for one log entry.
 	MaxInputs = 1024
+	// MaxSources bounds the jobs whose files a job reads, and theirs in turn, since its export holds them all.
+	MaxSources = 1024
 	// MaxOutputs bounds the files collected after every shard.
 	MaxOutputs = 64
 	// MaxEncodedBytes is more than any valid contract's encoding.

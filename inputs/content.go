@@ -27,6 +27,9 @@ type Content struct {
 
 	root  string      // where it is on disk, if it is
 	times []time.Time // when each file was last written
+
+	kept   *Kept // nil unless it is an earlier job's files, and then in place of all the above
+	keptAs contract.Input
 }
 
 // A ReadFunc fills p from one of a content's files.

@@ -4,6 +4,8 @@
 // Its [Index] cuts that run into chunks, and lists their hashes. The contract
 // has the hash of the index, so a chunk can be checked without any other.
 //
+// The files that an earlier job kept have no index. A [Tree] proves each by its place among their digests.
+//
 // [Describe] makes the indexes of files on this machine. [NewSet] serves shards
 // from a [Source], which it does not trust. docs/spec.md defines the bytes.
 package inputs
@@ -59,7 +61,7 @@ func HashesOf(chunks []Chunk) []contract.Hash {
 	return hashes
 }
 
-// Index describes one input. A whole input has none of its own, so it is given one with a single chunk.
+// Index describes one input. A whole input has none of its own, so it is given one with a single chunk. A kept input's is empty.
 type Index struct {
 	// Files is empty unless the input is a folder. They are in the order of [ComparePaths].
 	Files  []File
@@ -106,13 +108,16 @@ type IndexError struct {
 func (e *IndexError) Error() string { return fmt.Sprintf("input %q: %v", e.Input, e.Err) }
 func (e *IndexError) Unwrap() error { return e.Err }
 
-// LoadIndexes returns the index of each input. It calls load for those that are not
-// whole, and checks what that returns. Its error is load's, or an [*IndexError].
+// LoadIndexes returns the index of each input. It calls load for those that are cut into
+// chunks, and checks what that returns. Its error is load's, or an [*IndexError].
 func LoadIndexes(inputs []contract.Input, load func(contract.Input) ([]byte, error)) ([]*Index, error) {
 	indexes, room := make([]*Index, len(inputs)), room{MaxIndexBytes, MaxEntries}
 	for i, input := range inputs {
 		if input.Kind == contract.Whole {
 			indexes[i] = &Index{Chunks: []Chunk{{Hash: input.Hash, Size: input.Size}}}
+			continue
+		} else if input.Kind == contract.Kept {
+			indexes[i] = new(Index)
 			continue
 		}
 		encoded, err := load(input)

@@ -24,9 +24,13 @@ type Local struct {
 // Outline returns an input's entry in a contract, but for its hash. With whole, no file is cut.
 func (c *Content) Outline(name string, whole bool) contract.Input {
 	input := contract.Input{Name: name, Size: c.size}
-	if c.folder {
+	switch {
+	case c.kept != nil:
+		input = c.keptAs
+		input.Name = name
+	case c.folder:
 		input.Kind = contract.Folder
-	} else if c.size > MaxWholeBytes && !whole {
+	case c.size > MaxWholeBytes && !whole:
 		input.Kind = contract.Chunked
 	}
 	return input
@@ -75,7 +79,9 @@ func (l *Local) checkOnDisk(check func(*Content, contract.Input) error) error {
 
 // describe returns an input's hash, and its index unless it is whole.
 func (c *Content) describe(input contract.Input, left *room) (hash contract.Hash, index []byte, err error) {
-	if input.Kind == contract.Whole {
+	if c.kept != nil {
+		return input.Hash, nil, nil
+	} else if input.Kind == contract.Whole {
 		hash, err = c.hash()
 		return hash, nil, err
 	}
@@ -135,7 +141,7 @@ func (l *Local) Blob(input int) *Content {
 func (l *Local) Load() (map[string][]byte, error) {
 	loaded, reader := make(map[string][]byte, len(l.Inputs)), l.Set().NewReader()
 	for i, input := range l.Inputs {
-		if input.Kind == contract.Folder {
+		if input.Kind == contract.Folder || input.Kind == contract.Kept {
 			return nil, fmt.Errorf("input %q is a folder, which cannot be loaded as one file", input.Name)
 		}
 		loaded[input.Name] = make([]byte, input.Size)
@@ -147,7 +153,10 @@ func (l *Local) Load() (map[string][]byte, error) {
 }
 
 // ReadChunk implements [Source].
-func (l *Local) ReadChunk(_ context.Context, input int, chunk Chunk, p []byte, within uint64) error {
+func (l *Local) ReadChunk(ctx context.Context, input int, chunk Chunk, p []byte, within uint64) error {
+	if kept := l.Contents[input].kept; kept != nil {
+		return kept.Read(ctx, chunk.KeptFile(), p, within)
+	}
 	return l.Contents[input].Read(p, chunk.Offset+within)
 }
 

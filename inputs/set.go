@@ -36,6 +36,8 @@ var errWrongBytes = errors.New("it changed while it was being read")
 type Source interface {
 	// ReadChunk fills p from a place within a chunk.
 	ReadChunk(ctx context.Context, input int, chunk Chunk, p []byte, within uint64) error
+	// ReadListing returns one of a kept input's listings.
+	ReadListing(ctx context.Context, input int, number uint64) ([]byte, error)
 	// Expect names chunks that will probably be read soon. It returns at once.
 	Expect(ctx context.Context, input int, chunks []Chunk)
 	// Discard says that the source's copy of a chunk is wrong. The chunk is then read once more.
@@ -51,6 +53,7 @@ type Set struct {
 	seed     maphash.Seed
 	checked  [][]atomic.Pointer[checked] // for each chunk of each input
 	resident atomic.Int64
+	listings []atomic.Pointer[listed] // empty unless an input is kept
 }
 
 // NewSet returns the inputs that the indexes describe. It reads nothing until a shard does.
@@ -58,6 +61,9 @@ func NewSet(inputs []contract.Input, indexes []*Index, source Source) *Set {
 	s := &Set{Inputs: inputs, Indexes: indexes, Source: source, seed: maphash.MakeSeed()}
 	for _, index := range indexes {
 		s.checked = append(s.checked, make([]atomic.Pointer[checked], len(index.Chunks)))
+	}
+	if slices.ContainsFunc(inputs, func(input contract.Input) bool { return input.Kind == contract.Kept }) {
+		s.listings = make([]atomic.Pointer[listed], recentListings)
 	}
 	return s
 }
@@ -106,6 +112,9 @@ func (r *Reader) ReadAt(ctx context.Context, input int, p []byte, offset uint64)
 			w.input = input
 			if err := r.move(ctx, w, offset); err != nil {
 				w.data = nil
+				if of := r.set.Inputs[input]; of.Kind == contract.Kept {
+					return fmt.Errorf("input %q, file %d: %w", of.Name, offset/keptStride, err)
+				}
 				return fmt.Errorf("input %q, at byte %d: %w", r.set.Inputs[input].Name, offset, err)
 			}
 		}
@@ -116,15 +125,26 @@ func (r *Reader) ReadAt(ctx context.Context, input int, p []byte, offset uint64)
 }
 
 func (r *Reader) move(ctx context.Context, w *window, offset uint64) error {
-	chunks := r.set.Indexes[w.input].Chunks
-	number := chunkAt(chunks, offset)
-	r.readAhead(ctx, w.input, chunks[number])
-	err := r.load(ctx, w, number, offset)
-	if errors.Is(err, errWrongBytes) {
-		r.set.Source.Discard(ctx, w.input, chunks[number])
-		err = r.load(ctx, w, number, offset)
+	chunk, place, err := r.locate(ctx, w.input, offset)
+	if err != nil {
+		return err
+	}
+	if err = r.load(ctx, w, chunk, place, offset); errors.Is(err, errWrongBytes) {
+		r.set.Source.Discard(ctx, w.input, chunk)
+		err = r.load(ctx, w, chunk, place, offset)
 	}
 	return err
+}
+
+// locate returns the chunk that holds a byte, and the place for what is known of it.
+func (r *Reader) locate(ctx context.Context, input int, offset uint64) (Chunk, *atomic.Pointer[checked], error) {
+	if r.set.Inputs[input].Kind == contract.Kept {
+		return r.set.keptChunk(ctx, input, offset/keptStride)
+	}
+	chunks := r.set.Indexes[input].Chunks
+	number := chunkAt(chunks, offset)
+	r.readAhead(ctx, input, chunks[number])
+	return chunks[number], &r.set.checked[input][number], nil
 }
 
 // chunkAt returns the number of the chunk that holds a byte, or the number of chunks.
@@ -149,15 +169,19 @@ func (r *Reader) readAhead(ctx context.Context, input int, chunk Chunk) {
 	}
 }
 
-func (r *Reader) load(ctx context.Context, w *window, number int, offset uint64) (err error) {
+func (r *Reader) load(ctx context.Context, w *window, chunk Chunk, place *atomic.Pointer[checked], offset uint64) (err error) {
 	s, input := r.set, w.input
-	chunk, known := s.Indexes[input].Chunks[number], s.checked[input][number].Load()
+	known := place.Load()
 	if known == nil {
 		if known, err = s.check(ctx, w, chunk); err != nil {
 			return err
 		}
-		if s.checked[input][number].CompareAndSwap(nil, known) {
+		if place.CompareAndSwap(nil, known) {
 			s.resident.Add(int64(len(known.data)))
+		}
+		if known.data == nil && chunk.Size <= bufferBytes { // the check has left all of it there
+			w.data, w.start = w.buffer[:chunk.Size], chunk.Offset
+			return nil
 		}
 	}
 	if known.data != nil {
@@ -182,7 +206,8 @@ func (r *Reader) load(ctx context.Context, w *window, number int, offset uint64)
 // check reads all of a chunk, which for a whole input may be gigabytes.
 func (s *Set) check(ctx context.Context, w *window, chunk Chunk) (*checked, error) {
 	hasher, known := sha256.New(), new(checked)
-	if uint64(s.resident.Load())+chunk.Size <= residentBytes {
+	// Most kept files are read by one shard.
+	if uint64(s.resident.Load())+chunk.Size <= residentBytes && s.Inputs[w.input].Kind != contract.Kept {
 		known.data = make([]byte, 0, chunk.Size)
 	}
 	for within := uint64(0); within < chunk.Size; within += bufferBytes {

@@ -13,10 +13,8 @@ import (
 
 // Blob returns the bytes that have a hash: the kernel as submitted or as admitted, a whole input, or an input's index.
 func (j *Job) Blob(hash contract.Hash) (*inputs.Content, error) {
-	for i, input := range j.Contract.Inputs {
-		if input.Hash == hash {
-			return j.Local.Blob(i), nil
-		}
+	if i := j.Contract.BlobIndex(hash); i >= 0 {
+		return j.Local.Blob(i), nil
 	}
 	switch hash {
 	case j.Contract.Kernel:
@@ -65,7 +63,7 @@ func (j *Job) content(s Spec, input string) (*inputs.Content, error) {
 	if data, ok := s.Inputs[input]; ok {
 		return inputs.FromBytes(data), nil
 	} else if result, ok := s.InputResults[input]; ok {
-		return j.resultContent(input, result, s.Fetch)
+		return j.resultContent(input, result, s)
 	}
 	return inputs.FromPath(s.InputPaths[input])
 }

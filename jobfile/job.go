@@ -49,6 +49,8 @@ type Spec struct {
 	InputResults map[string]Result
 	// Fetch is needed for results that are named by their jobs.
 	Fetch Fetch
+	// FetchKept is needed only to read such a job's files on this machine.
+	FetchKept FetchKept
 	// WholeInputs cuts no file into chunks, as in a version 1 contract. It is off because each machine must then
 	// fetch all of every input. Turn it on to get an old job's hashes again. See journal/inputs-in-chunks.md.
 	WholeInputs bool
@@ -94,7 +96,7 @@ func New(spec Spec) (*Job, error) {
 		Columns:      spec.Columns,
 		Submitted:    spec.Kernel,
 		InputPaths:   spec.InputPaths,
-		InputResults: spec.InputResults,
+		InputResults: maps.Clone(spec.InputResults),
 		SealedAs:     map[string]string{},
 		Contract:     spec.Outline(),
 	}

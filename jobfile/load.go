@@ -18,8 +18,11 @@ import (
 // maxFileBytes holds the most inputs and arguments that a contract can have.
 const maxFileBytes = 512 << 10
 
-// A Loader reads job files. One that names a pool's job as an input needs its Fetch.
-type Loader struct{ Fetch Fetch }
+// A Loader reads job files. One that names a pool's job as an input needs these, as a [Spec] does.
+type Loader struct {
+	Fetch     Fetch
+	FetchKept FetchKept
+}
 
 // Load is [Loader.Load] without a pool.
 func Load(path string) (*Job, error) { return Loader{}.Load(path) }
@@ -48,7 +51,7 @@ func (l Loader) load(text []byte, path string) (*Job, error) {
 	if len(file.sweep) > 0 {
 		return nil, ErrSweep
 	}
-	file.Fetch = l.Fetch
+	file.Fetch, file.FetchKept = l.Fetch, l.FetchKept
 	return file.job(filepath.Dir(path))
 }
 
@@ -184,7 +187,7 @@ func readInputs(t table, dir string) (paths map[string]string, results map[strin
 	paths, results = map[string]string{}, map[string]Result{}
 	for _, name := range t.keys() {
 		keys, isTable := t.values[name].(map[string]any)
-		if keys["result"] != nil || keys["export"] != nil || keys["job"] != nil {
+		if keys["result"] != nil || keys["export"] != nil || keys["job"] != nil || keys["output"] != nil && keys["files"] != nil {
 			results[name] = readResult(t.table(name), dir)
 			continue
 		} else if isTable {

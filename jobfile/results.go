@@ -3,6 +3,7 @@ package jobfile
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/bundle"
@@ -11,14 +12,23 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// Result names an earlier job's result, whose outputs a kernel can read as /in/NAME/OUTPUT. Either way of naming it gives the same contract.
+// Result names an earlier job's result, whose outputs a kernel can read as /in/NAME/OUTPUT. Every way of naming it gives the same contract.
 type Result struct {
 	// Job is its id on a pool, from which it is fetched.
 	Job string
 
-	// Otherwise it has this Hash, and Export is the path of an export that has it.
+	// Or it has this Hash, and Export is the path of an export that has it. With an Output, the hash may be left out.
 	Hash   contract.Hash
 	Export string
+
+	// Or the caller has its Contract and its Root. With a Job too, they need not be fetched.
+	Contract *contract.Contract
+	Root     *reduce.Value
+
+	// Output, if set, makes the input the files that this output kept instead, as /in/NAME/SHARD.
+	Output string
+	// Files, if set, is a folder that has them as OUTPUT/SHARD, for runs on this machine.
+	Files string
 }
 
 // Fetch returns the contract and the outputs of a pool's job.
@@ -47,49 +57,67 @@ type Source struct {
 
 var jobID = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
-// resultContent returns a result's outputs, and notes where they came from.
-func (j *Job) resultContent(input string, r Result, fetch Fetch) (*inputs.Content, error) {
-	if r.Job == "" {
-		return j.exportContent(input, r)
-	}
-	if fetch == nil {
+// resultContent returns a result's outputs or files, and notes where they came from.
+func (j *Job) resultContent(input string, r Result, s Spec) (_ *inputs.Content, err error) {
+	var export *bundle.Export
+	switch {
+	case r.Root != nil:
+	case r.Job != "" && s.Fetch == nil:
 		return nil, fmt.Errorf("it is job %s, so this file must be loaded through a pool's client", r.Job)
+	case r.Job != "":
+		if r.Contract, r.Root, err = s.Fetch(r.Job); err != nil {
+			return nil, err
+		}
+	default:
+		if export, err = bundle.Open(r.Export, nil); err != nil {
+			return nil, err
+		}
+		defer export.Close()
+		if export.Seal.Result != r.Hash && (r.Output == "" || r.Hash != contract.Hash{}) {
+			return nil, fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
+		}
+		r.Contract, r.Root, j.SealedAs[input] = export.Contract, export.Root, export.Seal.Job
 	}
-	terms, root, err := fetch(r.Job)
-	if err != nil {
-		return nil, err
+	if r.Job != "" {
+		j.Sources = append(j.Sources, Source{r.Job, contract.HashOf(r.Root.Encode())})
+	} else {
+		j.InputResults[input] = Result{Hash: reduce.ResultHash(r.Contract, r.Root), Export: r.Export, Output: r.Output, Files: r.Files}
 	}
-	j.Sources = append(j.Sources, Source{r.Job, contract.HashOf(root.Encode())})
-	return bundle.ResultFolder(terms, root)
-}
-
-func (j *Job) exportContent(input string, r Result) (*inputs.Content, error) {
-	export, err := bundle.Open(r.Export, nil)
-	if err != nil {
-		return nil, err
+	if r.Output != "" {
+		return keptContent(r, export, s.FetchKept)
 	}
-	defer export.Close()
-	if export.Seal.Result != r.Hash {
-		return nil, fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
+	if !slices.ContainsFunc(r.Contract.Outputs, func(o contract.Output) bool { return o.Reduce != contract.Files }) {
+		return nil, fmt.Errorf("that job keeps only files: name those to read, as in output = %q", r.Contract.Outputs[0].Name)
 	}
-	j.SealedAs[input] = export.Seal.Job
-	return bundle.ResultFolder(export.Contract, export.Root)
+	return bundle.ResultFolder(r.Contract, r.Root)
 }
 
 func readResult(t table, dir string) Result {
+	r := Result{Output: t.text("output")}
+	if t.values["output"] == "" {
+		t.refuse("output", "the name of an output")
+	}
+	if t.values["files"] != nil {
+		t.require("output")
+		r.Files = resolve(dir, t.text("files"))
+	}
 	if t.values["job"] != nil {
-		t.allow("job")
-		id, _ := t.values["job"].(string)
-		if id = strings.ToLower(strings.TrimSpace(id)); !jobID.MatchString(id) {
+		t.allow("job", "output", "files")
+		r.Job, _ = t.values["job"].(string)
+		if r.Job = strings.ToLower(strings.TrimSpace(r.Job)); !jobID.MatchString(r.Job) {
 			t.refuse("job", "a job's id, which is 16 hex digits in quotes")
 		}
-		return Result{Job: id}
+		return r
 	}
-	t.allow("result", "export")
-	t.require("result", "export")
-	hash, err := contract.ParseHash(t.text("result"))
-	if err != nil {
+	t.allow("result", "export", "output", "files")
+	if r.Output == "" {
+		t.require("result")
+	}
+	t.require("export")
+	var err error
+	if r.Hash, err = contract.ParseHash(t.text("result")); err != nil {
 		t.refuse("result", "a result hash of 64 lower-case hex digits")
 	}
-	return Result{Hash: hash, Export: resolve(dir, t.text("export"))}
+	r.Export = resolve(dir, t.text("export"))
+	return r
 }

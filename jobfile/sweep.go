@@ -44,7 +44,7 @@ func (l Loader) LoadSweep(path string) ([]Variant, error) {
 		if len(file.sweep) == 0 {
 			return nil, errors.New("it has no [sweep]: `tidepool run` or `tidepool submit` takes a single job")
 		}
-		file.Fetch = l.Fetch.remembering()
+		file.Fetch, file.FetchKept = l.Fetch.remembering(), l.FetchKept
 		return file.variants(filepath.Dir(path))
 	})
 }

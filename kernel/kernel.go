@@ -97,3 +97,11 @@ func seedFrom(variable string) (seed [32]byte) {
 	}
 	return seed
 }
+
+// WriteFile writes the whole of an output that has reduce = "files".
+func WriteFile(name string, data []byte) { write(name, data) }
+
+// KeptFile returns the file that one of an earlier job's shards kept, from the input called name.
+func KeptFile(name string, shard uint64) []byte {
+	return Input(name + "/" + strconv.FormatUint(shard, 10))
+}

@@ -43,7 +43,7 @@ func (m *Mismatch) Error() string {
 }
 
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
-// The runner reads its inputs from the export, which must stay open.
+// The runner reads its inputs from the export, which must stay open, and makes each kept file that a shard opens again.
 func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
 	// A faulty machine must not accuse an honest pool.
 	if err := sandbox.SelfTest(engine); err != nil {
@@ -52,15 +52,12 @@ func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error)
 	if err := CheckKernel(export); err != nil {
 		return nil, err
 	}
-	kernel, err := export.Kernel()
-	if err != nil {
-		return nil, err
+	w := newWorkshop(engine)
+	runner, err := w.load(&export.Recipe)
+	if err == nil {
+		w.reader, runner.OnClose = runner, w.close
 	}
-	local, err := export.LocalInputs()
-	if err != nil {
-		return nil, err
-	}
-	return compute.Load(engine, export.Contract, kernel, local.Set())
+	return runner, err
 }
 
 // File replays the export at path on all cores, and returns its result hash if every subtree matches.
@@ -101,7 +98,7 @@ func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record
 		}
 		return nil
 	})
-	if errors.As(err, new(*compute.Failure)) || errors.Is(err, reduce.ErrOverflow) {
+	if errors.As(err, new(*compute.Failure)) || errors.Is(err, reduce.ErrOverflow) || errors.Is(err, ErrWrongFile) {
 		return errors.Join(&Mismatch{Subtree: subtrees[next], Failure: err}, record.add(blocks[next], noValue))
 	}
 	return err
@@ -135,20 +132,29 @@ var lastPair atomic.Value
 // contract's kernel was made from. A reviewer reads or rebuilds the first, and the
 // shards run the second. The seal names both, but whoever signs it can name any two.
 func CheckKernel(export *bundle.Export) error {
-	submitted, err := export.SubmittedKernel()
+	for _, source := range export.Sources {
+		if err := checkKernel(source); err != nil {
+			return err
+		}
+	}
+	return checkKernel(&export.Recipe)
+}
+
+func checkKernel(r *bundle.Recipe) error {
+	submitted, err := r.SubmittedKernel()
 	if err != nil {
 		return err
 	}
-	pair := [2]contract.Hash{contract.HashOf(submitted), export.Contract.Kernel}
+	pair := [2]contract.Hash{contract.HashOf(submitted), r.Contract.Kernel}
 	if lastPair.Load() == pair {
 		return nil
 	}
 	admitted, err := sandbox.Admit(submitted)
-	if err == nil && contract.HashOf(admitted) != export.Contract.Kernel {
+	if err == nil && contract.HashOf(admitted) != r.Contract.Kernel {
 		err = errors.New("admitting it gives another module")
 	}
 	if err != nil {
-		return &bundle.PartError{Part: "kernel-submitted.wasm", Err: fmt.Errorf("is not what kernel.wasm was made from: %w", err)}
+		return &bundle.PartError{Part: r.Folder + "kernel-submitted.wasm", Err: fmt.Errorf("is not what kernel.wasm was made from: %w", err)}
 	}
 	lastPair.Store(pair)
 	return nil
@@ -159,16 +165,26 @@ func Job(export *bundle.Export) (job *jobfile.Job, err error) {
 	if err := CheckKernel(export); err != nil {
 		return nil, err
 	}
+	return jobOf(&export.Recipe, "replay of "+export.Seal.Result.String()[:12])
+}
+
+// SourceJob is [Job] for one of the sources of an export that [CheckKernel] has passed.
+func SourceJob(export *bundle.Export, source *bundle.Recipe) (*jobfile.Job, error) {
+	return jobOf(source, "replay of a source of "+export.Seal.Result.String()[:12])
+}
+
+// jobOf leaves it to the caller to name the job of each kept input, in InputResults.
+func jobOf(r *bundle.Recipe, name string) (job *jobfile.Job, err error) {
 	job = &jobfile.Job{
-		Name: "replay of " + export.Seal.Result.String()[:12], Assurance: jobfile.DefaultAssurance,
-		Timeout: jobfile.DefaultTimeout, Contract: export.Contract,
+		Name: name, Assurance: jobfile.DefaultAssurance, Timeout: jobfile.DefaultTimeout,
+		Contract: r.Contract, InputResults: map[string]jobfile.Result{},
 	}
-	if job.Submitted, err = export.SubmittedKernel(); err != nil {
+	if job.Submitted, err = r.SubmittedKernel(); err != nil {
 		return nil, err
 	}
-	if job.Admitted, err = export.Kernel(); err != nil {
+	if job.Admitted, err = r.Kernel(); err != nil {
 		return nil, err
 	}
-	job.Local, err = export.LocalInputs()
+	job.Local, err = r.LocalInputs()
 	return job, err
 }

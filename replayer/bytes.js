@@ -47,7 +47,7 @@ export function sha256(...pieces) {
 /** H of the pieces, as text. @param {...(string | Uint8Array)} pieces */
 export const hexHash = (...pieces) => sha256(...pieces).toString("hex");
 
-/** @param {number} n */
+/** @param {number | bigint} n */
 export function u64(n) {
   const bytes = Buffer.alloc(8);
   bytes.writeBigUInt64BE(BigInt(n));

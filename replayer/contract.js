@@ -2,8 +2,9 @@
 import { Reader, demand, sha256, u64 } from "./bytes.js";
 
 /**
- * @typedef {{name: string, hash: string, size: number, kind?: string}} Input A whole one has no kind.
- * @typedef {{name: string, type: string, length: number, reduce: string, keep: number}} Output
+ * @typedef {{contract: string, output: string, shards: number}} Source
+ * @typedef {{name: string, hash: string, size: number, kind?: string, source?: Source}} Input A whole one has no kind.
+ * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
  *   args: string[], inputs: Input[], outputs: Output[]}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
@@ -14,34 +15,58 @@ export const PAGE_BYTES = 65536;
 export const MAX_VALUES = 2 ** 23;
 /** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
 const MAX_EQUAL_SUBTREES = 4066;
-const MAGICS = ["tidepool/1/contract/", "tidepool/2/contract/"];
+const MAGICS = ["tidepool/1/contract/", "tidepool/2/contract/", "tidepool/3/contract/"];
+const MAX_FILE_BYTES = 2 ** 26;
 
 /** @param {Buffer} bytes @returns {Contract} */
 export function decodeContract(bytes) {
   const r = new Reader(bytes);
   const version = 1 + MAGICS.indexOf(r.take(MAGICS[0].length).toString("latin1"));
-  demand(version > 0, "it is not a contract of version 1 or 2");
+  demand(version > 0, "it is not a contract of version 1, 2 or 3");
+  /** A kept input's size can pass 2⁵³. @type {Map<string, bigint>} */
+  const exactSizes = new Map();
   const contract = {
     kernel: r.hash(),
     seed: r.text(),
     shards: r.u64(),
     memoryBytes: r.u64(),
     args: list(r, () => r.text()),
-    inputs: list(r, () => readInput(r, version)),
+    inputs: list(r, () => readInput(r, version, exactSizes)),
     outputs: list(r, () => ({ name: r.text(), type: r.text(), length: r.u64(), reduce: r.text(), keep: r.u64() })),
   };
+  if (version === 3) readClauses(r, contract, exactSizes);
   r.end();
-  demand(version === 1 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
+  demand(version !== 2 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
   validate(contract);
   return contract;
 }
 
-/** @param {Reader} r @param {number} version @returns {Input} */
-function readInput(r, version) {
+/** @param {Reader} r @param {number} version @param {Map<string, bigint>} exactSizes @returns {Input} */
+function readInput(r, version, exactSizes) {
   const input = { name: r.text(), hash: r.hash(), size: r.u64() };
+  exactSizes.set(input.name, r.bytes.readBigUInt64BE(r.at - 8));
   const kind = version === 1 ? "" : r.text();
-  demand(["", "chunked", "folder"].includes(kind), "an input has an unknown kind");
+  demand(["", "chunked", "folder", "kept"].includes(kind), "an input has an unknown kind");
   return kind ? { ...input, kind } : input;
+}
+
+/** @param {Reader} r @param {Contract} contract @param {Map<string, bigint>} exactSizes */
+function readClauses(r, contract, exactSizes) {
+  const clauses = list(r, () => ({ key: r.text(), body: new Reader(r.take(r.u64())) }));
+  demand(clauses.length > 0, "it is of version 3, but has no clause");
+  clauses.forEach(({ key, body }, i) => {
+    demand(i === 0 || clauses[i - 1].key < key, "a clause is repeated or out of order");
+    const input = contract.inputs.find(({ name }) => key === `source/${name}`);
+    const output = contract.outputs.find(({ name }) => key === `max-bytes/${name}`);
+    if (input) {
+      input.source = { contract: body.hash(), output: body.text(), shards: body.u64() };
+      demand((exactSizes.get(input.name) ?? 0) <= input.source.shards * MAX_FILE_BYTES, `${input.name} is too large`);
+    } else {
+      demand(output, "it has an unknown clause");
+      output.maxBytes = body.u64();
+    }
+    body.end();
+  });
 }
 
 /** @template T @param {Reader} r @param {() => T} readItem @returns {T[]} */
@@ -60,13 +85,26 @@ function validate({ seed, shards, memoryBytes, args, inputs, outputs }) {
   demand(!args.some((arg) => arg.includes("\0")), "an argument holds a zero byte");
   demand(total(args, (arg) => Buffer.byteLength(arg) + 1) <= 65536, "the arguments are too long");
   demand(inputs.length <= 1024, "it has too many inputs");
-  demand(total(inputs, ({ size }) => size) <= 2 ** 38, "the inputs are too large");
+  demand(total(inputs, ({ size, source }) => (source ? 0 : size)) <= 2 ** 38, "the inputs are too large");
   demand(total(inputs, ({ size, kind }) => (kind ? 0 : size)) <= 2 ** 32, "the whole inputs are too large");
   demand(outputs.length >= 1 && outputs.length <= 64, "the number of outputs is out of range");
   demand(width(outputs) <= MAX_VALUES, "the outputs are too wide");
   validateNames(inputs);
   validateNames(outputs);
-  for (const { name, type, length, reduce, keep } of outputs) {
+  for (const { name, kind, source } of inputs) {
+    demand((kind === "kept") === (source !== undefined), `${name} must have a source if it is kept, and only then`);
+    if (!source) continue;
+    demand(source.shards >= 1 && source.shards <= 2 ** 30, `the source of ${name} has a wrong number of shards`);
+    validateNames([{ name: source.output }]);
+  }
+  demand(total(outputs, ({ maxBytes }) => maxBytes ?? 0) <= 2 * MAX_FILE_BYTES, "the kept files are too large");
+  for (const { name, type, length, reduce, keep, maxBytes } of outputs) {
+    if (reduce === "files") {
+      demand(type === "" && length === 0 && keep === 0, `${name} keeps files, but has rows`);
+      demand(maxBytes && maxBytes <= MAX_FILE_BYTES, `${name} has a wrong bound`);
+      continue;
+    }
+    demand(maxBytes === undefined, `${name} has a bound, but keeps no files`);
     demand(["i64", "f64"].includes(type), `${name} has an unknown type`);
     demand(length >= 1, `${name} has no length`);
     demand(["sum", "min", "max", "top", "concat"].includes(reduce), `${name} has an unknown reducer`);
@@ -86,7 +124,8 @@ function validateNames(items) {
 const total = (items, measure) => items.reduce((sum, item) => sum + measure(item), 0);
 
 /** @param {Output[]} outputs */
-export const width = (outputs) => total(outputs, ({ length, keep }) => length * Math.max(keep, 1));
+export const width = (outputs) =>
+  total(outputs, ({ reduce, length, keep }) => (reduce === "files" ? 5 : length * Math.max(keep, 1)));
 
 /** @param {string} seed */
 export const jobSeed = (seed) => sha256("tidepool/1/seed/", seed);

@@ -1,7 +1,7 @@
 // spec.md: "Encoding a value", "Hashes" and "outputs.json".
 import { Reader, demand, hexHash } from "./bytes.js";
 import { MAX_VALUES } from "./contract.js";
-import { below, hasOneRow, rows } from "./tree.js";
+import { below, digestOf, hasOneRow, hashIn, rows } from "./tree.js";
 
 /**
  * @typedef {import("./contract.js").Output} Output
@@ -16,6 +16,10 @@ export function encodeValue(outputs, value) {
   const bytes = Buffer.alloc(value.reduce((size, cells) => size + (cells.length + 1) * MAX_INTEGER_BYTES, 0));
   let at = 0;
   outputs.forEach((output, i) => {
+    if (output.reduce === "files") {
+      at = writeInteger(bytes, at + bytes.write(hashIn(value[i]), at, "hex"), BigInt(value[i][1]));
+      return;
+    }
     if (!hasOneRow(output)) at = writeInteger(bytes, at, BigInt(value[i].length / output.length));
     for (const cell of value[i]) {
       at = typeof cell === "bigint" ? writeInteger(bytes, at, cell) : bytes.writeDoubleLE(cell, at);
@@ -42,7 +46,12 @@ export function decodeValue(outputs, shards, bytes) {
 
 /** @param {Reader} r @param {Output} output @param {number} shards */
 function readOutput(r, output, shards) {
-  const { name, type, length, reduce, keep } = output;
+  const { name, type, length, reduce, keep, maxBytes } = output;
+  if (maxBytes) {
+    const [hash, size] = [r.hash(), readInteger(r)];
+    demand(size >= 0 && size <= BigInt(shards) * BigInt(maxBytes), `${name} has an impossible size`);
+    return digestOf(hash, size);
+  }
   const rowCount = hasOneRow(output) ? 1 : Number(readInteger(r));
   const mostRows = reduce === "top" ? keep : MAX_VALUES / length;
   demand(rowCount >= 0 && rowCount <= mostRows, `${name} has an impossible number of rows`);
@@ -81,6 +90,7 @@ export function resultHash(contractHash, outputs, root) {
 /** @param {Output[]} outputs @param {Value} root */
 export function outputsJSON(outputs, root) {
   const members = outputs.map((output, i) => {
+    if (output.reduce === "files") return `"${output.name}":[["${hashIn(root[i])}","${root[i][1]}"]]`;
     const rowTexts = rows(output, root[i]).map((row) => `[${row.map(cellJSON).join()}]`);
     return `"${output.name}":[${rowTexts.join()}]`;
   });

@@ -4,6 +4,7 @@ import { Invalid, Reader, Refusal, checking, demand, hexHash, sha256 } from "./b
 import { decodeContract, keptSubtrees, width } from "./contract.js";
 import { decodeValue, outputsJSON, resultHash } from "./encoding.js";
 import { MAX_ENTRIES, MAX_INDEX_BYTES, checkChunks, decodeIndex, partName } from "./inputs.js";
+import { DIGEST_BYTES, checkDigests } from "./kept.js";
 import { checkSignature, parseSeal } from "./seal.js";
 import { Overflow, fold } from "./tree.js";
 import { ARCHIVE, Archive } from "./zip.js";
@@ -12,14 +13,18 @@ import { ARCHIVE, Archive } from "./zip.js";
  * @typedef {import("./contract.js").Contract} Contract
  * @typedef {import("./seal.js").Seal} Seal
  * @typedef {import("./contract.js").Span & {encoding: Buffer}} Subtree
- * @typedef {{seal: Seal, contract: Contract, kernel: Buffer, submitted: Buffer,
- *   inputs: import("./inputs.js").Stored[], subtrees: Subtree[]}} Parts
+ * @typedef {{folder: string, contract: Contract, kernel: Buffer, submitted: Buffer,
+ *   inputs: import("./inputs.js").Stored[]}} Recipe What it takes to run the export's own job, or a source.
+ * @typedef {Recipe & {seal: Seal, subtrees: Subtree[], sources: Map<string, Recipe>}} Parts
+ * @typedef {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} Part Reads and checks one.
+ * @typedef {{archive: Archive, unread: Set<string>, part: Part, sources: Map<string, Recipe>, begun: Set<string>}} Reading
  * @typedef {Parts & {path: string}} Export
  */
 
 const README_HASH = "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6";
 const MAX_TEXT_BYTES = 4096;
 const MAX_CONTRACT_BYTES = 2 ** 20;
+const MAX_SOURCES = 1024;
 const MAX_KERNEL_BYTES = 2 ** 26;
 /** The most that one of Node's buffers holds. */
 const MAX_BUFFER_BYTES = 2 ** 32;
@@ -37,7 +42,7 @@ export function openExport(path) {
 /** @param {Archive} archive @returns {Parts} */
 function readParts(archive) {
   const unread = new Set(archive.entries.keys());
-  /** @type {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} */
+  /** @type {Part} */
   const part = (name, maxBytes, check) => {
     unread.delete(name);
     return checking(name, () => check(archive.unpack(name, maxBytes)));
@@ -50,12 +55,38 @@ function readParts(archive) {
     (bytes) => /** @type {const} */ ([parseSeal(bytes), bytes]),
   );
   if (seal.poolKey !== "none") part("seal.sig", 64, (bytes) => checkSignature(seal.poolKey, statement, bytes));
-  const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(seal.contract)(bytes)));
+  /** @type {Map<string, Recipe>} */
+  const sources = new Map();
+  const recipe = readRecipe({ archive, unread, part, sources, begun: new Set() }, "", seal.contract);
+  const { contract } = recipe;
+  checking("kernel-submitted.wasm", () => hashing(seal.submittedKernel)(recipe.submitted));
+  const { subtrees, root } = part("subtrees.bin", MAX_BUFFER_BYTES, (bytes) => readSubtrees(seal, contract, bytes));
+  const json = Buffer.from(outputsJSON(contract.outputs, root));
+  part("outputs.json", json.length, (bytes) => demand(bytes.equals(json), "it is not the text of the result"));
+
+  for (const name of unread) throw new Refusal(name, "it does not belong in this export");
+  checking(ARCHIVE, () => archive.checkContainer());
+  return { ...recipe, seal, subtrees, sources };
+}
+
+/** @param {Reading} reading @param {string} folder @param {string} contractHash @returns {Recipe} */
+function readRecipe(reading, folder, contractHash) {
+  const { archive, unread } = reading;
+  /** @type {Part} */
+  const part = (name, maxBytes, check) => reading.part(folder + name, maxBytes, check);
+  const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(contractHash)(bytes)));
   const kernel = part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel));
-  const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, hashing(seal.submittedKernel));
+  const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, (bytes) => bytes);
   const room = { bytes: MAX_INDEX_BYTES, entries: MAX_ENTRIES };
   const inputs = contract.inputs.map((input) => {
-    const { name, hash, size, kind } = input;
+    const { name, hash, size, kind, source } = input;
+    if (source) {
+      const { outputs, shards } = readSource(reading, source.contract).contract;
+      const output = outputs.find(({ name, reduce }) => name === source.output && reduce === "files");
+      if (!output || shards !== source.shards) throw new Refusal(`${folder}contract.bin`, `${name} is not what its source keeps`);
+      const digests = part(`indexes/${name}`, shards * DIGEST_BYTES, (bytes) => checkDigests(input, shards, output, bytes));
+      return { files: [], chunks: [], places: [], digests };
+    }
     if (!kind) {
       const bytes = part(`inputs/${name}`, size, (bytes) => {
         demand(bytes.length === size, "its size is not the contract's");
@@ -65,19 +96,23 @@ function readParts(archive) {
     }
     const index = part(`indexes/${name}`, MAX_INDEX_BYTES, (bytes) => decodeIndex(input, hashing(hash)(bytes), room));
     const places = index.files.map((file) => {
-      unread.delete(partName(name, file));
-      return checking(partName(name, file), () => archive.locate(partName(name, file), file.size));
+      const path = folder + partName(name, file);
+      unread.delete(path);
+      return checking(path, () => archive.locate(path, file.size));
     });
-    checkChunks(archive.fd, name, { ...index, places });
+    checkChunks(archive.fd, folder, name, { ...index, places });
     return { ...index, places };
   });
-  const { subtrees, root } = part("subtrees.bin", MAX_BUFFER_BYTES, (bytes) => readSubtrees(seal, contract, bytes));
-  const json = Buffer.from(outputsJSON(contract.outputs, root));
-  part("outputs.json", json.length, (bytes) => demand(bytes.equals(json), "it is not the text of the result"));
+  return { folder, contract, kernel, submitted, inputs };
+}
 
-  for (const name of unread) throw new Refusal(name, "it does not belong in this export");
-  checking(ARCHIVE, () => archive.checkContainer());
-  return { seal, contract, kernel, submitted, inputs, subtrees };
+/** @param {Reading} reading @param {string} hash its contract's */
+function readSource(reading, hash) {
+  const folder = `sources/${hash}/`;
+  if (reading.begun.add(hash).size > MAX_SOURCES) throw new Refusal(`${folder}contract.bin`, "there are too many sources");
+  const source = reading.sources.get(hash) ?? readRecipe(reading, folder, hash);
+  reading.sources.set(hash, source);
+  return source;
 }
 
 /** A check that passes on only bytes with this hash. @param {string} hash @returns {(bytes: Buffer) => Buffer} */

@@ -67,17 +67,16 @@ function resolve(folder, path) {
   }
   if (name === "" || name === ".") return { folder, name, node: folder };
   need(name !== ".." && !name.includes("\0"), NOENT);
-  return { folder, name, node: folder.files.get(name) };
+  return { folder, name, node: folder.find(name) };
 }
 
 /** Joins a folder's records from the first on, until they have `size` bytes. @param {Node} folder @param {number} first @param {number} size */
 function listing(folder, first, size) {
-  const sorted = folder.sorted ?? [...folder.files].sort(([a], [b]) => (a < b ? -1 : 1));
   const records = [];
-  for (let i = first; i < sorted.length && size > 0; i++) {
-    const [name, { inode, type }] = sorted[i];
+  for (const [name, { inode, type }] of folder.entries(first)) {
+    if (size <= 0) break;
     const record = Buffer.alloc(24 + name.length);
-    record.writeBigUInt64LE(BigInt(i + 1), 0);
+    record.writeBigUInt64LE(BigInt(first + records.length + 1), 0);
     record.writeBigUInt64LE(BigInt(inode), 8);
     record.writeUInt32LE(name.length, 16);
     record.writeUInt32LE(type, 20);

@@ -1,5 +1,5 @@
 // spec.md: "Indexes", and the inputs of "The export".
-import { openSync, readSync } from "node:fs";
+import { readSync } from "node:fs";
 import { Reader, checking, demand, hexHash } from "./bytes.js";
 import { list } from "./contract.js";
 
@@ -8,7 +8,8 @@ import { list } from "./contract.js";
  * @typedef {Range & {path: string}} File
  * @typedef {Range & {hash: string}} Chunk
  * @typedef {{files: File[], chunks: Chunk[]}} Index A lone file's path is empty.
- * @typedef {Index & {places: (number | Uint8Array)[]}} Stored For each file, where it is in the archive, or its bytes.
+ * @typedef {Index & {places: (number | Uint8Array)[], digests?: Uint8Array}} Stored
+ *   For each file, where it is in the archive, or its bytes. A kept input has only its digests.
  * @typedef {{bytes: number, entries: number}} Room What the job's earlier indexes have left.
  */
 
@@ -83,11 +84,14 @@ function readChunk(fd, { files, places }, { start, size }) {
   return bytes;
 }
 
-/** Refuses the file in which the first wrong chunk ends. @param {number} fd @param {string} name @param {Stored} stored */
-export function checkChunks(fd, name, stored) {
+/**
+ * Refuses the file in which the first wrong chunk ends.
+ * @param {number} fd @param {string} folder its job's @param {string} name @param {Stored} stored
+ */
+export function checkChunks(fd, folder, name, stored) {
   for (const chunk of stored.chunks) {
     const last = stored.files[rangeAt(stored.files, chunk.start + chunk.size - 1)];
-    checking(partName(name, last), () => {
+    checking(folder + partName(name, last), () => {
       demand(hexHash(readChunk(fd, stored, chunk)) === chunk.hash, `a chunk's hash is not ${chunk.hash}`);
     });
   }
@@ -95,11 +99,10 @@ export function checkChunks(fd, name, stored) {
 
 /**
  * Returns a function that fills a buffer from an input. It checks each chunk again as it reads it from the archive.
- * @param {string} path the archive @param {Stored[]} inputs
+ * @param {number} fd the archive @param {Stored[]} inputs
  * @returns {(input: number, buffer: Buffer, at: number) => void}
  */
-export function openInputs(path, inputs) {
-  const fd = openSync(path, "r");
+export function openInputs(fd, inputs) {
   /** @type {Map<string, Uint8Array>} */
   const kept = new Map();
   /** @param {Stored} stored @param {Chunk} chunk */

@@ -34,6 +34,17 @@ export class Node {
     return this.storage.subarray(0, this.size);
   }
 
+  /** A folder's entry. @param {string} name @returns {Node | undefined} */
+  find(name) {
+    return this.files.get(name);
+  }
+
+  /** A folder's entries in order. @param {number} first @returns {Generator<[string, {inode: number, type: number}]>} */
+  *entries(first) {
+    const sorted = this.sorted ?? [...this.files].sort(([a], [b]) => (a < b ? -1 : 1));
+    for (let i = first; i < sorted.length; i++) yield sorted[i];
+  }
+
   /** Fills a buffer from bytes that the file has. @param {Buffer} buffer @param {number} at */
   read(buffer, at) {
     this.storage.copy(buffer, 0, at);
@@ -56,8 +67,9 @@ export function layOutInputs(inputs, indexes, read) {
     (folder.sorted ??= []).push([name, node]);
     return node;
   };
-  inputs.forEach(({ name, kind }, i) => {
-    const top = entry(root, name, kind === "folder" ? FOLDER : FILE);
+  inputs.forEach(({ name, kind, source }, i) => {
+    const top = entry(root, name, kind === "folder" || source ? FOLDER : FILE);
+    nextInode += source?.shards ?? 0;
     for (const { path, start, size } of indexes[i].files) {
       const names = path ? Buffer.from(path).toString("latin1").split("/") : [];
       const file = names.reduce((folder, part, n) => entry(folder, part, n < names.length - 1 ? FOLDER : FILE), top);

@@ -6,7 +6,10 @@ import { Refusal, hexHash } from "./bytes.js";
 import { RESOURCE_LIMITS, compile } from "./shard.js";
 import { SUBMITTED, compileSubmitted } from "./submitted.js";
 
-/** @typedef {import("./contract.js").Span & {reason: string}} Mismatch */
+/**
+ * @typedef {import("./contract.js").Span & {reason: string}} Mismatch
+ * @typedef {(recipe: import("./export.js").Recipe) => WebAssembly.Module} Compile
+ */
 
 /**
  * Returns the first kept subtree that is not as the export says. If there is none, it computes them all again with
@@ -16,22 +19,29 @@ import { SUBMITTED, compileSubmitted } from "./submitted.js";
  * @returns {Promise<Mismatch | undefined>}
  */
 export async function findMismatch(claimed, threads, onProgress) {
-  if (!admit(claimed.submitted)?.equals(claimed.kernel)) throw new Refusal(SUBMITTED, "admitting it does not give kernel.wasm");
-  const mismatch = await recompute(claimed, compile(claimed.kernel), threads, onProgress);
+  for (const { folder, submitted, kernel } of [...claimed.sources.values(), claimed]) {
+    if (!admit(submitted)?.equals(kernel)) throw new Refusal(folder + SUBMITTED, "admitting it does not give kernel.wasm");
+  }
+  const mismatch = await recompute(claimed, ({ kernel }) => compile(kernel), threads, onProgress);
   if (mismatch) return mismatch;
-  const submitted = compileSubmitted(claimed.submitted, claimed.contract.memoryBytes);
-  const other = await recompute(claimed, submitted, threads, onProgress);
+  /** @type {Compile} */
+  const asSubmitted = ({ submitted, contract }) => compileSubmitted(submitted, contract.memoryBytes);
+  const other = await recompute(claimed, asSubmitted, threads, onProgress);
   if (other) throw new Refusal(SUBMITTED, `it does not compute what kernel.wasm does, from shard ${other.start} on`);
 }
 
 /**
  * Computes the kept subtrees from their shards, and returns the first that is not as the export says.
- * @param {import("./export.js").Export} claimed @param {WebAssembly.Module} module @param {number} threads
+ * @param {import("./export.js").Export} claimed @param {Compile} moduleOf @param {number} threads
  * @param {(shards: number) => void} [onProgress]
  * @returns {Promise<Mismatch | undefined>}
  */
-async function recompute({ contract, path, inputs, subtrees }, module, threads, onProgress) {
-  const options = { workerData: { contract, module, path, inputs }, resourceLimits: RESOURCE_LIMITS };
+async function recompute(claimed, moduleOf, threads, onProgress) {
+  const { path, subtrees } = claimed;
+  /** @param {import("./export.js").Recipe} recipe @returns {import("./worker.js").Job} */
+  const jobOf = (recipe) => ({ contract: recipe.contract, inputs: recipe.inputs, module: moduleOf(recipe) });
+  const sources = new Map([...claimed.sources].map(([hash, source]) => [hash, jobOf(source)]));
+  const options = { workerData: { job: jobOf(claimed), sources, path }, resourceLimits: RESOURCE_LIMITS };
   const script = new URL("worker.js", import.meta.url);
   const workers = Array.from({ length: Math.min(threads, subtrees.length) }, () => new Worker(script, options));
   /** @type {Mismatch[]} */

@@ -1,11 +1,12 @@
 // spec.md: "One shard" and "The tree".
+import { hexHash, u64 } from "./bytes.js";
 import { MAX_VALUES } from "./contract.js";
 
 /**
  * @typedef {import("./contract.js").Output} Output
  * @typedef {import("./contract.js").Span} Span
  * @typedef {bigint | number} Cell An integer or an f64.
- * @typedef {Cell[][]} Value For each output, the cells of its rows, one row after another.
+ * @typedef {Cell[][]} Value For each output, the cells of its rows, one row after another, or its digest.
  */
 
 /** A shard's failure, which is the same on every machine. */
@@ -28,10 +29,20 @@ export function rows({ length }, cells) {
   return Array.from({ length: cells.length / length }, (_, row) => cells.slice(row * length, (row + 1) * length));
 }
 
+/** A digest is two cells: its hash as one integer, and its size. @param {string} hash @param {number | bigint} size */
+export const digestOf = (hash, size) => [BigInt(`0x${hash}`), BigInt(size)];
+
+/** @param {Cell[]} digest */
+export const hashIn = ([hash]) => hash.toString(16).padStart(64, "0");
+
 /** The value of one shard, from its file for each output. @param {Output[]} outputs @param {Buffer[]} files */
 export function leaf(outputs, files) {
   return outputs.map((output, i) => {
     const file = files[i];
+    if (output.maxBytes) {
+      if (file.length > output.maxBytes) throw new Failure(`${output.name} is past its bound`);
+      return digestOf(hexHash(file), file.length);
+    }
     const rowCount = file.length / (8 * output.length);
     if (hasOneRow(output) ? rowCount !== 1 : !Number.isInteger(rowCount)) {
       throw new Failure(`${output.name} has a wrong size, ${file.length} bytes`);
@@ -64,6 +75,10 @@ function join(output, left, right) {
       return left.map((cell, i) => (below(right[i], cell) ? right[i] : cell));
     case "max":
       return left.map((cell, i) => (below(cell, right[i]) ? right[i] : cell));
+    case "files": {
+      const halves = [left, right].flatMap((half) => [Buffer.from(hashIn(half), "hex"), u64(half[1])]);
+      return digestOf(hexHash("tidepool/3/files/", ...halves), BigInt(left[1]) + BigInt(right[1]));
+    }
     case "top":
       return top(output, left.concat(right));
     default:

@@ -145,7 +145,7 @@ export class Archive {
     let allowance = 2 ** 24 + 20 * this.size;
     for (const entry of entries) {
       const { name, mode, size } = entry;
-      if (/^(indexes|inputs(\/.*)?)\/$/s.test(name) && size === 0 && !strays(name.slice(0, -1))) continue;
+      if (/^(indexes|(inputs|sources)(\/.*)?)\/$/s.test(name) && size === 0 && !strays(name.slice(0, -1))) continue;
       checking(name, () => {
         demand(!strays(name), "its name is not a plain path inside the archive");
         demand([0, MODE_FILE].includes(mode), "it is not a plain file");

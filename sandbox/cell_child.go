@@ -124,18 +124,23 @@ func (r *servedRun) obey(kind orderKind, parts [][]byte) {
 
 // request waits for the parent, which answers even a run that is cancelled, and takes no other report from it until then.
 func (r *servedRun) request(ctx context.Context, asked report, into []byte) error {
+	_, err := r.fetch(ctx, asked, into)
+	return err
+}
+
+func (r *servedRun) fetch(ctx context.Context, asked report, into []byte) (filled int, _ error) {
 	asked.Run = r.number
 	if err := r.link.Send(asked); err != nil {
-		return err
+		return 0, err
 	}
 	for {
 		switch answer := <-r.answers; answer.kind {
 		case orderData:
-			copy(into, answer.parts[0])
+			filled = copy(into, answer.parts[0])
 			r.link.Recycle(answer.parts[0])
-			return nil
+			return filled, nil
 		case orderNoData:
-			return errors.New("the parent refused")
+			return 0, errors.New("the parent refused")
 		default:
 			inputs.SetWaiting(ctx, answer.kind == orderWait)
 		}
@@ -149,6 +154,12 @@ func runOf(ctx context.Context) *servedRun { return ctx.Value(servedRunKey{}).(*
 
 func (parentSource) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, p []byte, within uint64) error {
 	return runOf(ctx).request(ctx, report{Kind: reportRead, Input: input, Offset: chunk.Offset + within, Length: uint64(len(p))}, p)
+}
+
+func (parentSource) ReadListing(ctx context.Context, input int, number uint64) ([]byte, error) {
+	listing := make([]byte, inputs.MaxListingBytes)
+	size, err := runOf(ctx).fetch(ctx, report{Kind: reportListing, Input: input, Offset: number}, listing)
+	return listing[:size], err
 }
 
 func (parentSource) Expect(ctx context.Context, input int, chunks []inputs.Chunk) {

@@ -47,12 +47,13 @@ type order struct {
 
 type reportKind int
 
-// All but the first five end the run. The parts of reportOutputs are, for each shard of
+// All but the first six end the run. The parts of reportOutputs are, for each shard of
 // the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
 	reportRead reportKind = iota // these three are the calls of an [inputs.Source], for Length bytes at Offset
 	reportExpect
 	reportDiscard
+	reportListing // whose number is Offset
 	reportRoomForRows
 	reportRoom // for Length bytes in /out
 	reportOutputs

@@ -91,11 +91,17 @@ func (c *cell) listen() {
 
 func (c *cell) isSound(m message) bool {
 	switch m.Kind {
-	case reportRead, reportExpect, reportDiscard:
+	case reportRead, reportExpect, reportDiscard, reportListing:
 		if m.Input < 0 || m.Input >= len(c.contract.Inputs) {
 			return false
 		}
-		size := c.contract.Inputs[m.Input].Size
+		input := c.contract.Inputs[m.Input]
+		if m.Kind == reportListing {
+			return m.Offset < inputs.Listings(input.Source.Shards)
+		} else if input.Kind == contract.Kept { // whose offsets only its listings can check
+			return m.Kind == reportDiscard || m.Kind == reportRead && m.Length <= maxReadBytes
+		}
+		size := input.Size
 		return 0 < m.Length && m.Length <= size && m.Offset <= size-m.Length && (m.Kind != reportRead || m.Length <= maxReadBytes)
 	case reportRoom, reportRoomForRows:
 		return m.Length <= MaxOutBytes
@@ -225,12 +231,18 @@ func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
 	case asked.Kind == reportRoomForRows:
 		return nil, opts.RoomForRows(asked.Length)
 	}
-	chunk := r.inputs.Indexes[asked.Input].ChunksOf(asked.Offset, asked.Length)[0]
+	ctx := inputs.OnWait(r.ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
+	if asked.Kind == reportListing {
+		return r.inputs.Source.ReadListing(ctx, asked.Input, asked.Offset)
+	}
+	chunk, err := r.inputs.ChunkAt(ctx, asked.Input, asked.Offset)
+	if err != nil {
+		return nil, err
+	}
 	if asked.Kind == reportDiscard {
 		r.inputs.Source.Discard(r.ctx, asked.Input, chunk)
 		return nil, nil
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(asked.Length))[:asked.Length]
-	ctx := inputs.OnWait(r.ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
 	return r.buffer, r.inputs.Source.ReadChunk(ctx, asked.Input, chunk, r.buffer, asked.Offset-chunk.Offset)
 }

@@ -163,6 +163,7 @@ func (p *Program) fill(s *slot) (err error) {
 	}
 	s.reader = shardReader{Reader: p.inputs.NewReader(), watched: &s.watched}
 	s.system = wasi.New(p.contract, p.in, s.reader.read)
+	s.system.OpenKept = s.reader.open
 	if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err == nil {
 		err = s.machine.Reset(p.firstPages)
 	}

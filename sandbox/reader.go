@@ -23,10 +23,18 @@ func (r *shardReader) finish() {
 }
 
 func (r *shardReader) read(input int, p []byte, offset uint64) error {
+	return r.ReadAt(r.context(), input, p, offset)
+}
+
+func (r *shardReader) open(input int, file uint64) (inputs.Chunk, error) {
+	return r.OpenKept(r.context(), input, file)
+}
+
+func (r *shardReader) context() context.Context {
 	if r.reading == nil {
 		r.reading = inputs.OnWait(r.ctx, r.setWaiting)
 	}
-	return r.ReadAt(r.reading, input, p, offset)
+	return r.reading
 }
 
 func (r *shardReader) setWaiting(waiting bool) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -32,6 +34,11 @@ type localFlags struct {
 	engine  string
 	cores   uint16
 	timeout time.Duration
+	files   string
+}
+
+func (f *localFlags) registerFiles(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.files, "files", "", "write each file that the job keeps to this `folder`, as NAME/INDEX")
 }
 
 func (f *localFlags) register(cmd *cobra.Command) {
@@ -55,6 +62,9 @@ func (f *localFlags) register(cmd *cobra.Command) {
 
 // load compiles a job file's kernel, or an export's.
 func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) {
+	if f.files != "" && !source.contract.KeepsFiles() {
+		return nil, errors.New(`--files needs a job that has an output with reduce = "files"`)
+	}
 	switch {
 	case source.export != nil:
 		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
@@ -68,13 +78,16 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 	}
 	if err == nil {
 		runner.Cores, runner.Timeout = int(f.cores), cmp.Or(f.timeout, runner.Timeout)
+		if f.files != "" {
+			runner.Keep = compute.KeepIn(f.files)
+		}
 	}
 	return runner, err
 }
 
 // recompute checks subtrees of an export under a progress bar, which starts with the shards that were done before.
 func (f *localFlags) recompute(cmd *cobra.Command, export *bundle.Export, subtrees []bundle.Subtree, before uint64, record *replay.Record) error {
-	runner, err := f.load(jobSource{export: export})
+	runner, err := f.load(jobSource{contract: export.Contract, export: export})
 	if err != nil {
 		return err
 	}
@@ -99,15 +112,22 @@ type jobSource struct {
 }
 
 // loader reads job files, and goes to the pool only for one that names a job as an input.
+// That client lasts as long as the command, whose shards may read the job's files.
 func loader(cmd *cobra.Command) jobfile.Loader {
-	return jobfile.Loader{Fetch: func(job string) (*contract.Contract, *reduce.Value, error) {
-		pool, err := connect()
-		if err != nil {
-			return nil, nil, fmt.Errorf("job %s must be fetched from its pool: %w", job, err)
-		}
-		defer pool.Close()
-		return pool.Result(cmd.Context(), job)
-	}}
+	dial := sync.OnceValues(connect)
+	return jobfile.Loader{
+		Fetch: func(job string) (*contract.Contract, *reduce.Value, error) {
+			pool, err := dial()
+			if err != nil {
+				return nil, nil, fmt.Errorf("job %s must be fetched from its pool: %w", job, err)
+			}
+			return pool.Result(cmd.Context(), job)
+		},
+		FetchKept: func(job string, input contract.Input) inputs.Kept {
+			pool, _ := dial() // which Fetch has done
+			return pool.KeptOutput(job, input)
+		},
+	}
 }
 
 func openJobSource(cmd *cobra.Command, path string, pin poolKeyFlag) (jobSource, error) {

@@ -18,6 +18,7 @@ type poolJob struct {
 	ctx  context.Context
 	pool *client.Client
 	id   string
+	kept map[int]inputs.Kept
 
 	mu     sync.Mutex
 	chunks map[contract.Hash][]byte
@@ -53,10 +54,23 @@ func (p *poolJob) load(engine sandbox.Engine, c *contract.Contract) (*compute.Ru
 	if err != nil {
 		return nil, err
 	}
+	p.kept = map[int]inputs.Kept{}
+	for i, input := range c.Inputs {
+		if input.Kind == contract.Kept {
+			p.kept[i] = p.pool.KeptInput(p.id, input)
+		}
+	}
 	return compute.Load(engine, c, kernel, inputs.NewSet(c.Inputs, indexes, p))
 }
 
-func (p *poolJob) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, into []byte, within uint64) error {
+func (p *poolJob) ReadListing(ctx context.Context, input int, number uint64) ([]byte, error) {
+	return p.kept[input].Listing(ctx, number)
+}
+
+func (p *poolJob) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, into []byte, within uint64) error {
+	if kept, ok := p.kept[input]; ok {
+		return kept.Read(ctx, chunk.KeptFile(), into, within)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	data, has := p.chunks[chunk.Hash]

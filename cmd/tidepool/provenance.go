@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/replay"
 )
@@ -81,13 +82,19 @@ type provenance struct {
 	SealedAt  time.Time     `json:"sealed_at,omitzero"`
 	WrittenAt time.Time     `json:"written_at,omitzero"`
 	Links     []bundle.Link `json:"links,omitempty"`
+	// Sources has the contract hashes of the jobs whose kept files it rests on.
+	Sources []contract.Hash `json:"source_contracts,omitempty"`
 }
 
 func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
-	if export.Seal.PoolKey == nil {
-		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt, Links: export.Links()}
+	var sources []contract.Hash
+	for _, source := range export.Sources {
+		sources = append(sources, source.Contract.Hash())
 	}
-	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt, Links: export.Links()}
+	if export.Seal.PoolKey == nil {
+		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt, Links: export.Links(), Sources: sources}
+	}
+	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt, Links: export.Links(), Sources: sources}
 	if f.key != nil || f.history != nil {
 		p.Signature = "pinned"
 	}
@@ -97,6 +104,9 @@ func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
 func (p provenance) write(w io.Writer) {
 	for _, link := range p.Links {
 		writeField(w, "input", fmt.Sprintf("%s is the result %v, which its own export must prove", link.Input, link.Result))
+	}
+	for _, source := range p.Sources {
+		writeField(w, "source", fmt.Sprintf("%.12s… is in the export, to make each of its files that a shard opens", source))
 	}
 	if p.PoolKey == nil {
 		writeField(w, "written at", p.WrittenAt.Format(time.RFC3339))

@@ -40,6 +40,7 @@ If it is stopped, the same command goes on from where it was.`
 		return cobra.ExactArgs(1)(cmd, args)
 	}
 	r.local.register(cmd)
+	r.local.registerFiles(cmd)
 	r.pin.register(cmd)
 	cmd.Flags().StringVar(&r.part, "part", "", "replay only part `K/N`, to split the work over N machines")
 	cmd.Flags().StringVar(&r.record, "record", "", "keep the replay's progress in this `file` (default: in your cache folder)")
@@ -50,6 +51,7 @@ If it is stopped, the same command goes on from where it was.`
 	cmd.MarkFlagsMutuallyExclusive("group", "everyone")
 	cmd.MarkFlagsMutuallyExclusive("part", "merge", "pool")
 	cmd.MarkFlagsMutuallyExclusive("record", "merge", "pool")
+	cmd.MarkFlagsMutuallyExclusive("files", "merge", "pool")
 	return cmd
 }
 
@@ -136,6 +138,11 @@ func (r *replayCommand) runShare(cmd *cobra.Command, export *bundle.Export, shar
 		return 0, err
 	}
 	left := record.Left(share)
+	if r.local.files != "" {
+		if left, err = replay.WithoutFiles(cmd.Context(), export, share, left, r.local.files); err != nil {
+			return 0, errors.Join(err, record.Close())
+		}
+	}
 	runs = replay.Shards(left)
 	before := replay.Shards(share) - runs
 	if before > 0 {

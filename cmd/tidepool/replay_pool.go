@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -42,21 +43,62 @@ func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Durati
 		}
 	}
 	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
-	notePath, _ := replay.DefaultRecordPath(export.Seal.Contract, "pool") // writing to it shows any fault
-	id, err := startOnPool(cmd, pool, file, notePath)
+	r := poolReplay{cmd: cmd, pool: pool, sources: map[*bundle.Recipe]client.Job{}}
+	job, err := r.runAll(export, file)
+	if err == nil {
+		err = compareWithPool(cmd, pool, export, job.ID)
+	}
+	if err == nil || errors.As(err, new(*replay.Mismatch)) || errors.Is(err, errOtherFiles) {
+		for _, note := range r.notes {
+			_ = os.Remove(note) // so that the next replay is a new one
+		}
+	}
+	return job, err
+}
+
+var errOtherFiles = errors.New("its source does not make those files")
+
+// A poolReplay runs an export's sources as jobs of their own, so that the pool has the files which their readers need.
+type poolReplay struct {
+	cmd     *cobra.Command
+	pool    *client.Client
+	sources map[*bundle.Recipe]client.Job
+	notes   []string
+}
+
+func (r *poolReplay) runAll(export *bundle.Export, file *jobfile.Job) (client.Job, error) {
+	for _, source := range export.Sources {
+		earlier, err := replay.SourceJob(export, source)
+		if err != nil {
+			return client.Job{}, err
+		}
+		earlier.Timeout, earlier.Group = file.Timeout, file.Group
+		if r.sources[source], err = r.run(source, earlier); err != nil {
+			return client.Job{}, err
+		}
+	}
+	return r.run(&export.Recipe, file)
+}
+
+func (r *poolReplay) run(recipe *bundle.Recipe, file *jobfile.Job) (client.Job, error) {
+	for i, origin := range recipe.Origins {
+		input, made := file.Contract.Inputs[i], r.sources[origin]
+		if digest, _ := made.Outputs[input.Source.Output].Digest(); digest != input.Digest() {
+			return client.Job{}, fmt.Errorf("MISMATCH: input %q: %w, as job %s shows", input.Name, errOtherFiles, made.ID)
+		}
+		file.InputResults[input.Name] = jobfile.Result{Job: made.ID, Output: input.Source.Output}
+	}
+	notePath, _ := replay.DefaultRecordPath(file.Contract.Hash(), "pool") // writing to it shows any fault
+	r.notes = append(r.notes, notePath)
+	id, err := startOnPool(r.cmd, r.pool, file, notePath)
 	if err != nil {
 		return client.Job{}, err
 	}
-	job, err := waitForJob(cmd, pool, id, "shards")
+	job, err := waitForJob(r.cmd, r.pool, id, "shards")
 	if err != nil {
 		return job, fmt.Errorf("%w (job %s goes on: run the same command again to wait for it)", err, id)
-	} else if job.Err() != nil {
-		return job, job.Err()
 	}
-	if err = compareWithPool(cmd, pool, export, id); err == nil || errors.As(err, new(*replay.Mismatch)) {
-		_ = os.Remove(notePath) // so that the next replay is a new one
-	}
-	return job, err
+	return job, job.Err()
 }
 
 // groupOfSealedJob keeps a confidential job from being shown to every volunteer. An export does not name its group, but its pool may still know.
@@ -133,20 +175,31 @@ func isNotFound(err error) bool {
 	return ok && refused.Status == http.StatusNotFound
 }
 
-func compareWithPool(cmd *cobra.Command, pool *client.Client, export *bundle.Export, id string) error {
+// downloadExport opens an export in a temporary file, until done is called.
+func downloadExport(write func(io.Writer) error) (export *bundle.Export, done func(), err error) {
 	file, err := os.CreateTemp("", "tidepool-replay-*.zip")
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(pool.ExportEvenIfDisputed(cmd.Context(), id, file), file.Close()); err != nil {
-		return err
+	if err = errors.Join(write(file), file.Close()); err == nil {
+		export, err = bundle.Open(file.Name(), nil)
 	}
-	other, err := bundle.Open(file.Name(), nil)
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return nil, nil, err
+	}
+	return export, func() {
+		export.Close()
+		_ = os.Remove(file.Name())
+	}, nil
+}
+
+func compareWithPool(cmd *cobra.Command, pool *client.Client, export *bundle.Export, id string) error {
+	other, done, err := downloadExport(func(w io.Writer) error { return pool.ExportEvenIfDisputed(cmd.Context(), id, w) })
 	if err != nil {
 		return err
 	}
-	defer other.Close()
+	defer done()
 	if bytes.Equal(other.Seal.PoolKey, export.Seal.PoolKey) {
 		cmd.PrintErrln("warning: this is the pool that sealed the export, so the replay is not independent of it")
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -35,12 +36,13 @@ func newRunCommand() *cobra.Command {
 		})
 	cmd.Long = "Run computes a job with no pool, and gives the result hash that any pool would."
 	local.register(cmd)
+	local.registerFiles(cmd)
 	cmd.Flags().StringVarP(&exportPath, "export", "o", "", "also write an export, marked as unsigned, to this `file`")
 	return cmd
 }
 
 func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportPath string) (root *reduce.Value, err error) {
-	runner, err := local.load(jobSource{file: job})
+	runner, err := local.load(jobSource{contract: job.Contract, file: job})
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +52,9 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 			warnOfSameness(cmd, "shards")
 		}
 	}()
+	if job.Contract.KeepsFiles() && local.files == "" {
+		cmd.PrintErrln("note: the job's files are only hashed: add --files FOLDER to save them")
+	}
 	defer showProgress(cmd, runner, 0, job.Contract.Shards).Close()
 	if exportPath == "" {
 		root, err = runner.Job(cmd.Context())
@@ -59,29 +64,66 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 	if _, err := atomicfile.Stream(exportPath, 0o644, func(io.Writer) error { return errOnlyTried }); !errors.Is(err, errOnlyTried) {
 		return nil, err
 	}
+	sources, closeSources, err := openSourceExports(cmd, job)
+	defer closeSources()
+	if err != nil {
+		return nil, err
+	}
 	values, root, err := runner.Kept(cmd.Context())
 	if err = cmp.Or(err, job.Local.CheckUnchanged()); err != nil {
 		return nil, err
 	}
-	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error { return writeLocalExport(w, job, values) })
+	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error { return writeLocalExport(w, job, sources, values) })
 	return root, err
 }
 
 var errOnlyTried = errors.New("the path was only tried")
 
-func writeLocalExport(w io.Writer, job *jobfile.Job, values [][]byte) error {
+func writeLocalExport(w io.Writer, job *jobfile.Job, sources map[string]*bundle.Export, values [][]byte) error {
 	seal, err := bundle.SealOf(job.Contract, contract.HashOf(job.Submitted), values)
 	if err != nil {
 		return err
 	}
 	seal.Job, seal.Name, seal.Assurance, seal.SealedAt = client.LocalID, job.Name, "none", time.Now()
-	return bundle.Write(w, bundle.Source{
-		Signed:   bundle.Sign(nil, seal),
-		Contract: job.Contract,
-		Blob:     job.OpenBlob,
-		Chunk:    job.Chunk,
-		Subtree:  func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil },
-	})
+	source := job.Source(sources)
+	source.Signed, source.Subtree = bundle.Sign(nil, seal), func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil }
+	return bundle.Write(w, source)
+}
+
+// openSourceExports returns, for each kept input, the export of the job that made its files.
+func openSourceExports(cmd *cobra.Command, job *jobfile.Job) (byInput map[string]*bundle.Export, closeAll func(), err error) {
+	byInput = map[string]*bundle.Export{}
+	byContract := map[contract.Hash]*bundle.Export{}
+	var closers []func()
+	closeAll = func() {
+		for _, done := range closers {
+			done()
+		}
+	}
+	for _, input := range job.Contract.Inputs {
+		if input.Kind == contract.Kept && byContract[input.Source.Contract] == nil {
+			export, done, err := openSourceExport(cmd, job.InputResults[input.Name])
+			if err != nil {
+				return nil, closeAll, fmt.Errorf("input %q: the export must hold the job that made its files: %w", input.Name, err)
+			}
+			byContract[input.Source.Contract], closers = export, append(closers, done)
+		}
+		byInput[input.Name] = byContract[input.Source.Contract]
+	}
+	return byInput, closeAll, nil
+}
+
+func openSourceExport(cmd *cobra.Command, result jobfile.Result) (_ *bundle.Export, done func(), _ error) {
+	if result.Job == "" {
+		export, err := bundle.Open(result.Export, nil)
+		return export, func() { export.Close() }, err
+	}
+	pool, err := connect()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer pool.Close()
+	return downloadExport(func(w io.Writer) error { return pool.Export(cmd.Context(), result.Job, w) })
 }
 
 // localJob describes how a run of c on this machine ended. It returns err only if that is not the job's own fault.

@@ -91,6 +91,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	for _, name := range slices.Sorted(maps.Keys(broken)) {
 		save(name, broken[name].entries.Pack(t, zip.Store), exportVector{Expect: "refuse", Part: broken[name].part})
 	}
+	keptExportVectors(t, save)
 	return vectors
 }
 

@@ -187,7 +187,7 @@ func TestIndex(t *testing.T) {
 func TestExports(t *testing.T) {
 	tier.Long(t)
 	for _, v := range readIndex(t).Exports {
-		for _, engine := range sandbox.Engines() {
+		for _, engine := range sandbox.AllEngines() {
 			hash, err := replay.File(t.Context(), v.File, engine, nil)
 			refusal, _ := errors.AsType[*bundle.PartError](err)
 			mismatch, _ := errors.AsType[*replay.Mismatch](err)

@@ -22,6 +22,10 @@ import (
 // partSuffix marks a download that has not finished, and can be resumed.
 const partSuffix = ".part"
 
+// A cache holds spareFiles, and one more for each bytesPerFile of its limit. Each takes a disk block and some
+// memory however small it is, and a job may read millions of tiny kept files.
+const spareFiles, bytesPerFile = 1024, 64 << 10
+
 var errCacheFull = errors.New("the disk cap leaves no room")
 
 // A cache keeps kernels, indexes and chunks in files named by their hashes, for all jobs
@@ -247,7 +251,7 @@ func (c *cache) resize(f *cached, size uint64) { c.bytes, f.size = c.bytes-f.siz
 
 // evict reports whether the cache is now within its limit.
 func (c *cache) evict() bool {
-	for next := c.byUse.Front(); next != nil && c.bytes > c.limit; {
+	for next := c.byUse.Front(); next != nil && (c.bytes > c.limit || uint64(len(c.files)) > spareFiles+c.limit/bytesPerFile); {
 		f := next.Value.(*cached)
 		if next = next.Next(); f.busy == nil {
 			c.remove(f)

@@ -51,6 +51,8 @@ type Dialer interface {
 type Pass struct {
 	Token  string
 	Secret wire.CacheSecret
+	// Kept is nil unless the file is a part of a kept input.
+	Kept *KeptAddress
 }
 
 // Conn is a connection to a gateway. Close makes the other methods return.
@@ -126,12 +128,13 @@ func (n *Network) Ready(ctx context.Context, gateway string) bool {
 
 // Fetch implements [Dialer].
 func (n *Network) Fetch(ctx context.Context, gateway string, pass Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	body, size, err := get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+hash.String(), pass.Token, offset)
+	known, suffix, _ := pass.Kept.locate(hash)
+	body, size, err := get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+known.String()+suffix, pass.Token, offset)
 	if !errors.Is(err, errUnknownToken) || len(pass.Secret) == 0 {
 		return body, size, err
 	}
 	// A load balancer or DNS has led to another gateway than the session's. Any of them serves a cache.
-	if body, size, err = getEncrypted(ctx, n.client, "https://"+gateway, pass.Secret, hash, offset); errors.Is(err, ErrNoBlob) {
+	if body, size, err = getEncrypted(ctx, n.client, "https://"+gateway, pass, hash, offset); errors.Is(err, ErrNoBlob) {
 		err = errUnknownToken // that one may be cut off, and the next request may reach another
 	}
 	return body, size, err

@@ -46,7 +46,7 @@ func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 		a.mu.Lock()
 		s, welcomed := a.session, a.welcomed
 		if s != nil && !s.welcomedAt.IsZero() {
-			pass := Pass{Token: s.blobToken}
+			pass := Pass{Token: s.blobToken, Kept: askedOf(ctx)}
 			a.mu.Unlock()
 			if shard, ok := ctx.Value(shardKey{}).(Shard); ok {
 				pass.Secret = shard.Job.frame.GetCacheSecret()
@@ -146,7 +146,7 @@ func (d *download) from(ctx context.Context, source BlobSource, p persistence) e
 		before := d.furthest
 		err := d.request(ctx, source)
 		if err == nil {
-			return d.check()
+			return d.check(askedOf(ctx))
 		}
 		if d.furthest >= before+p.leastBytes || errors.Is(err, errOffline) || errors.Is(err, errPaused) { // an outage must not cost a shard its work
 			failures, waits = 0, backoff{}
@@ -214,15 +214,20 @@ func (d *download) request(ctx context.Context, source BlobSource) error {
 	return nil
 }
 
-// check empties the file unless it has its hash.
-func (d *download) check() error {
+// check empties the file unless it has its hash. A listing has none, but proves itself.
+func (d *download) check(kept *KeptAddress) error {
 	part, err := os.Open(d.path)
 	if err != nil {
 		return err
 	}
 	defer part.Close()
-	hash, err := contract.CopyHashed(io.Discard, part)
-	if err == nil && hash != d.hash {
+	hash := d.hash
+	if kept != nil && kept.IsListing {
+		_, err = kept.readListing(part)
+	} else {
+		hash, err = contract.CopyHashed(io.Discard, part)
+	}
+	if err == nil && hash != d.hash || errors.Is(err, errWrongHash) {
 		return errors.Join(errWrongHash, os.Truncate(d.path, 0))
 	}
 	return err

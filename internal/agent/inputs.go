@@ -24,6 +24,7 @@ type jobFiles struct {
 	cache  *cache
 	thrift *thrift
 	turns  chan struct{}
+	kept   map[int]contract.Input
 
 	mu       sync.Mutex
 	expected []expectedChunk
@@ -82,10 +83,19 @@ func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (*inputs.Set,
 	if err != nil {
 		return nil, fmt.Errorf("inputs: %w", err)
 	}
+	f.kept = map[int]contract.Input{}
+	for i, input := range c.Inputs {
+		if input.Kind == contract.Kept {
+			f.kept[i] = input
+		}
+	}
 	return inputs.NewSet(c.Inputs, indexes, f), nil
 }
 
-func (f *jobFiles) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, p []byte, within uint64) error {
+func (f *jobFiles) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, p []byte, within uint64) error {
+	if kept, ok := f.kept[input]; ok {
+		ctx = asking(ctx, kept, inputs.KeptPart{Number: chunk.KeptFile()})
+	}
 	file, err := f.cache.open(ctx, f.chunkOrigin(ctx), chunk.Hash, chunk.Size)
 	if err != nil {
 		return err

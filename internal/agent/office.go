@@ -71,17 +71,18 @@ type officeSource struct {
 }
 
 func (s officeSource) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	return getEncrypted(ctx, s.client, s.url, s.secret, hash, offset)
+	return getEncrypted(ctx, s.client, s.url, Pass{Secret: s.secret, Kept: askedOf(ctx)}, hash, offset)
 }
 
 // getEncrypted is [get] for a file as gateways give it to caches.
-func getEncrypted(ctx context.Context, client *http.Client, url string, secret wire.CacheSecret, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	body, size, err := get(ctx, client, url+wire.CachePath+secret.Name(hash).String(), "", offset)
+func getEncrypted(ctx context.Context, client *http.Client, url string, pass Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	known, suffix, key := pass.Kept.locate(hash)
+	body, size, err := get(ctx, client, url+wire.CachePath+pass.Secret.Name(known).String()+suffix, "", offset)
 	if err != nil {
 		return nil, 0, err
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{cipher.StreamReader{S: secret.Stream(hash, offset), R: body}, body}, size, nil
+	}{cipher.StreamReader{S: pass.Secret.Stream(key, offset), R: body}, body}, size, nil
 }

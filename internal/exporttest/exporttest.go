@@ -29,8 +29,16 @@ type Job struct {
 	Inputs              map[string][]byte
 	// Indexes has those of the inputs that are not whole.
 	Indexes map[string]*inputs.Index
+	// Kept has the kept inputs instead.
+	Kept map[string]Kept
 	// Values are the kept subtrees. They need not be true.
 	Values [][]byte
+}
+
+// Kept is the files that a job is said to have kept.
+type Kept struct {
+	By      Job
+	Digests []contract.Digest
 }
 
 func check(t testing.TB, err error) {
@@ -52,20 +60,32 @@ func (j Job) Seal(t testing.TB) bundle.Seal {
 // Source returns the job as [bundle.Write] reads it, signed by key unless that is nil.
 func (j Job) Source(t testing.TB, key ed25519.PrivateKey) bundle.Source {
 	t.Helper()
+	source := j.unsealed()
+	source.Signed = bundle.Sign(key, j.Seal(t))
+	return source
+}
+
+func (j Job) unsealed() bundle.Source {
 	blobs := map[contract.Hash][]byte{contract.HashOf(j.Submitted): j.Submitted, j.Contract.Kernel: j.Admitted}
 	for _, input := range j.Contract.Inputs {
-		if blobs[input.Hash] = j.Inputs[input.Name]; input.Kind != contract.Whole {
+		if blobs[input.Hash] = j.Inputs[input.Name]; input.Kind.HasIndex() {
 			blobs[input.Hash] = j.Indexes[input.Name].Encode()
 		}
 	}
 	return bundle.Source{
-		Signed:   bundle.Sign(key, j.Seal(t)),
-		Contract: j.Contract,
+		Submitted: contract.HashOf(j.Submitted),
+		Contract:  j.Contract,
 		Blob: func(hash contract.Hash) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(blobs[hash])), nil
 		},
 		Chunk: func(input int, chunk inputs.Chunk) ([]byte, error) {
 			return j.Inputs[j.Contract.Inputs[input].Name][chunk.Offset:chunk.End()], nil
+		},
+		Digests: func(input int, start, end uint64) ([]contract.Digest, error) {
+			return j.Kept[j.Contract.Inputs[input].Name].Digests[start:end], nil
+		},
+		Origin: func(input int) (bundle.Source, error) {
+			return j.Kept[j.Contract.Inputs[input].Name].By.unsealed(), nil
 		},
 		Subtree: func(i int, _ reduce.Block) ([]byte, error) { return j.Values[i], nil },
 	}

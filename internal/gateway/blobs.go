@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -33,14 +34,17 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 	// Or an agent could gather downloads without limit, by connecting again and again.
 	defer context.AfterFunc(s.ctx, e.abort)()
 
-	file, err := g.cache.open(r.Context(), hash)
-	if err != nil {
+	file, key, err := g.openAsked(r.Context(), files, hash, r.PathValue("part"))
+	if errors.Is(err, errNoSuchPart) {
+		g.denyBlob(e, http.StatusNotFound)
+		return
+	} else if err != nil {
 		refuseBlob(e, "the gateway cannot get this blob now")
 		return
 	}
 	defer file.Close()
 	w.Header().Set("Cache-Control", "private")
-	g.sendBlob(e, r, hash, file)
+	g.sendBlob(e, r, key, file)
 }
 
 // denyBlob says that the gateway knows of no such agent or file, unless it has no leader to know that from.

@@ -90,15 +90,20 @@ func (c *cache) path(hash contract.Hash) string { return filepath.Join(c.dir, ha
 
 // open returns the blob, after fetching it if need be. Giving up does not stop the fetch.
 func (c *cache) open(ctx context.Context, hash contract.Hash) (io.ReadSeekCloser, error) {
+	return c.openFrom(ctx, hash, c.fetch)
+}
+
+// openFrom is open for a file that its hash alone does not fetch.
+func (c *cache) openFrom(ctx context.Context, hash contract.Hash, fetch fetchFunc) (io.ReadSeekCloser, error) {
 	for ctx.Err() == nil {
-		file, f := c.tryOpen(hash)
+		file, f := c.tryOpen(hash, fetch)
 		if file != nil {
 			return file, nil
 		}
 		select {
 		case <-f.done:
 			if size, tooLarge := errors.AsType[noRoom](f.err); tooLarge {
-				return &uncachedBlob{fetch: c.fetch, hash: hash, size: int64(size)}, nil
+				return &uncachedBlob{fetch: fetch, hash: hash, size: int64(size)}, nil
 			} else if f.err != nil {
 				return nil, f.err
 			}
@@ -108,7 +113,7 @@ func (c *cache) open(ctx context.Context, hash contract.Hash) (io.ReadSeekCloser
 	return nil, ctx.Err()
 }
 
-func (c *cache) tryOpen(hash contract.Hash) (*os.File, *filling) {
+func (c *cache) tryOpen(hash contract.Hash, fetch fetchFunc) (*os.File, *filling) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[hash]
@@ -125,15 +130,15 @@ func (c *cache) tryOpen(hash contract.Hash) (*os.File, *filling) {
 	}
 	if e.filling == nil {
 		e.filling = &filling{done: make(chan struct{})}
-		go c.fill(hash, e)
+		go c.fill(hash, e, fetch)
 	}
 	return nil, e.filling
 }
 
-func (c *cache) fill(hash contract.Hash, e *entry) {
+func (c *cache) fill(hash contract.Hash, e *entry, fetch fetchFunc) {
 	size, err := checkFile(c.path(hash), hash)
 	if err != nil {
-		size, err = c.download(hash, e)
+		size, err = c.download(hash, e, fetch)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -147,13 +152,13 @@ func (c *cache) fill(hash contract.Hash, e *entry) {
 	e.filling, e.checked = nil, time.Now()
 }
 
-func (c *cache) download(hash contract.Hash, e *entry) (size int64, err error) {
+func (c *cache) download(hash contract.Hash, e *entry, fetch fetchFunc) (size int64, err error) {
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return 0, err
 	}
 	// A new file, since an agent may still be reading the old one.
 	_ = os.Remove(c.path(hash))
-	body, size, err := c.fetch(hash, 0)
+	body, size, err := fetch(hash, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/cipher"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -44,14 +45,17 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	}
 	defer g.cachedDownloads.leave(e)
 	defer context.AfterFunc(l.ctx, e.abort)()
-	file, err := g.cache.open(r.Context(), hash)
-	if err != nil {
+	file, key, err := g.openAsked(r.Context(), l, hash, r.PathValue("part"))
+	if errors.Is(err, errNoSuchPart) {
+		g.denyBlob(e, http.StatusNotFound)
+		return
+	} else if err != nil {
 		refuseBlob(e, "the gateway cannot get this file now")
 		return
 	}
 	defer file.Close()
 	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
-	g.sendBlob(e, r, name, &encrypted{plain: file, secret: l.secret, hash: hash, stream: l.secret.Stream(hash, 0)})
+	g.sendBlob(e, r, contract.Hash(l.secret.Name(key)), &encrypted{plain: file, secret: l.secret, hash: key, stream: l.secret.Stream(key, 0)})
 }
 
 // awaitCached returns no listing if no running job has a file of that name.

@@ -13,9 +13,13 @@ import (
 
 // fetchBlob is the cache's [fetchFunc]. It asks the leader.
 func (g *Gateway) fetchBlob(hash contract.Hash, offset int64) (_ io.ReadCloser, size int64, err error) {
+	return g.fetchFromLeader(wire.LinkBlobPath+hash.String(), offset)
+}
+
+func (g *Gateway) fetchFromLeader(path string, offset int64) (_ io.ReadCloser, size int64, err error) {
 	defer func() {
 		if err != nil && g.ctx.Err() == nil {
-			g.log.Warn("cannot fetch a blob", "hash", hash, "error", err)
+			g.log.Warn("cannot fetch a blob", "path", path, "error", err)
 		}
 	}()
 	patience, cancel := context.WithTimeout(g.ctx, leaderPatience)
@@ -24,7 +28,7 @@ func (g *Gateway) fetchBlob(hash contract.Hash, offset int64) (_ io.ReadCloser, 
 	if ld == nil {
 		return nil, 0, errors.New("there is no leader")
 	}
-	request, err := http.NewRequestWithContext(ld.ctx, http.MethodGet, "https://"+ld.link.address+wire.LinkBlobPath+hash.String(), nil)
+	request, err := http.NewRequestWithContext(ld.ctx, http.MethodGet, "https://"+ld.link.address+path, nil)
 	if err != nil {
 		return nil, 0, err
 	}

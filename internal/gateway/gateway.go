@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/memo"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
@@ -59,11 +60,12 @@ type Config struct {
 
 // A Gateway serves agents and analysts while [Gateway.Run] runs.
 type Gateway struct {
-	config  Config
-	log     *slog.Logger
-	metrics *metrics
-	cache   *cache
-	pool    *peer.Directory
+	config     Config
+	log        *slog.Logger
+	metrics    *metrics
+	cache      *cache
+	smallParts *memo.Cache[contract.Hash, []byte]
+	pool       *peer.Directory
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
 	// toKeepers carries parcels, and receipts to the leader.
@@ -105,6 +107,7 @@ func New(config Config) (*Gateway, error) {
 		cachedDownloads: places{taken: map[occupant]struct{}{}},
 		longHellos:      places{taken: map[occupant]struct{}{}},
 		limits:          newLimits(),
+		smallParts:      memo.OfBytes[contract.Hash](smallPartsBytes),
 		dialers:         map[string]context.CancelFunc{},
 		links:           map[string]*link{},
 		elected:         make(chan struct{}),
@@ -132,6 +135,8 @@ func (g *Gateway) Handler() http.Handler {
 	mux.HandleFunc("GET "+wire.AgentPath, g.serveAgent)
 	mux.HandleFunc("GET "+wire.AgentBlobPath+"{hash}", g.serveBlob)
 	mux.HandleFunc("GET "+wire.CachePath+"{name}", g.serveCached)
+	mux.HandleFunc("GET "+wire.AgentBlobPath+"{hash}/{part}", g.serveBlob)
+	mux.HandleFunc("GET "+wire.CachePath+"{name}/{part}", g.serveCached)
 	mux.Handle("/agent/", http.NotFoundHandler())
 	mux.HandleFunc("POST "+timeline.FoundPath, g.serveFounding)
 	mux.HandleFunc("/", g.serveAPI)

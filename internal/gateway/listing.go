@@ -22,6 +22,8 @@ type listing struct {
 	// named has what the contract itself names. chunks may be read once listed is closed.
 	named, chunks map[wire.CacheName]contract.Hash
 	listed        chan struct{}
+	// kept has the kept inputs by their handles, which are among the named.
+	kept map[contract.Hash]contract.Input
 
 	// ctx ends when the listing is dropped: its last job has ended, or a ban has replaced its secret.
 	ctx  context.Context
@@ -29,6 +31,7 @@ type listing struct {
 
 	// Guarded by Gateway.mu.
 	jobs      int
+	lastJob   uint64 // in whose name a kept input was fetched
 	downloads map[*session]int
 }
 
@@ -36,7 +39,9 @@ type listing struct {
 func blobsOf(c *contract.Contract) []contract.Hash {
 	hashes := []contract.Hash{c.Kernel}
 	for _, input := range c.Inputs {
-		hashes = append(hashes, input.Hash)
+		if input.Kind != contract.Kept {
+			hashes = append(hashes, input.Hash)
+		}
 	}
 	return hashes
 }
@@ -49,11 +54,17 @@ func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *li
 	if l == nil {
 		ctx, drop := context.WithCancel(g.ctx)
 		l = &listing{
-			key: key, secret: secret, named: map[wire.CacheName]contract.Hash{},
+			key: key, secret: secret, named: map[wire.CacheName]contract.Hash{}, kept: map[contract.Hash]contract.Input{},
 			listed: make(chan struct{}), ctx: ctx, drop: drop, downloads: map[*session]int{},
 		}
 		for _, hash := range blobsOf(c) {
 			l.named[secret.Name(hash)] = hash
+		}
+		for _, input := range c.Inputs {
+			if input.Kind == contract.Kept {
+				handle := inputs.KeptHandle(input)
+				l.named[secret.Name(handle)], l.kept[handle] = handle, input
+			}
 		}
 		g.listings[key] = l
 		go g.listChunks(ctx, l, c)

@@ -16,7 +16,7 @@ const (
 // Paths on a gateway.
 const (
 	AgentPath     = "/agent/connect"
-	AgentBlobPath = "/agent/blobs/" // and the hash; takes Range
+	AgentBlobPath = "/agent/blobs/" // and the hash, or a kept input's HANDLE/PART; takes Range
 	// ShipmentPath is on added keepers too.
 	ShipmentPath = "/shipments/" // and the ticket, in decimal
 )
@@ -28,6 +28,7 @@ const ReadyPath = "/readyz"
 const (
 	LinkPath     = "/link"
 	LinkBlobPath = "/link/blobs/" // and the hash; takes Range
+	LinkKeptPath = "/link/kept/"  // and JOB/INPUT/PART, with the job in decimal; takes Range
 )
 
 // PaddingHeader is sent back as it came by whoever serves [LinkPath], so that a link needs large packets both ways.

@@ -28,7 +28,9 @@ const checks = {
   contracts(v) {
     if (v.refuse) return assert.throws(() => decodeContract(unhex(v.contract)), Invalid);
     const { memory_bytes: memoryBytes, outputs, ...fields } = v.fields;
-    const withKeep = outputs.map((/** @type {object} */ output) => ({ keep: 0, ...output }));
+    const withKeep = outputs.map((/** @type {any} */ { max_bytes: maxBytes, ...output }) =>
+      maxBytes ? { type: "", length: 0, keep: 0, maxBytes, ...output } : { keep: 0, ...output },
+    );
     assert.deepEqual(decodeContract(unhex(v.contract)), {
       args: [],
       inputs: [],

@@ -39,20 +39,16 @@ func (f *Fleet) paceDownloads() {
 
 // awaitInputs returns once the stand-in would have all of a job's inputs.
 func (in *standIn) awaitInputs(ctx context.Context, job *agent.Job) error {
-	if !in.fleet.config.Profile.Links.Limited() || len(job.Contract.Inputs) == 0 {
+	if !in.fleet.config.Profile.Links.Limited() || job.Contract.UploadedBytes() == 0 {
 		return nil
 	}
 	downloads := &in.fleet.downloads
 	downloads.mu.Lock()
 	arrived := in.inputs[job.ID]
 	if arrived == nil {
-		var bytes uint64
-		for _, input := range job.Contract.Inputs {
-			bytes += input.Size
-		}
 		arrived = make(chan struct{})
 		in.inputs[job.ID] = arrived
-		downloads.Start(in.seat, job.ID, float64(bytes), func() { close(arrived) })
+		downloads.Start(in.seat, job.ID, float64(job.Contract.UploadedBytes()), func() { close(arrived) })
 	}
 	downloads.mu.Unlock()
 

@@ -33,6 +33,8 @@ type node struct {
 	extent           // of a file in /in
 	entries  []*node // of a folder, sorted by name
 	holders  int     // of a writable file: its name and its descriptors
+	// keptFiles counts those of a kept input's folder, which has no entries.
+	keptFiles uint64
 }
 
 // console is standard input, output and error.
@@ -136,6 +138,8 @@ func (s *System) resolve(folder *node, pointer, size uint32) (found *node, name 
 	}
 	if index, ok := folder.find(name); ok {
 		found = folder.entries[index]
+	} else if folder.keptFiles > 0 {
+		found = s.keptFile(folder, name)
 	}
 	return found, name, success
 }
@@ -235,10 +239,13 @@ func (s *System) pathRename(folder *descriptor, a *Args) Errno {
 
 // fdReaddir lists files from the cookie'th on, and may cut the last one short.
 func (s *System) fdReaddir(folder *descriptor, a *Args) Errno {
-	buffer, entries := s.at(a.u32(1), a.u32(2)), folder.node.entries
+	buffer := s.at(a.u32(1), a.u32(2))
 	var listing []byte
-	for i := a[3]; i < uint64(len(entries)) && len(listing) < len(buffer); i++ {
-		entry := entries[i]
+	for i := a[3]; len(listing) < len(buffer); i++ {
+		entry := folder.node.entry(i)
+		if entry == nil {
+			break
+		}
 		listing = le.AppendUint64(le.AppendUint64(listing, i+1), entry.inode)
 		listing = le.AppendUint32(le.AppendUint32(listing, uint32(len(entry.name))), uint32(entry.kind))
 		listing = append(listing, entry.name...)

@@ -17,7 +17,11 @@ type In struct {
 func NewIn(c *contract.Contract, set *inputs.Set) *In {
 	in := &In{root: &node{name: "/in", kind: directory, inode: inInode}, lastInode: outInode}
 	for i, input := range c.Inputs {
-		if input.Kind != contract.Folder {
+		if input.Kind == contract.Kept {
+			in.add(in.root, node{name: input.Name, kind: directory, extent: extent{input: i}, keptFiles: input.Source.Shards})
+			in.lastInode += input.Source.Shards
+			continue
+		} else if input.Kind != contract.Folder {
 			in.add(in.root, node{name: input.Name, kind: regularFile, extent: extent{i, 0, input.Size}})
 			continue
 		}

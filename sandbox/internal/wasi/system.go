@@ -38,6 +38,8 @@ const RoomStepBytes = 4 << 20
 type System struct {
 	// Room, if set, is asked before the files in /out grow to so many bytes. An error is a [System.HostFault].
 	Room func(outBytes uint64) error
+	// OpenKept must be set if the contract has a kept input.
+	OpenKept OpenFunc
 
 	contract  *contract.Contract
 	args      [][]byte

@@ -1,0 +1,54 @@
+package inputs
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// A KeptPart is what a machine fetches of a kept input at once: one file, or one listing.
+type KeptPart struct {
+	IsListing bool
+	Number    uint64
+}
+
+func (p KeptPart) String() string {
+	if p.IsListing {
+		return fmt.Sprint("listing-", p.Number)
+	}
+	return fmt.Sprint("file-", p.Number)
+}
+
+// ParseKeptPart reads the name of a part that so many files have.
+func ParseKeptPart(name string, files uint64) (p KeptPart, ok bool) {
+	kind, digits, _ := strings.Cut(name, "-")
+	p.Number, _ = strconv.ParseUint(digits, 10, 64)
+	if p.IsListing = kind == "listing"; p.IsListing {
+		files = Listings(files)
+	}
+	return p, p.String() == name && p.Number < files
+}
+
+// KeptHandle names a kept input's files in requests, whatever their job calls them. It is the hash of no file.
+func KeptHandle(input contract.Input) contract.Hash {
+	e := contract.Encoder("tidepool/3/kept/")
+	e.Digest(input.Digest())
+	e.Number(input.Source.Shards)
+	return contract.HashOf(e)
+}
+
+// Key stands for the part's bytes where their own hash is not known.
+func (p KeptPart) Key(handle contract.Hash) contract.Hash {
+	return contract.HashOf(append(handle[:], p.String()...))
+}
+
+// KeptElsewhere returns files whose parts are fetched as they are needed.
+func KeptElsewhere(fetch func(context.Context, KeptPart) ([]byte, error)) Kept {
+	return Kept{
+		Listing: func(ctx context.Context, number uint64) ([]byte, error) { return fetch(ctx, KeptPart{true, number}) },
+		Read:    wholeFiles(func(ctx context.Context, file uint64) ([]byte, error) { return fetch(ctx, KeptPart{false, file}) }),
+	}
+}
