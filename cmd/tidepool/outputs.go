@@ -14,9 +14,9 @@ import (
 )
 
 type outputsCommand struct {
-	path, folder, name, columnsPath string
-	quantiles                       []float64
-	pin                             poolKeyFlag
+	path, folder, files, name, columnsPath string
+	quantiles                              []float64
+	pin                                    poolKeyFlag
 }
 
 func newOutputsCommand() *cobra.Command {
@@ -25,12 +25,13 @@ func newOutputsCommand() *cobra.Command {
 		"tidepool outputs 5f0c2a9be1d4773a --tables results\ntidepool outputs study.zip -o losses.csv --name building_loss", o.run)
 	flags := cmd.Flags()
 	flags.StringVar(&o.folder, "tables", "", "write each output as a table, NAME.csv, into this `folder`")
+	flags.StringVar(&o.files, "files", "", "write each kept file, NAME/INDEX, into this `folder`")
 	flags.StringVarP(&o.path, "output", "o", "", "write this .json `file`, or .csv with a line for each value")
 	flags.StringVar(&o.name, "name", "", "only this output")
 	flags.StringVar(&o.columnsPath, "columns", "", "name an export's columns as this job `file` does")
 	quantilesFlag(cmd, &o.quantiles)
 	o.pin.register(cmd)
-	cmd.MarkFlagsMutuallyExclusive("tables", "output")
+	cmd.MarkFlagsMutuallyExclusive("tables", "output", "files")
 	return cmd
 }
 
@@ -39,6 +40,9 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	if o.path != "" && format != ".csv" && format != ".json" {
 		return fmt.Errorf("%s must end in .csv or .json", o.path)
 	}
+	if o.files != "" && namesFile(args[0]) {
+		return errors.New("an export has only the hash of its kept files: `tidepool replay EXPORT --files FOLDER` makes them again")
+	}
 	job, err := o.read(cmd, args[0])
 	if err == nil && o.name != "" {
 		err = job.KeepOutput(o.name)
@@ -46,6 +50,8 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	switch {
 	case err != nil:
 		return err
+	case o.files != "":
+		return saveKeptFiles(cmd, job, o.files)
 	case o.path == "" && o.folder == "":
 		return printJob(cmd, job)
 	case job.Outputs == nil:

@@ -30,6 +30,8 @@ type outputPreview struct {
 	// Low and High bound equal stretches of the only row, or else of the first column.
 	Low  []float64 `json:"low"`
 	High []float64 `json:"high"`
+	// FileBytes is set for an output whose files are kept.
+	FileBytes *uint64 `json:"file_bytes,omitempty"`
 }
 
 func (s *server) getPreview(c *call) (any, error) {
@@ -43,6 +45,9 @@ func (s *server) getPreview(c *call) (any, error) {
 
 func previewOf(name string, table reduce.Table, columns []string) outputPreview {
 	p := outputPreview{Name: name, Rows: table.Rows(), Length: table.Length(), Cells: make([][]string, min(table.Rows(), previewRows))}
+	if files, kept := table.Digest(); kept {
+		p.FileBytes = &files.Size
+	}
 	for column := 0; len(columns) > 0 && column < min(table.Length(), previewColumns); column++ {
 		p.Columns = append(p.Columns, columnTitle(columns, column, table.Length()))
 	}

@@ -67,6 +67,9 @@ func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answe
 		}
 		vote = r.dispatcher.Answer(now, s.worker.ID(), said)
 	}
+	if vote != nil && vote.Failure == nil && r.ledger.Job(vote.Job).KeepsFiles() {
+		vote.ValueLater, vote.ValueBytes = true, mostBytesOf(r.ledger.Job(vote.Job), answer) // its cargo, even if its value has come
+	}
 	switch tiny := answer.Kind == wire.Answer_KIND_VALUE && answer.Value != nil && len(answer.Value) <= tinyValueBytes; {
 	case vote == nil:
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)

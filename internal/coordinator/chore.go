@@ -38,7 +38,7 @@ func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []kee
 	if slices.ContainsFunc(plans, keeper.Plan.ReadsStore) {
 		task.Applied = r.ledger.Pool().Applied
 	}
-	chore := &Chore{keepers: r, job: j, task: task, panel: r.panel(task), finish: finish}
+	chore := &Chore{keepers: r, job: j, task: task, panel: r.panel(j, task), finish: finish}
 	if product == keeper.Batch {
 		chore.panel.Writer = r.log.Status().Name
 	}
@@ -46,7 +46,7 @@ func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []kee
 		spare := r.coordinatorToSpare(product)
 		for i, plan := range plans {
 			// What is kept with the result is on every disk, so that any one of them can restore the pool.
-			if product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span() {
+			if product != keeper.Crate && (product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span()) {
 				plans[i].Spare = spare
 			}
 		}

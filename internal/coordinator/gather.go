@@ -35,6 +35,7 @@ type fetching struct {
 	due     []*heldValue
 	// arrived are the gatherings whose values have all come.
 	arrived []*gathering
+	crating crating
 
 	inflow                     inflow
 	claimedBytes, storingBytes uint64
@@ -92,7 +93,7 @@ func (r *valueFetcher) claimOf(v *heldValue) uint64 {
 // groupOf returns the subtree that must be decided before a value is fetched.
 func (r *valueFetcher) groupOf(v *heldValue) reduce.Block {
 	s, span := r.sealerOf[v.vote.Job], v.span()
-	if s == nil || span.End() <= s.decidedTo {
+	if s == nil || span.End() <= s.decidedTo || v.job.KeepsFiles() {
 		return span
 	}
 	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
@@ -164,7 +165,7 @@ func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
 // gatherAround returns the largest subtree around a value that can be fetched whole.
 func (r *valueFetcher) gatherAround(now time.Duration, v *heldValue) *gathering {
 	g, bytes := &gathering{span: v.span(), values: []*heldValue{v}}, v.vote.ValueBytes
-	for v.job.Running() {
+	for v.job.Running() && !v.job.KeepsFiles() {
 		parent := reduce.Block{Start: g.span.Start &^ g.span.Size(), Level: g.span.Level + 1}
 		if parent.Level > v.job.MergeLevel(parent) {
 			break

@@ -52,6 +52,9 @@ func (v *heldValue) place() place       { return place{v.vote.Job, v.vote.Start}
 func (v *heldValue) block() *wire.Block { return wireBlock(v.vote.Job, v.span()) }
 
 func (v *heldValue) mostPackedBytes() uint64 {
+	if v.job.KeepsFiles() {
+		return wire.MaxCargoBytes(v.job.Contract(), v.span().Size(), int(v.vote.ValueBytes))
+	}
 	return uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes)))
 }
 
@@ -164,6 +167,7 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 	}
 	v := &heldValue{vote: vote.CloneVT(), job: r.ledger.Job(vote.Job), holder: h, promised: true}
 	v.vote.ValueLater, v.vote.Awaited = false, false // for when it is cast again, with the value
+	v.vote.Value, v.vote.Batch = nil, 0
 	h.values, h.bytes, all.copies[at] = append(h.values, v), h.bytes+vote.ValueBytes, append(all.copies[at], v)
 	r.fetching.inflow.shards += v.span().Size()
 	r.schedule(v)

@@ -106,7 +106,7 @@ func (r *keeperPool) reviewKeepers() {
 }
 
 // panel returns the keepers that are up and can do a task, the idlest first.
-func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
+func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	status, k, now := r.log.Status(), &r.keepers, r.config.Uptime()
 	names, voters := []string{status.Name}, 1
 	for _, m := range status.Members {
@@ -119,7 +119,9 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 	}
 	// Small values are best read where they are.
 	if task.Product.MayPut() && !slices.ContainsFunc(task.Plans, keeper.Plan.HasSmallValues) {
-		names = append(names, slices.Sorted(maps.Keys(r.added.up(r.config.Date())))...)
+		added := r.added.up(r.config.Date())
+		maps.DeleteFunc(added, func(_ string, g keeper.Greeting) bool { return g.ContractVersion < j.VersionNeeded() })
+		names = append(names, slices.Sorted(maps.Keys(added))...)
 	}
 	k.turn++
 	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])

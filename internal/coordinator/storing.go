@@ -32,12 +32,14 @@ func (r *valueFetcher) storingChores() (chores []*Chore) {
 		case first.gathering != g || !first.job.Open(): // it has been split, or the next review ends it
 		case f.storingBytes >= most || now < g.retryAt || slices.ContainsFunc(g.values, r.lostParcels):
 			return false
+		case first.job.KeepsFiles():
+			chores = append(chores, r.addToLoad(now, g)...)
 		default:
 			chores = append(chores, r.storingChore(g))
 		}
 		return true
 	})
-	return chores
+	return append(chores, r.cratingChores()...)
 }
 
 func (r *valueFetcher) storingChore(g *gathering) *Chore {

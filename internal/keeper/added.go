@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wait"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // Every coordinator is a keeper. An operator can add more, which have no vote, no log and no disk: they get
@@ -36,6 +37,8 @@ const (
 type Greeting struct {
 	Address string
 	Cores   int
+	// ContractVersion is as in an agent's [wire.Capacity].
+	ContractVersion int
 }
 
 // A Roster is the coordinators, as one of them sees them.
@@ -120,7 +123,7 @@ func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
 	var roster Roster
-	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster); err != nil {
+	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0), wire.ContractVersion}, &roster); err != nil {
 		return err
 	}
 	addresses := roster.Addresses

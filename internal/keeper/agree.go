@@ -124,7 +124,7 @@ func (p Panel) Pick(product Product, round int) []string {
 	others := slices.DeleteFunc(slices.Clone(p.Names), func(name string) bool { return name == maker })
 	switch {
 	case len(others) == len(p.Names): // the writer is silent
-	case product == Intake || product == Batch:
+	case product == Intake || product == Batch || product == Crate:
 		return []string{maker}
 	case len(others) > 0:
 		return []string{maker, others[round%len(others)]}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // A page's values came at different times, so each is in another batch, and a read for each would cost far more
@@ -20,11 +19,10 @@ const (
 	gapBytes = 32 << 10
 )
 
-// A fetch is a piece that is in a batch, and the place for its bytes.
+// A fetch is a part of an object, and the place for its bytes.
 type fetch struct {
-	piece *ledger.Piece
-	batch objects.Name
-	into  *[]byte
+	objects.Part
+	into *[]byte
 }
 
 // fetchBatched fills in the plans' fetched, from a piece of the first on and as far as fetchBytes go.
@@ -35,23 +33,28 @@ func (k Keeper) fetchBatched(plans []Plan, from int) {
 	for _, plan := range plans {
 		for i := from; i < len(plan.Pieces) && bytes < fetchBytes; i++ {
 			if piece := &plan.Pieces[i]; piece.Batch != nil {
-				fetches, bytes = append(fetches, fetch{piece, nameOf(piece.Batch), &plan.fetched[i]}), bytes+int(piece.Length)
+				part := objects.Part{Name: nameOf(piece.Batch), Range: objects.Range{Offset: uint64(piece.Offset), Length: uint64(piece.Length)}}
+				fetches, bytes = append(fetches, fetch{part, &plan.fetched[i]}), bytes+int(piece.Length)
 			}
 		}
 		from = 0
 	}
+	k.fetchAll(fetches)
+}
+
+func (k Keeper) fetchAll(fetches []fetch) {
 	if len(fetches) == 0 {
 		return
 	}
 	slices.SortFunc(fetches, func(a, b fetch) int {
-		return cmp.Or(cmp.Compare(ledger.BatchID(a.piece.Batch), ledger.BatchID(b.piece.Batch)), cmp.Compare(a.piece.Offset, b.piece.Offset))
+		return cmp.Or(slices.Compare(a.Name.Hash[:], b.Name.Hash[:]), cmp.Compare(a.Range.Offset, b.Range.Offset))
 	})
 	parts, partOf := joinFetches(fetches)
 	found := k.Objects.ReadParts(parts)
 	for i, f := range fetches {
 		*f.into = []byte{}
 		if found[partOf[i]] != nil {
-			*f.into = found[partOf[i]][uint64(f.piece.Offset)-parts[partOf[i]].Range.Offset:][:f.piece.Length]
+			*f.into = found[partOf[i]][f.Range.Offset-parts[partOf[i]].Range.Offset:][:f.Range.Length]
 		}
 	}
 }
@@ -60,13 +63,12 @@ func (k Keeper) fetchBatched(plans []Plan, from int) {
 func joinFetches(fetches []fetch) (parts []objects.Part, partOf []int) {
 	var gaps uint64
 	for _, f := range fetches {
-		wanted := objects.Range{Offset: uint64(f.piece.Offset), Length: uint64(f.piece.Length)}
-		last := len(parts) - 1
-		if last >= 0 && parts[last].Name == f.batch && gaps < fetchBytes && wanted.Offset-parts[last].Range.End() <= gapBytes {
+		wanted, last := f.Range, len(parts)-1
+		if last >= 0 && parts[last].Name == f.Name && gaps < fetchBytes && wanted.Offset-parts[last].Range.End() <= gapBytes {
 			gaps += wanted.Offset - parts[last].Range.End()
 			parts[last].Range.Length = wanted.End() - parts[last].Range.Offset
 		} else {
-			parts = append(parts, objects.Part{Name: f.batch, Range: wanted})
+			parts = append(parts, f.Part)
 		}
 		partOf = append(partOf, len(parts)-1)
 	}

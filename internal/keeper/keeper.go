@@ -120,6 +120,8 @@ func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 	switch {
 	case task.Product == Batch:
 		o.Object, err = k.put(task, plan, bytes.Join(plan.Values, nil))
+	case task.Product == Crate:
+		err = k.crate(task, plan, o)
 	case task.Product == Intake:
 		err = k.takeIn(task, plan, o)
 	case task.Product == Subtree && len(plan.Pieces) == 1 && plan.Pieces[0].Object != nil: // a page of one block

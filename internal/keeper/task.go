@@ -43,10 +43,12 @@ const (
 	Trial
 	// Root is the value of a whole job, and the text of its seal.
 	Root
+	// Crate checks the cargoes that some voters have sent, and puts their files in one object. One keeper is enough, as for [Intake].
+	Crate
 )
 
 // MayPut reports whether the product may be an object.
-func (p Product) MayPut() bool { return p == Intake || p == Batch || p == Subtree }
+func (p Product) MayPut() bool { return p == Intake || p == Batch || p == Subtree || p == Crate }
 
 // A Task is some plans of one job. Nothing changes it once it is made.
 type Task struct {
@@ -66,7 +68,7 @@ type Task struct {
 	WordOnly bool
 }
 
-// A Plan is neighbouring pieces, in order.
+// A Plan is some pieces, in order. They are neighbours, unless it is for a [Crate].
 type Plan struct {
 	ledger.Plan
 	// Sent, if set, has a value for each piece. They have just come from their voters, and are stored nowhere.
@@ -120,17 +122,20 @@ func (t *Task) Patience() time.Duration {
 		// It reads objects one by one, and a distant bucket takes so long over even the smallest.
 		slowestRequest = 500 * time.Millisecond
 	)
-	requests, batches := 0, map[uint64]bool{}
+	requests, batches, unpacked := 0, map[uint64]bool{}, uint64(MostRootBytes(t.Contract))
 	for _, plan := range t.Plans {
-		for _, piece := range plan.Pieces {
-			if piece.Object != nil {
+		for i, piece := range plan.Pieces {
+			if t.Product == Crate {
+				unpacked += piece.Span.Size() * t.Contract.FileBytes()
+			}
+			if piece.Object != nil || plan.Sent != nil && plan.Sent[i].ValueWanted {
 				requests++
 			} else if piece.Batch != nil {
 				batches[ledger.BatchID(piece.Batch)] = true
 			}
 		}
 	}
-	seconds := t.InputBytes()/slowestBytes + uint64(MostRootBytes(t.Contract)/slowestUnpackedBytes)
+	seconds := t.InputBytes()/slowestBytes + unpacked/slowestUnpackedBytes
 	return least + time.Duration(seconds)*time.Second + time.Duration(requests+len(batches))*slowestRequest
 }
 
@@ -146,6 +151,8 @@ func MostRootBytes(c *contract.Contract) int {
 type Sent struct {
 	Parcels               []Parcel
 	PackedBytes, RawBytes int
+	// ValueWanted is for a cargo. Its value is to be put too.
+	ValueWanted bool
 }
 
 // A Parcel is some of a packed value's bytes. They are in Data, or else with a gateway.
@@ -158,7 +165,7 @@ type Parcel struct {
 
 // Whole returns a value that has been sent in one parcel.
 func Whole(packed []byte, rawBytes int) Sent {
-	return Sent{[]Parcel{{Length: len(packed), Data: packed}}, len(packed), rawBytes}
+	return Sent{Parcels: []Parcel{{Length: len(packed), Data: packed}}, PackedBytes: len(packed), RawBytes: rawBytes}
 }
 
 // An Outcome is what one keeper has made of one plan.
@@ -174,6 +181,9 @@ type Outcome struct {
 	// Result and SealText are those of a [Root] that has a seal.
 	Result   contract.Hash
 	SealText []byte
+	// For a [Crate], Cargoes has each piece's trouble, or the object of its value if that was wanted. CrateWord is from [ledger.CrateWord].
+	Cargoes   []Outcome
+	CrateWord contract.Hash
 
 	// Trouble is an error in a form that can travel. Piece is the place of the piece that it arose at.
 	Trouble string

@@ -104,9 +104,9 @@ func (p *process) stop() {
 	<-p.exited
 }
 
-// Restart kills all the nodes of a role, and then starts them again. It does not wait until they are ready.
-func (p *Pool) Restart(role string) error {
-	other := func(child *process) bool { return child.Role != role }
+// Restart kills one node or all the nodes of a role, and then starts them again. It does not wait until they are ready.
+func (p *Pool) Restart(roleOrName string) error {
+	other := func(child *process) bool { return child.Role != roleOrName && child.Name != roleOrName }
 	killed := slices.DeleteFunc(slices.Clone(p.processes), other)
 	for _, child := range killed {
 		_ = child.command.Process.Kill() // it may have ended already

@@ -75,6 +75,11 @@ type Job struct {
 	// Scattered. That takes another kernel, src/maps.c, which knows none of the fields below.
 	Wet       int
 	Scattered bool
+	// FileBytes, if set, has each shard write a file of about that size, which the job keeps unless it is Unkept. FilesOf is
+	// instead the id of such a job, whose files it reads. Both take the kernel src/files.c, which has one sum and knows no other fields.
+	FileBytes int
+	Unkept    bool
+	FilesOf   string
 	// Top adds a row of two f64 from each shard: its total and its index.
 	Top bool
 	// Input, unless it is nil, is read whole by every shard, or with Unread by none.
@@ -89,6 +94,8 @@ type Job struct {
 func (j Job) Kernel() (submitted, admitted []byte) {
 	if j.Wet > 0 {
 		return mapsKernel, admittedMaps()
+	} else if j.usesFiles() {
+		return filesKernel, admittedFiles()
 	}
 	return Sums, Admitted()
 }
@@ -107,6 +114,9 @@ func (j Job) Contract() *contract.Contract {
 	}
 	if j.Wet > 0 {
 		c.Args, c.Outputs[0].Type = append(c.Args, strconv.Itoa(min(j.Wet, sums))), contract.F64
+	}
+	if j.usesFiles() {
+		j.addFiles(c)
 	}
 	if j.Scattered {
 		c.Args = append(c.Args, "scattered")
@@ -175,7 +185,9 @@ func (j Job) keys() map[string]any {
 	c, outputs := j.Contract(), map[string]any{}
 	for _, o := range c.Outputs {
 		output := map[string]any{"type": o.Type, "length": o.Length, "reduce": o.Reduce}
-		if o.Keep > 0 {
+		if o.Reduce == contract.Files {
+			output = map[string]any{"reduce": o.Reduce}
+		} else if o.Keep > 0 {
 			output["keep"] = o.Keep
 		}
 		outputs[o.Name] = output
@@ -191,6 +203,9 @@ func (j Job) keys() map[string]any {
 	}
 	if j.Input != nil {
 		keys["inputs"] = map[string]string{inputName: inputName}
+	}
+	if j.FilesOf != "" {
+		keys["inputs"] = map[string]any{"files": map[string]string{"job": j.FilesOf, "output": FileOutput}}
 	}
 	return keys
 }

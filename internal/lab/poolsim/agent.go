@@ -75,7 +75,7 @@ func (a *agent) hello() *wire.Hello {
 	key := a.publicKey()
 	hello := &wire.Hello{
 		Protocol: wire.Protocol, PublicKey: key, InvitationProof: wire.ProveInvitation(invitation, key), Instance: a.instance,
-		Capacity: &wire.Capacity{Slots: a.f.slots, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: slices.Clone(a.leases),
+		Capacity: &wire.Capacity{Slots: a.f.slots, MemoryBytes: 1 << 30, DiskBytes: 1 << 30, ContractVersion: wire.ContractVersion}, Held: slices.Clone(a.leases),
 	}
 	for _, answer := range a.answers {
 		hello.Held = append(hello.Held, answer.Lease)
@@ -155,7 +155,7 @@ func (a *agent) takeAck(ack *wire.Ack) {
 
 // sendPieces may break off half way, or never send anything and lose the value for good.
 func (a *agent) sendPieces(at int, ack *wire.Ack) {
-	s, packed := a.f.s, wire.Pack(a.answers[at].Value)
+	s, packed := a.f.s, a.f.analystOf(ack.Block.Job).packedOrCargo(a.answers[at])
 	end := min(ack.Offset+ack.Length, uint64(len(packed)))
 	send := func(from, to uint64) {
 		a.session.send(&wire.Event{Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: from, Data: packed[from:to]}}})

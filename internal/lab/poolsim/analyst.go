@@ -131,6 +131,7 @@ func (a *analyst) checkApplied(l *ledger.Ledger, index uint64) {
 		s.violate("promise 3: at entry %d, %s's job counts %d shards and %d runs, but agents have confirmed %d and run %d",
 			index, a.name, j.Accepted(), j.Runs(), a.confirmed, a.runs)
 	}
+	a.checkCrated(l, j, index)
 	if j.Running() || j.State() == schema.State_STATE_SCREENED { // which promises nothing
 		return
 	}

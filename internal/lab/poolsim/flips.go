@@ -59,6 +59,8 @@ func (p *process) doTask(task *keeper.Task, receive func(uint64, [][]byte) error
 			s.flip(task.Plans[0].Values[0])
 		}
 		return k.Do(task)
+	case task.Product == keeper.Crate:
+		return p.doCrate(k, task)
 	case task.Product != keeper.Intake && task.Product != keeper.Trial && p.flips(afterCheck):
 		return p.addWrongValue(k, task)
 	case stored && p.flips(inPlan):

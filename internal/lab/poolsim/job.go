@@ -63,6 +63,7 @@ func newJob(s *sim, number int) job {
 		j.contract.Outputs[1].Length = batchedColumns
 		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 64, Reduce: contract.Top, Keep: pick[uint32](&s.world, 1, 1<<15)})
 	}
+	j.drawFiles()
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
 	return j
@@ -73,12 +74,19 @@ func (j *job) compute(span reduce.Block, skew int64) *reduce.Value {
 	return j.fold(reduce.NewFolder(j.contract, span.Start), span.End(), skew)
 }
 
+func (j *job) outputsOf(shard uint64, skew int64) [][]byte {
+	outputs := make([][]byte, len(j.contract.Outputs))
+	outputs[0] = binary.LittleEndian.AppendUint64(nil, 1<<shard+uint64(skew))
+	outputs[1] = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, math.Float64bits(1/float64(shard+3))), int(j.contract.Outputs[1].Length))
+	if j.contract.KeepsFiles() {
+		outputs[len(outputs)-1] = fileOf(shard, skew)
+	}
+	return outputs
+}
+
 func (j *job) fold(folder *reduce.Folder, end uint64, skew int64) *reduce.Value {
 	for shard := folder.Next(); shard < end; shard++ {
-		count := binary.LittleEndian.AppendUint64(nil, 1<<shard+uint64(skew))
-		rounded := binary.LittleEndian.AppendUint64(nil, math.Float64bits(1/float64(shard+3)))
-		files := [][]byte{count, bytes.Repeat(rounded, int(j.contract.Outputs[1].Length)), nil}
-		if err := folder.AddShard(files[:len(j.contract.Outputs)]); err != nil {
+		if err := folder.AddShard(j.outputsOf(shard, skew)); err != nil {
 			panic(err)
 		}
 	}
@@ -133,6 +141,7 @@ func (a *analyst) checkStored(p *process) {
 		}
 	}
 	a.checkSeal(j, pages)
+	a.checkFiles(p, j)
 }
 
 // checkSeal requires a seal to be signed, and to be that of the pages that it is stored with.

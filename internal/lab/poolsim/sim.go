@@ -47,6 +47,8 @@ type sim struct {
 	tightUntil time.Duration
 	tightRoom  uint64
 
+	// forFiles has draws of its own, so that a seed whose jobs keep no files runs as if none could.
+	forFiles *rand.Rand
 	// flipped says that a bit has flipped in some server's memory.
 	flipped bool
 	// replacing says that the operator is changing the members, or restoring the pool.
@@ -85,6 +87,7 @@ func Run(seed uint64, options Options) Result {
 func newSim(seed uint64, options Options) *sim {
 	s := &sim{
 		world:     world{rand: rand.New(rand.NewPCG(seed, 0)), trace: options.Trace, counts: map[string]int{}},
+		forFiles:  rand.New(rand.NewPCG(seed, 1)),
 		history:   newHistory(),
 		byAddress: map[string]*member{},
 		peers:     map[string]string{},

@@ -198,5 +198,5 @@ func (book *fileBook) DiskNeeded(j *Job) uint64 {
 			needed, chunked = needed+book.Blob(input.Hash).GetSize(), chunked+input.Size
 		}
 	}
-	return needed + min(chunked, leastChunkRoom)
+	return needed + min(chunked, leastChunkRoom) + 2*j.contract.FileBytes() // an agent gives its kept files half at most
 }

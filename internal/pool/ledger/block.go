@@ -43,6 +43,7 @@ type Answer struct {
 	Unlogged, Promised bool
 	// Abridged says that only the first fingerprintBytes of Hash are known.
 	Abridged bool
+	Uncrated bool
 }
 
 // GetHash returns nil for a failure, and for no answer.
@@ -101,7 +102,7 @@ func blockFrom(r *schema.PageBlock) *block {
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
 			Failure: a.Failure, Object: a.Object, Hash: hashFrom(a.Hash), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
-			Abridged: a.Abridged,
+			Abridged: a.Abridged, Uncrated: a.Uncrated,
 		})
 	}
 	for _, v := range r.Votes {
@@ -126,7 +127,7 @@ func (b *block) fill(r *schema.PageBlock) {
 		a := &b.Answers[i]
 		*extend(&r.Answers) = schema.PageAnswer{
 			Failure: a.Failure, Object: a.Object, Hash: a.GetHash(), Batch: a.Batch, Offset: a.Offset, Length: a.Length, Unlogged: a.Unlogged, Promised: a.Promised,
-			Abridged: a.Abridged,
+			Abridged: a.Abridged, Uncrated: a.Uncrated,
 		}
 	}
 	for _, v := range b.Votes {

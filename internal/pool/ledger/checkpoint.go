@@ -129,6 +129,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(jobKind, l.loadJob),
 		loader(subtreeKind, l.loadSubtree),
 		loader(batchKind, l.loadBatch),
+		loader(crateKind, l.loadCrate),
 		func(store Reader) error { return l.loadPages(store) },
 	}
 	for _, load := range loaders {

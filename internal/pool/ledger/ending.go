@@ -68,11 +68,15 @@ func (j *Job) version() uint64 {
 	return sum
 }
 
-func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
+func (book *valueBook) checkFinish(j *Job, finish *schema.Finish) error {
 	if !j.complete() || j.version() != finish.Version || j.Screening() != (len(finish.Result.GetSeal()) == 0) {
 		return ErrStale
 	}
-	if err := book.checkResult(j, finish); err != nil {
+	return book.checkResult(j, finish)
+}
+
+func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
+	if err := book.checkFinish(j, finish); err != nil {
 		return err
 	}
 	book.keepTail(j, j.RootKey(), finish.Root)
@@ -102,7 +106,7 @@ func (book *valueBook) fail(j *Job, failure *schema.Failure) error {
 
 // endInFailure keeps what a running job has done, unless that is nothing.
 func (book *valueBook) endInFailure(j *Job) {
-	j.record.FirstShardsKept = !j.WorkKept() && book.RulesVersion() >= 5 && j.SettledPrefix() > 0
+	j.record.FirstShardsKept = !j.WorkKept() && book.RulesVersion() >= 5 && j.SettledPrefix() > 0 && j.record.Order.Mends == 0
 	book.end(j, schema.State_STATE_FAILED)
 }
 
@@ -169,6 +173,7 @@ func (book *valueBook) dropResult(j *Job) {
 	book.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
 	book.store.DeletePrefix(j.RootKey())
 	book.dropSubtrees(j, 0, len(j.subtrees))
+	book.dropCrates(j)
 	j.record.KeptBytes = 0
 }
 

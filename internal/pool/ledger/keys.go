@@ -23,6 +23,7 @@ const (
 	pageKind       = 'p' // job's serial, page, patch
 	subtreeKind    = 's' // job's serial, start
 	batchKind      = 'q' // job's serial, id
+	crateKind      = 'f' // job's id, id
 	requestKind    = 'e' // log index
 
 	// What commands write, and only the leader's search reads.

@@ -139,7 +139,7 @@ func New(rules Rules) *Ledger {
 	l := &Ledger{clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), jobBook: newJobBook(c)}
 	l.requestBook = requestBook{clerk: c, requestsByKey: map[string]*schema.Request{}}
 	l.fileBook = newFileBook(c, &l.jobBook)
-	l.valueBook = valueBook{c, &l.jobBook, &l.workerBook, &l.fileBook, map[uint64]batches{}}
+	l.valueBook = valueBook{c, &l.jobBook, &l.workerBook, &l.fileBook, map[uint64]batches{}, map[uint64][]*schema.Crate{}}
 	l.voteCounter = voteCounter{c, &l.jobBook, &l.workerBook}
 	l.voteBook = voteBook{clerk: c, jobBook: &l.jobBook, workerBook: &l.workerBook, valueBook: &l.valueBook, voteCounter: &l.voteCounter}
 	return l
@@ -235,6 +235,10 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJob(op.Part.Job, func(j *Job) error { return l.storePart(j, op.Part) })
 	case *schema.Command_AddBatch:
 		return l.withJob(op.AddBatch.Job, func(j *Job) error { return l.addBatch(j, op.AddBatch.Object) })
+	case *schema.Command_AddCrate:
+		return l.withJob(op.AddCrate.Job, func(j *Job) error { return l.addCrate(j, op.AddCrate) })
+	case *schema.Command_LoseCrates:
+		return l.loseCrates(op.LoseCrates)
 	case *schema.Command_Folds:
 		return l.withJob(op.Folds.Job, func(j *Job) error { return l.storeFolds(j, op.Folds) })
 	case *schema.Command_Merges:
@@ -249,7 +253,7 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Refer, *schema.Command_Widen, *schema.Command_Searched:
 		return l.carryOutForCell(command)
 	case *schema.Command_Finish:
-		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finish(j, op.Finish) })
+		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finishOrMend(j, op.Finish) })
 	case *schema.Command_Fail:
 		return l.withJob(op.Fail.Job, func(j *Job) error { return l.fail(j, op.Fail.Failure) })
 	case *schema.Command_Chunk:

@@ -36,5 +36,8 @@ func (l *Ledger) valueObjectsOf(j *Job) map[ObjectName]int {
 	for _, batch := range l.batches[j.ValueSerial()] {
 		references[NameOf(batch.Object)]++
 	}
+	for _, crate := range l.crates[j.ID()] {
+		references[NameOf(crate.Object)]++
+	}
 	return references
 }

@@ -18,7 +18,7 @@ type finder struct {
 }
 
 func (book *valueBook) finderOf(j *Job) *finder {
-	return &finder{Job: j, batches: book.batches[j.ValueSerial()], parent: book.Job(j.record.Order.Extends)}
+	return &finder{Job: j, batches: book.batches[j.ValueSerial()], parent: book.Job(cmp.Or(j.record.Order.Extends, j.record.Order.Mends))}
 }
 
 // pieceOf returns the value of a block that a value has won, and that is in no subtree.

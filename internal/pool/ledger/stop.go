@@ -72,6 +72,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 		l.carryOver(j, shorter, b)
 	}
 	l.moveSubtrees(j, shorter)
+	l.shareCrates(j, shorter, false)
 	if base != nil {
 		shards -= base.contract.Shards // it has run only the rest
 	}
@@ -96,6 +97,8 @@ func (book *jobBook) checkStop(j *Job, shards uint64) error {
 		return refuse("job %s has already ended", name)
 	case j.record.Dispute != nil:
 		return refuse("job %s is disputed", name)
+	case j.record.Order.Mends != 0:
+		return refuse("job %s makes lost files again, so it cannot be cut short", name)
 	case shards == 0:
 		return refuse("job %s has not finished its first shard: wait, name a number of shards, or cancel it", name)
 	case shards > j.contract.Shards:

@@ -109,14 +109,20 @@ func (l *Ledger) inherit(j, parent *Job) error {
 		return refuse("job %s did not ask for vouched votes, so its extension cannot", name)
 	}
 	for _, span := range reduce.Kept(parent.contract) {
-		p := j.pageOf(span.Start)
-		b := p.cut(span)
-		b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
-		p.count(b, +1)
-		l.saveBlock(p, b)
+		l.inheritBlock(j, span)
 	}
+	l.shareCrates(parent, j, true)
 	j.record.Bulky = parent.Bulky()
-	j.record.Accepted, j.record.Screened = parent.contract.Shards, parent.contract.Shards
 	j.record.ShardSeconds, j.record.TimedShards = parent.record.ShardSeconds, parent.record.TimedShards
 	return nil
+}
+
+func (l *Ledger) inheritBlock(j *Job, span reduce.Block) {
+	p := j.pageOf(span.Start)
+	b := p.cut(span)
+	b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
+	p.count(b, +1)
+	l.saveBlock(p, b)
+	j.record.Accepted += span.Size()
+	j.record.Screened += span.Size()
 }

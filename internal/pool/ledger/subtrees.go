@@ -153,6 +153,7 @@ func (book *valueBook) unmerge(p *page, span reduce.Block) {
 // overturn notes that a block of an open job has a new winner.
 func (book *valueBook) overturn(p *page, b *block) {
 	book.unmerge(p, spanOf(b))
+	book.uncrate(p.job, b)
 	if book.RulesVersion() >= 2 {
 		p.job.record.Overturns++
 		book.saveJob(p.job)
@@ -182,10 +183,15 @@ func (book *valueBook) lose(j *Job, lost *schema.Lose) error {
 		b, _ := j.lookup(span)
 		for i := range orUncut(b).Answers {
 			answer := &b.Answers[i]
-			if logged && bytes.Equal(answer.GetHash(), piece.Hash) && !answer.Unlogged || !logged && answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
+			switch {
+			case logged && bytes.Equal(answer.GetHash(), piece.Hash) && !answer.Unlogged, sameObject(answer.Object, piece.Object):
 				book.dropValue(j, b, answer)
-				book.toReview = append(book.toReview, BlockRef{j, span})
+			case !logged && answer.Promised && piece.Object == nil:
+				answer.Promised = false
+			default:
+				continue
 			}
+			book.toReview = append(book.toReview, BlockRef{j, span})
 		}
 	}
 	return nil

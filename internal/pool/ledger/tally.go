@@ -77,7 +77,7 @@ func (counter *voteCounter) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
 	t := counter.countBlock(counter.appendVotes(space[:0], j, b), j, b)
 	decided := t.Reached() || counter.runsAlone(j, b, t)
-	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
+	return tally{t, decided, decided && j.safe(b, int(b.Votes[t.First].Answer))}
 }
 
 // HasQuorum reports whether the votes that stand are enough for a vote's answer, whether or not its value is stored.

@@ -29,7 +29,8 @@ type valueBook struct {
 	*jobBook
 	*workerBook
 	*fileBook
-	batches map[uint64]batches // by the serial of a job's values
+	batches map[uint64]batches         // by the serial of a job's values
+	crates  map[uint64][]*schema.Crate // by job, in the order of their ids
 }
 
 // stored reports whether the value of one of a block's answers is kept, or is not needed.
@@ -38,11 +39,20 @@ func (j *Job) stored(b *block, answer int) bool {
 	return !a.Unlogged || a.Object != nil || !j.Open() || answer == int(b.Winner)-1 && j.subtreeOver(spanOf(b)) != nil
 }
 
+// safe is [Job.stored] for the answer's files too.
+func (j *Job) safe(b *block, answer int) bool {
+	return j.stored(b, answer) && (!b.Answers[answer].Uncrated || !j.Open())
+}
+
+func (book *valueBook) mayBringValue(j *Job, v *schema.Vote) bool {
+	return j != nil && j.Open() && v.Failure == nil && !v.Probe && !v.Trial && book.Worker(WorkerID(v.Worker)).MayVote() && !j.Distrusts(quorum.Engine(v.Engine))
+}
+
 // NeedsValue reports whether a vote is for a value that is not kept. Such a vote
 // counts only if it brings the value, or says that it will come later.
 func (book *valueBook) NeedsValue(v *schema.Vote) bool {
-	j, w := book.Job(v.Job), book.Worker(WorkerID(v.Worker))
-	if j == nil || !j.Open() || v.Failure != nil || v.Probe || v.Trial || !w.MayVote() || j.Distrusts(quorum.Engine(v.Engine)) {
+	j := book.Job(v.Job)
+	if !book.mayBringValue(j, v) {
 		return false
 	}
 	b, free := j.lookup(SpanOf(v))
@@ -55,9 +65,9 @@ func (book *valueBook) NeedsValue(v *schema.Vote) bool {
 	return book.bindingVote(j, b, v) == nil
 }
 
-// AwaitsValue reports whether a vote is for the answer that has won its block, and that has no value yet.
+// AwaitsValue reports whether a vote is for the answer that has won its block, and that still lacks its value or its files.
 func (book *valueBook) AwaitsValue(v *schema.Vote) bool {
-	return book.NeedsValue(v) && book.Job(v.Job).Block(SpanOf(v)).Winner() != nil && book.Job(v.Job).Block(SpanOf(v)).WonBy(v)
+	return (book.NeedsValue(v) || book.needsFiles(v)) && book.Job(v.Job).Block(SpanOf(v)).Winner() != nil && book.Job(v.Job).Block(SpanOf(v)).WonBy(v)
 }
 
 // notePromise is only for a new run. Otherwise a voter could hold its block up for ever, by repeating its answer.
@@ -76,7 +86,7 @@ func (b Block) Promised() bool {
 func (j *Job) Promises() iter.Seq[reduce.Block] {
 	return func(yield func(reduce.Block) bool) {
 		for _, p := range j.pages {
-			if !j.Bulky() || p.settled == p.span.Size() {
+			if !j.Bulky() && !j.KeepsFiles() || p.settled == p.span.Size() {
 				continue
 			}
 			for _, b := range p.blocks() {
@@ -91,7 +101,7 @@ func (j *Job) Promises() iter.Seq[reduce.Block] {
 // wantValue corrects the count of a block that is decided, and lacks only its value.
 func (counter *voteCounter) wantValue(b Block, c *Count) {
 	winner := b.Winner()
-	if winner == nil || b.job.stored(b.record, int(b.record.Winner)-1) || !counter.tally(b.job, b.record).decided {
+	if winner == nil || b.job.safe(b.record, int(b.record.Winner)-1) || !counter.tally(b.job, b.record).decided {
 		return
 	}
 	c.Tally, c.Voters = quorum.Tally{First: c.First}, c.Voters[:0]
@@ -125,7 +135,7 @@ func (book *valueBook) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 		answer.Unlogged, j.record.Bulky = true, true
 		return
 	}
-	answer.Promised = false
+	answer.Promised = answer.Promised && answer.Uncrated
 	j.record.ValueBytes += bytes
 	j.record.ValueShards += SpanOf(v).Size()
 }
@@ -182,12 +192,12 @@ func (book *valueBook) dropValues(j *Job) {
 // Bulky reports whether the job folds by [Ledger.MergePlans], and not by [Ledger.FoldPlans].
 func (j *Job) Bulky() bool { return j.record.Bulky }
 
-// ObjectBytes returns the size of the job's values that are objects now.
-func (j *Job) ObjectBytes() uint64 { return j.objectBytes }
+// ObjectBytes returns the size of the job's values and files that are objects now.
+func (j *Job) ObjectBytes() uint64 { return j.objectBytes + j.record.CrateBytes }
 
 // StoredBytes returns the size of all values that are kept for the job now, in objects or not.
 func (j *Job) StoredBytes() uint64 {
-	bytes := j.objectBytes
+	bytes := j.ObjectBytes()
 	if j.Open() {
 		bytes += j.record.ValueBytes - min(j.record.UnloggedBytes, j.record.ValueBytes)
 	}

@@ -154,6 +154,7 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		answer = len(b.Answers)
 		b.Answers = append(b.Answers, Answer{Hash: hashFrom(v.Hash), Failure: v.Failure.CloneVT()})
 		if v.Failure == nil && j.Open() {
+			b.Answers[answer].Uncrated = j.KeepsFiles()
 			book.keepValue(j, &b.Answers[answer], v)
 		}
 	} else if !j.stored(b, answer) {

@@ -3,6 +3,7 @@
 import { change } from "./changes.js";
 import { card, element, foreign, form, input } from "./dom.js";
 import { noun, unfinished } from "./jobs.js";
+import { download } from "./kept.js";
 
 /** @typedef {import("./api.js").Job} Job */
 
@@ -18,21 +19,22 @@ async function extend(deed, path, shards) {
 
 /**
  * Each returns the job to show next.
- * @type {Record<string, (deed: string, path: string, value: string, noun: string) => Promise<Job | undefined>>}
+ * @type {Record<string, (deed: string, path: string, value: string, noun: string, name: string) => Promise<Job | undefined>>}
  */
 const actions = {
   pause: (deed, path) => change(deed, "PATCH", path, { paused: true }),
   resume: (deed, path, timeout) => change(deed, "PATCH", path, { paused: false, timeout }),
   cancel: async (deed, path, _, what) =>
     (confirm(`Cancel ${what} for good? ${what === "this job" ? "Its work" : "The work of its unfinished jobs"} is lost.`) ? change(deed, "POST", `${path}/cancel`) : undefined),
-  extend: (deed, path, shards) => extend(deed, path, wholeNumber(shards)),
+  extend: (deed, path, shards) => extend(deed, path, wholeNumber(shards, "a whole number of shards")),
+  download: (_, path, shard, __, output) => download(path, output, wholeNumber(shard, "a shard's number")),
   share: (deed, path, name) => change(deed, "PATCH", path, { share: [name] }),
   unshare: (deed, path, name) => change(deed, "PATCH", path, { unshare: [name] }),
 };
 
-/** @type {(text: string) => number} */
-function wholeNumber(text) {
-  if (!/^(\d+|\d{1,3}([,_ ]\d{3})+)$/.test(text)) throw new RangeError(`${text} is not a whole number of shards`);
+/** @type {(text: string, what: string) => number} */
+function wholeNumber(text, what) {
+  if (!/^(\d+|\d{1,3}([,_ ]\d{3})+)$/.test(text)) throw new RangeError(`${text} is not ${what}`);
   return Number(text.replace(/\D/g, ""));
 }
 
@@ -42,9 +44,10 @@ function wholeNumber(text) {
  * @param {string} job
  * @param {string} value what was typed into the form
  * @param {string} what how to name the job or set in a question. A row of a list may have moved under the pointer.
+ * @param {string} name that of the output which the form is about, if any
  * @returns {Promise<Job | undefined>}
  */
-export const act = (deed, action, job, value, what) => actions[action](deed, `/jobs/${encodeURIComponent(job)}`, value, what);
+export const act = (deed, action, job, value, what, name) => actions[action](deed, `/jobs/${encodeURIComponent(job)}`, value, what, name);
 
 /** @type {(job: Job) => HTMLElement} */
 export function controls(job) {

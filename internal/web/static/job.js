@@ -4,6 +4,7 @@ import { call, prefix } from "./api.js";
 import { controls } from "./controls.js";
 import { card, chart, count, element, foreign, link, table, tile, when } from "./dom.js";
 import { jobCount, jobTable, lastList, noun, outlook, percentDone, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
+import { keptCard } from "./kept.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
@@ -119,6 +120,7 @@ export async function jobView(id, analyst) {
       job.members?.jobs && card("Its jobs", jobTable(job.members.jobs, analyst)),
       job.members?.earlier && card("Earlier jobs that are unfinished", jobTable(job.members.earlier, analyst)),
       job.log && card(`The end of ${job.members ? "the failing shard" : `shard ${job.failed_shard}`}'s log`, element("div.log", element("pre", job.log))),
-      ...previews.outputs.map(outputCard)),
+      ...previews.outputs.map((output) =>
+        (output.file_bytes === undefined ? outputCard(output) : keptCard(job, output.name, previews.provisional_shards ?? job.shards, output.file_bytes)))),
   ];
 }

@@ -164,7 +164,7 @@ byId("view").addEventListener("submit", async (event) => {
   notify("failure", "");
   const deed = `"${form.querySelector("button")?.textContent}" on ${noun} ${id}`;
   try {
-    const job = await act(deed, action, id, value, name ? `the ${noun} "${name}"` : `this ${noun}`);
+    const job = await act(deed, action, id, value, name ? `the ${noun} "${name}"` : `this ${noun}`, name ?? "");
     form.reset();
     if (job && currentAddress().get("job") === id) location.hash = `job=${job.job}`;
     refresh();

@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// In a job that keeps files, the voter who decides a block holds its cargo as it would a large value, and is
+// asked for it at once. Cargoes then wait with their gateways until they are worth an object. A keeper checks
+// each against the hash that was voted for, and puts their files in one crate.
+
+const (
+	// A load is crated once it has crateBytes or crateBlocks, or crateValues large values that each need an object too.
+	crateBytes, crateBlocks, crateValues = 16 << 20, 4096, 128
+	// It waits for one part in crateWaitShare of the time that its job has been sending files, within these bounds.
+	// So a job that trickles makes few crates, and what counts as accepted is never far behind.
+	crateWaitShare                      = 50
+	shortestCrateWait, longestCrateWait = 100 * time.Millisecond, time.Minute
+	// It does not wait if it has one part in lastCrateShare of all that its job lacks, so that the last crate is a small one.
+	lastCrateShare = 8
+	// lossReview is how often the leader looks for crates that no disk has.
+	lossReview = 2 * time.Second
+)
+
+// A load is the cargoes of one job that have come, and are not yet with a keeper.
+type load struct {
+	job *ledger.Job
+	// began is when the job's first cargo came, and since when the first of these did.
+	began, since  time.Duration
+	cargoes       []*gathering // each of one value
+	bytes, shards uint64
+	values        int
+	// pressing says that one of them should not wait.
+	pressing bool
+}
+
+// crating is what a leader knows of the files that are on their way.
+type crating struct {
+	loads       []*load
+	lossesDue   time.Duration
+	lossesAsked int
+}
+
+// addToLoad takes a cargo that has come, and returns a chore if its load is now full.
+func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
+	v, all := g.values[0], &r.fetching.crating
+	at := slices.IndexFunc(all.loads, func(l *load) bool { return l.job == v.job })
+	if at < 0 {
+		at, all.loads = len(all.loads), append(all.loads, &load{job: v.job, began: now})
+	}
+	l := all.loads[at]
+	if len(l.cargoes) == 0 {
+		l.since = now
+	}
+	shards := v.span().Size()
+	l.cargoes, l.shards = append(l.cargoes, g), l.shards+shards
+	l.bytes += v.size + shards*uint64(len(v.job.Contract().Outputs))*keeper.RowBytes
+	l.pressing = l.pressing || g.retryAt != 0 || len(v.holder.values) >= wire.MaxHeld/4
+	if r.ledger.NeedsValue(v.vote) {
+		l.values++
+	}
+	if l.bytes >= crateBytes || len(l.cargoes) >= crateBlocks || l.values >= crateValues {
+		return r.crate(l)
+	}
+	return nil
+}
+
+// cratingChores are for the loads that have waited long enough.
+func (r *valueFetcher) cratingChores() (chores []*Chore) {
+	now, all := r.config.Uptime(), &r.fetching.crating
+	all.loads = slices.DeleteFunc(all.loads, func(l *load) bool {
+		return !l.job.Open() || len(l.cargoes) == 0 && !l.job.Running()
+	})
+	var waiting uint64
+	for _, l := range all.loads {
+		j, wait := l.job, min(max((now-l.began)/crateWaitShare, shortestCrateWait), longestCrateWait)
+		if waiting += l.bytes; l.pressing || j.Settings().Paused || j.FailsAt() < j.Contract().Shards || waiting > fetchedBytes/2 {
+			wait = shortestCrateWait
+		}
+		if len(l.cargoes) > 0 && (now-l.since >= wait || l.shards*lastCrateShare >= j.Unsettled()) {
+			chores = append(chores, r.crate(l)...)
+		}
+	}
+	r.reviewLostCrates(now)
+	return chores
+}
+
+// crate empties a load. It returns one chore, or none if all of its cargoes have gone meanwhile.
+func (r *valueFetcher) crate(l *load) []*Chore {
+	j := l.job
+	cargoes := slices.DeleteFunc(l.cargoes, func(g *gathering) bool { return g.values[0].gathering != g || r.lostParcels(g.values[0]) })
+	if *l = (load{job: j, began: l.began}); len(cargoes) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(cargoes, func(a, b *gathering) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	plan, bytes := keeper.Plan{Plan: ledger.Plan{Span: cargoes[0].span}}, uint64(0)
+	for _, g := range cargoes {
+		v := g.values[0]
+		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: v.span(), Hash: contract.Hash(v.vote.Hash)})
+		plan.Sent = append(plan.Sent, keeper.Sent{Parcels: v.parcels, PackedBytes: int(v.size), RawBytes: int(v.vote.ValueBytes), ValueWanted: r.ledger.NeedsValue(v.vote)})
+		g.storing, bytes = true, bytes+v.size
+	}
+	r.fetching.storingBytes += bytes
+	return []*Chore{r.newChore(j, keeper.Crate, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
+		r.fetching.storingBytes -= bytes
+		r.proposeCrate(j, cargoes, agreed[0].Outcome)
+	})}
+}
+
+func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made keeper.Outcome) {
+	if err := made.Err(); err != nil {
+		for _, g := range cargoes {
+			// One gateway that has gone must not cost the others' voters their cargoes.
+			if errors.Is(err, keeper.ErrNotShipped) && g.retryAt == 0 && g.values[0].gathering == g {
+				r.regather(g.span, g.values, r.config.Uptime())
+			} else {
+				r.finishStoring(g, err)
+			}
+		}
+		return
+	}
+	add, votes := &schema.AddCrate{Job: j.ID(), Object: made.Object}, &schema.Votes{}
+	var sound []*gathering
+	for i, g := range cargoes {
+		if err := made.Cargoes[i].Err(); err != nil {
+			r.finishStoring(g, err)
+			continue
+		}
+		vote, block := g.values[0].vote.CloneVT(), subtreeOf(g.span)
+		block.Hash, vote.Object = vote.Hash, made.Cargoes[i].Object
+		if sound, add.Blocks = append(sound, g), append(add.Blocks, block); vote.Object != nil {
+			votes.Votes = append(votes.Votes, vote)
+		}
+	}
+	if sound == nil {
+		return
+	}
+	add.Word = made.CrateWord[:]
+	r.noteStoring(j.ID(), nil)
+	if len(votes.Votes) > 0 {
+		r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: votes}}, nil)
+	}
+	r.proposeAgreed(j, &schema.Command{Op: &schema.Command_AddCrate{AddCrate: add}}, func() {
+		for _, g := range sound {
+			r.finishStoring(g, nil)
+		}
+	})
+}
+
+// reviewLostCrates has the files made again that no disk has any more.
+func (r *valueFetcher) reviewLostCrates(now time.Duration) {
+	all, inventory := &r.fetching.crating, r.config.Inventory
+	if now < all.lossesDue || all.lossesAsked > 0 {
+		return
+	}
+	if all.lossesDue = now + lossReview; inventory == nil || inventory.Counts().Lost == 0 {
+		return
+	}
+	for _, loss := range r.ledger.JobsLackingCrates(func(object *schema.Object) bool { return inventory.IsLost(nameOf(object)) }) {
+		id := r.randomBytes()
+		loss.NewId = binary.BigEndian.Uint64(id[:])
+		all.lossesAsked++
+		r.Propose(&schema.Command{Op: &schema.Command_LoseCrates{LoseCrates: loss}}, func(outcome ledger.Outcome) {
+			if all.lossesAsked--; outcome.Err == nil {
+				r.config.Logger.Error("kept files are lost, so they are made again", "job", ledger.JobName(loss.Job), "crates", len(loss.Crates))
+			}
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A crate that every disk has lost is made again. An open job still has the hash of each block, so
+// those blocks only ask for one more run, as they do for a lost value.
+//
+// A job that has ended may have kept nothing of its blocks. So the pool starts a mender: a job with the same
+// order, which inherits every page whose files are whole, and runs the others. If it comes to the same
+// outputs, it hands its crates over and deletes itself. If not, the job is disputed.
+
+// JobsLackingCrates returns the jobs that have lost crates which can be made again now, with those crates' objects.
+func (book *valueBook) JobsLackingCrates(isLost func(*schema.Object) bool) (losses []*schema.LoseCrates) {
+	for _, id := range slices.Sorted(maps.Keys(book.crates)) {
+		loss := &schema.LoseCrates{Job: id}
+		for _, crate := range book.crates[id] {
+			if isLost(crate.Object) && book.mayRemake(book.Job(id), crate) {
+				loss.Crates = append(loss.Crates, crate.Id)
+			}
+		}
+		if loss.Crates != nil {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
+}
+
+// mayRemake leaves a crate that an open job inherits until that job has ended. A mender that has failed or was cancelled must first be deleted.
+func (book *valueBook) mayRemake(j *Job, crate *schema.Crate) bool {
+	if j.Open() {
+		return !crate.Inherited
+	}
+	return book.MenderOf(j) == nil && j.Dispute() == nil
+}
+
+// MenderOf returns the job that makes another's lost files again, or has failed to. It is nil if there is none.
+func (book *valueBook) MenderOf(j *Job) *Job {
+	if j.record.MendedBy == 0 {
+		return nil
+	}
+	if mender := book.Job(j.record.MendedBy); mender != nil && !mender.Deleted() {
+		return mender
+	}
+	return nil
+}
+
+func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
+	j := l.Job(loss.Job) // even if it is deleted, since others may read it
+	if j == nil {
+		return ErrNoSuchJob
+	}
+	isLost := func(crate *schema.Crate) bool {
+		_, found := slices.BinarySearch(loss.Crates, crate.Id)
+		return found && l.mayRemake(j, crate)
+	}
+	switch {
+	case !slices.ContainsFunc(l.crates[j.ID()], isLost):
+		return ErrStale
+	case !j.Open():
+		return l.startMender(j, loss.NewId, isLost)
+	}
+	l.unlistCrated(j, isLost, func(span reduce.Block) bool {
+		l.winnerToChange(j, span).Uncrated = true
+		return true
+	})
+	return nil
+}
+
+func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool) error {
+	if !l.isFreeID(id) {
+		return refuse("a job needs a new id")
+	}
+	order := j.record.Order.CloneVT()
+	order.Id, order.Mends, order.Key, order.Extends = id, j.ID(), "", 0
+	order.Set, order.Place, order.Parameters, order.Abreast = 0, "", nil, false
+	if l.OutsideItsGroup(j) {
+		order.Group = l.SetOf(j).record.Group
+	}
+	mender, err := l.newJobFor(order, &schema.Settings{Name: "lost files of " + JobName(j.ID()), Priority: j.record.Settings.Priority})
+	if err != nil {
+		return Refusal(err.Error())
+	}
+	spoilt := map[int]bool{}
+	for _, crate := range l.crates[j.ID()] {
+		if isLost(crate) {
+			for _, span := range crate.Spans {
+				spoilt[mender.pageOf(packedSpan(span).unpack().Start).number] = true
+			}
+		}
+	}
+	for number, span := range reduce.Kept(j.contract) {
+		if !spoilt[number] {
+			l.inheritBlock(mender, span)
+		}
+	}
+	order.FileBytes *= 1 - float64(mender.record.Accepted)/float64(j.contract.Shards)
+	mender.record.Bulky = j.Bulky()
+	j.record.MendedBy = id
+	l.saveJob(j)
+	l.start(mender)
+	return nil
+}
+
+func (l *Ledger) finishOrMend(j *Job, finish *schema.Finish) error {
+	if j.record.Order.Mends != 0 {
+		return l.finishMender(j, finish)
+	}
+	return l.finish(j, finish)
+}
+
+// finishMender takes the place of a mender's seal.
+func (l *Ledger) finishMender(mender *Job, finish *schema.Finish) error {
+	if err := l.checkFinish(mender, finish); err != nil {
+		return err
+	}
+	j := l.Job(mender.record.Order.Mends)
+	switch {
+	case bytes.Equal(finish.Result.Root, j.record.Result.Root):
+	case mender.Screening(): // its own votes may be the wrong ones
+		l.raise(mender)
+		return nil
+	default:
+		l.disputeByMender(j, mender)
+		text := fmt.Sprintf("its shards now give other outputs than job %s has, so that job is disputed: submit it again\n", JobName(j.ID()))
+		mender.record.Failure = &schema.Failure{Text: []byte(text)}
+		l.end(mender, schema.State_STATE_FAILED)
+		return nil
+	}
+	remade := map[int]bool{}
+	for _, run := range l.CratedRuns(mender, 0, mender.contract.Shards) {
+		remade[mender.pageOf(run.Start).number] = true
+	}
+	l.unlistCrated(j, every, func(span reduce.Block) bool { return remade[mender.pageOf(span.Start).number] })
+	l.shareCrates(mender, j, false)
+	l.end(mender, schema.State_STATE_CANCELLED)
+	l.deleteAll([]*Job{mender})
+	return nil
+}
+
+// disputeByMender names the first page that was run again, and is not known to be the same.
+func (l *Ledger) disputeByMender(j, mender *Job) {
+	before := j.KeptPieces()
+	for number, page := range mender.KeptPieces() {
+		if !mender.Block(page.Span).Inherited() && page.Hash != before[number].Hash {
+			l.disputeBlock(j, newBlock(page.Span))
+			return
+		}
+	}
+}
+
+// dismissMender is for a job whose result goes, and with it the pages that its mender inherits.
+func (book *valueBook) dismissMender(j *Job) {
+	if mender := book.MenderOf(j); mender != nil && mender.Open() {
+		book.end(mender, schema.State_STATE_CANCELLED)
+	}
+	j.record.MendedBy = 0
+}
