@@ -45,7 +45,7 @@ func (c *Coordinator) listKept(ctx context.Context, job uint64, output string, s
 		var terms *contract.Contract
 		var runs []ledger.CratedRun
 		to := min(from+listedShards, end)
-		// A result's files never change, so any state that has the result will do.
+		// Those who read check the files against the job's result, so a state that is out of date will do.
 		err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 			j := l.Job(job)
 			if err := checkKept(j, output, start, end); err != nil {
@@ -81,7 +81,7 @@ func checkKept(j *ledger.Job, output string, start, end uint64) error {
 		return ledger.Refusal(fmt.Sprintf("the job keeps no files called %.220q", output))
 	case start >= end || end > terms.Shards:
 		return ledger.Refusal(fmt.Sprintf("the job has shards 0 to %d", terms.Shards-1))
-	case j.Result() == nil:
+	case j.Result() == nil && !j.Running(): // a screened job's readers go on while it is sealed
 		return ErrNoResult
 	}
 	return nil

@@ -39,7 +39,7 @@ var plantedBugs = []plantedBug{
 		{File: "objects/store.go", Sound: "safe = 2*m.stored > m.Voters", Broken: "safe = m.stored > 0"},
 	}},
 	{"a block accepted before its large value has come", "promise 2: .* lacks a value", []mutant.Edit{
-		{File: "pool/ledger/tally.go", Sound: "decided && j.stored(b, int(b.Votes[t.First].Answer))", Broken: "decided"},
+		{File: "pool/ledger/tally.go", Sound: "decided && j.safe(b, int(b.Votes[t.First].Answer))", Broken: "decided"},
 	}},
 	{"a vote from a disk that has not fetched its objects", "promise 2: .* counts on a value", []mutant.Edit{
 		{File: "replica/membership.go", Sound: "!p.hello.Incomplete", Broken: "true"},

@@ -160,13 +160,17 @@ func (book *valueBook) forgetOldestIdle(newest *Job) {
 		switch blocks += max(j.blocks, book.rules.RecheckBlocks/mostIdleJobs); {
 		case blocks <= book.rules.RecheckBlocks:
 		case j.isScreened():
-			book.open = unlist(book.open, j)
-			book.dropValues(j)
-			book.dropVotes(j)
+			book.closeScreened(j)
 		default:
 			book.dropKeptWork(j)
 		}
 	}
+}
+
+func (book *valueBook) closeScreened(j *Job) {
+	book.open = unlist(book.open, j)
+	book.dropValues(j)
+	book.dropVotes(j)
 }
 
 func (book *valueBook) dropResult(j *Job) {

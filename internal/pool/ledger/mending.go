@@ -10,10 +10,10 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A crate that every disk has lost is made again. An open job still has the hash of each block, so
+// A crate that every disk has lost is made again. An unfinished job still has the hash of each block, so
 // those blocks only ask for one more run, as they do for a lost value.
 //
-// A job that has ended may have kept nothing of its blocks. So the pool starts a mender: a job with the same
+// A job that has its result may have kept nothing of its blocks. So the pool starts a mender: a job with the same
 // order, which inherits every page whose files are whole, and runs the others. If it comes to the same
 // outputs, it hands its crates over and deletes itself. If not, the job is disputed.
 
@@ -33,9 +33,9 @@ func (book *valueBook) JobsLackingCrates(isLost func(*schema.Object) bool) (loss
 	return losses
 }
 
-// mayRemake leaves a crate that an open job inherits until that job has ended. A mender that has failed or was cancelled must first be deleted.
+// mayRemake leaves a crate that an unfinished job inherits until that job has its result. A mender that has failed or was cancelled must first be deleted.
 func (book *valueBook) mayRemake(j *Job, crate *schema.Crate) bool {
-	if j.Open() {
+	if j.Result() == nil {
 		return !crate.Inherited
 	}
 	return book.MenderOf(j) == nil && j.Dispute() == nil
@@ -64,7 +64,7 @@ func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
 	switch {
 	case !slices.ContainsFunc(l.crates[j.ID()], isLost):
 		return ErrStale
-	case !j.Open():
+	case j.Result() != nil:
 		return l.startMender(j, loss.NewId, isLost)
 	}
 	l.unlistCrated(j, isLost, func(span reduce.Block) bool {
@@ -87,6 +87,9 @@ func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool)
 	mender, err := l.newJobFor(order, &schema.Settings{Name: "lost files of " + JobName(j.ID()), Priority: j.record.Settings.Priority})
 	if err != nil {
 		return Refusal(err.Error())
+	}
+	if j.Open() { // it is screened, and its blocks would not be those of the new crates
+		l.closeScreened(j)
 	}
 	spoilt := map[int]bool{}
 	for _, crate := range l.crates[j.ID()] {
