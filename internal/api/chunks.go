@@ -141,7 +141,7 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 	packs := map[uint64]bool{}
 	var incomplete []contract.Hash
 	for i, input := range terms.Inputs {
-		if input.Kind == contract.Whole {
+		if !input.Kind.HasIndex() {
 			continue
 		}
 		places, missing, err := s.files.FindChunks(c.account.Name, inputs.HashesOf(indexes[i].Chunks))
@@ -167,7 +167,7 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 func (s *server) readIndexes(ctx context.Context, all []contract.Input) ([]*inputs.Index, error) {
 	encoded, room := map[string][]byte{}, uint64(inputs.MaxIndexBytes)
 	for i, input := range all {
-		if input.Kind == contract.Whole {
+		if !input.Kind.HasIndex() {
 			continue
 		} else if input.Size > room {
 			return nil, invalid("input %q takes the job's indexes past their limit of %d MiB", input.Name, inputs.MaxIndexBytes>>20)

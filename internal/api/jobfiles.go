@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -18,7 +17,7 @@ func (s *server) getJobFile(c *call, job snapshot) (any, error) {
 	if err != nil || job.contract == nil {
 		return nil, invalid("a file is named by one job's id and its own hash")
 	}
-	isBlob := hash == job.contract.Kernel || slices.ContainsFunc(job.contract.Inputs, func(input contract.Input) bool { return input.Hash == hash })
+	isBlob := hash == job.contract.Kernel || job.contract.BlobIndex(hash) >= 0
 	held, err := read(s, func(l *ledger.Ledger) (bool, error) {
 		if isBlob {
 			return l.Blob(hash) != nil, nil

@@ -187,8 +187,11 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 	return job
 }
 
-// awaitedSeal says so if a job lacks nothing but a source's seal.
+// awaitedSeal says so if a job lacks nothing but a source's seal, or needs that to go on.
 func awaitedSeal(l *ledger.Ledger, j *ledger.Job) string {
+	if source := j.AwaitedFiles(); source != nil && j.Running() {
+		return "it reads the files of job " + l.SourceName(j.Order().Analyst, source.ID()) + ", and waits while that is being sealed"
+	}
 	source := j.UnsealedSource()
 	if source == nil || j.Unsettled() > 0 {
 		return ""

@@ -12,7 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// outline returns the submission's contract, without its kernel and its inputs' sizes.
+// outline returns the submission's contract, without its kernel and its inputs' sizes. A kept input has only its name.
 func outline(submission client.Submission) (*contract.Contract, error) {
 	switch {
 	case submission.Kernel == contract.Hash{}:
@@ -36,6 +36,10 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 	for _, name := range slices.Sorted(maps.Keys(submission.Inputs)) {
 		terms.Inputs = append(terms.Inputs, contract.Input{Name: name, Hash: submission.Inputs[name], Kind: submission.InputKinds[name]})
 	}
+	for name := range submission.KeptInputs {
+		terms.Inputs = append(terms.Inputs, contract.Input{Name: name})
+	}
+	slices.SortFunc(terms.Inputs, func(a, b contract.Input) int { return cmp.Compare(a.Name, b.Name) })
 	for _, name := range slices.Sorted(maps.Keys(submission.InputKinds)) {
 		if _, ok := submission.Inputs[name]; !ok {
 			return nil, invalid("input_kinds has %.220q, but inputs does not", name)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -74,13 +73,27 @@ func (s *server) getOutputs(c *call) (any, error) {
 // getRoot answers with a job's outputs in their exact encoding, from which a later job's input is made.
 func (s *server) getRoot(c *call) (any, error) {
 	job, err := s.namedJob(c)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	root, err := s.rootOf(c, job)
+	if err != nil {
+		return nil, err
+	}
+	return resumed(c, download{"application/octet-stream", "", copying(bytes.NewReader(root.Encode()))}), nil
+}
+
+func noResult(job snapshot) error {
+	return refuse(http.StatusConflict, "%v", cmp.Or(job.view.Err(), fmt.Errorf("job %s has no result yet: `tidepool wait %[1]s` waits for it", job.view.ID)))
+}
+
+// rootOf returns the outputs of a job that a later one may read.
+func (s *server) rootOf(c *call, job snapshot) (*reduce.Value, error) {
+	switch {
 	case job.view.Dispute != nil:
 		return nil, refuse(http.StatusConflict, "job %s is disputed: submit it again, and use its new result", job.view.ID)
 	case job.record.Result == nil:
-		return nil, refuse(http.StatusConflict, "%v", cmp.Or(job.view.Err(), fmt.Errorf("job %s has no result yet: `tidepool wait %[1]s` waits for it", job.view.ID)))
+		return nil, noResult(job)
 	}
 	if err := s.awaitOutputs(c, job); err != nil {
 		return nil, err
@@ -88,10 +101,8 @@ func (s *server) getRoot(c *call) (any, error) {
 	root, err := s.node.Root(c.Context(), job.id)
 	if errors.Is(err, coordinator.ErrNoResult) {
 		return nil, refuse(http.StatusConflict, "job %s is being sealed: `tidepool wait %[1]s` waits for it", job.view.ID)
-	} else if err != nil {
-		return nil, err
 	}
-	return resumed(c, download{"application/octet-stream", "", copying(bytes.NewReader(root.Encode()))}), nil
+	return root, err
 }
 
 // filename says how far a saved file can be trusted, since it will be read away from the pool.
@@ -125,8 +136,8 @@ func (s *server) getExport(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.files.Supply(c.Context(), &source)
-	if inputBytes(job.contract) > uint64(outputBytes(job)) {
+	s.files.Supply(c.Context(), &source, job.record.Order.KeptBy...)
+	if job.contract.UploadedBytes() > uint64(outputBytes(job)) {
 		// The inputs come first, and may take hours. Others can have the room meanwhile.
 		c.releaseOutputs()
 		subtree := source.Subtree
@@ -138,11 +149,4 @@ func (s *server) getExport(c *call) (any, error) {
 		}
 	}
 	return resumed(c, download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}), nil
-}
-
-func inputBytes(terms *contract.Contract) (bytes uint64) {
-	for _, input := range terms.Inputs {
-		bytes += input.Size
-	}
-	return bytes
 }

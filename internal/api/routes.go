@@ -70,6 +70,8 @@ var routes = []route{
 	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
 	{http.MethodGet, "/jobs/{job}/files/{hash}", analysts, ofOwnJob((*server).getJobFile)},
+	{http.MethodGet, "/jobs/{job}/inputs/{name}/{part}", analysts, ofOwnJob((*server).getInputPart)},
+	{http.MethodGet, "/jobs/{job}/outputs/{output}/{part}", analysts, (*server).getOutputPart},
 	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
 	{http.MethodGet, "/jobs/{job}/root", analysts, (*server).getRoot},
 	{http.MethodGet, "/jobs/{job}/kept/{output}", analysts, (*server).getKeptFiles},

@@ -39,6 +39,7 @@ type server struct {
 	Options
 	node        *coordinator.Coordinator
 	files       files.Store
+	parts       *files.Parts
 	limits      *limits
 	admissions  *admissions
 	fleet       reused[client.Fleet]
@@ -62,7 +63,7 @@ type server struct {
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath].
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
-	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
+	s := &server{Options: options, node: node, files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
 	s.arrivals.bytes = map[string]uint64{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)

@@ -27,14 +27,14 @@ func (s *server) findSources(c *call, results []contract.Hash) ([]uint64, error)
 	})
 }
 
-// addSources has an order rest on the jobs that it names by their ids.
-func (s *server) addSources(c *call, order *schema.Order, sources []jobfile.Source) error {
+// addSources has an order rest on the jobs that it names by their ids, and on those whose files it reads.
+func (s *server) addSources(c *call, order *schema.Order, sources []jobfile.Source, keepers ...jobfile.Source) error {
 	if len(sources) > client.MaxRestsOn {
 		return invalid("sources has %d jobs, but may have %d", len(sources), client.MaxRestsOn)
 	}
 	return s.check(func(l *ledger.Ledger) error {
 		read := map[uint64]contract.Hash{}
-		for _, source := range sources {
+		for _, source := range slices.Concat(sources, keepers) {
 			id, err := ledger.ParseJobName(source.Job)
 			j, hash := l.Job(id), source.OutputsHash
 			switch says := hash != (contract.Hash{}); {

@@ -42,7 +42,11 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.addSources(c, order, submission.Sources), s.addPlace(c, order, submission)); err != nil {
+	keepers, err := s.addKeptInputs(c, submission.KeptInputs, terms, order)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(s.addSources(c, order, submission.Sources, keepers...), s.addPlace(c, order, submission)); err != nil {
 		return nil, err
 	}
 	return s.withFiles(c, func() (any, error) {
@@ -84,7 +88,9 @@ func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contra
 			return invalid("kernel: it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
 		}
 		for i, input := range terms.Inputs {
-			terms.Inputs[i].Size = sizeOf(input.Hash)
+			if input.Kind != contract.Kept {
+				terms.Inputs[i].Size = sizeOf(input.Hash)
+			}
 		}
 		if len(missing) == 0 {
 			return nil
@@ -143,6 +149,9 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 		return nil, nil
 	}
 	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
+		return nil, err
+	}
+	if err := checkMayReadFiles(l, order.Analyst, order.KeptBy...); err != nil {
 		return nil, err
 	}
 	return s.bookJobs(l, order.Analyst, 1, reduce.RoomFor(terms, order.ConcatBytes))

@@ -106,3 +106,26 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 	}
 	return source, err
 }
+
+// EachSubtreeDigest calls visit with the digest of one output's files in each of a job's kept subtrees, as far as it has them.
+func (c *Coordinator) EachSubtreeDigest(ctx context.Context, id uint64, name string, visit func(start, end uint64, d contract.Digest)) error {
+	var terms *contract.Contract
+	var pieces []ledger.Piece
+	var output int
+	err := c.readJob(ctx, id, func(j *ledger.Job) (err error) {
+		terms, pieces = j.Contract(), j.KeptPiecesAtHand()
+		output, err = terms.FilesOutput(name)
+		return err
+	})
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		span := pieces[i].Span
+		err = c.keeper(ctx).Read(pieces[i], func(encoded []byte) error {
+			value, err := reduce.Decode(terms, span, encoded)
+			if err == nil {
+				visit(span.Start, span.End(), value.Digest(output))
+			}
+			return err
+		})
+	}
+	return err
+}

@@ -132,8 +132,9 @@ func (r *chunkReader) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// Supply gives an export its kernel and inputs.
-func (s Store) Supply(ctx context.Context, source *bundle.Source) {
+// Supply gives an export its kernel, inputs and sources. keptBy is as in the job's order.
+func (s Store) Supply(ctx context.Context, source *bundle.Source, keptBy ...uint64) {
+	s.supplySources(ctx, source, slices.Clone(keptBy))
 	source.Blob = func(hash contract.Hash) (io.ReadCloser, error) {
 		blob, err := s.OpenBlob(ctx, hash)
 		return io.NopCloser(blob), err

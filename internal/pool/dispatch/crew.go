@@ -39,13 +39,7 @@ type crew struct {
 	recruitAt                       float64
 }
 
-func isHeavy(c *contract.Contract) bool {
-	var bytes uint64
-	for _, input := range c.Inputs {
-		bytes += input.Size
-	}
-	return bytes >= heavyBytes
-}
+func isHeavy(c *contract.Contract) bool { return c.UploadedBytes() >= heavyBytes }
 
 func newCrew(from *roster) *crew {
 	return &crew{from: from, loaded: map[*agent]bool{}, window: minWindow, bestSeconds: never}

@@ -179,7 +179,9 @@ func reportsIn(settings *schema.Settings) (hashes []contract.Hash) {
 func (j *Job) sources() []contract.Hash {
 	hashes := []contract.Hash{j.contract.Kernel, contract.Hash(j.record.Order.SubmittedKernel)}
 	for _, input := range j.contract.Inputs {
-		hashes = append(hashes, input.Hash)
+		if input.Kind != contract.Kept {
+			hashes = append(hashes, input.Hash)
+		}
 	}
 	return hashes
 }

@@ -140,6 +140,7 @@ func (l *Ledger) raise(j *Job) {
 	l.recount(j, &schema.Recount{Raised: true})
 	l.awaitSources(j)
 	l.announce(j)
+	l.tellFileReaders(j)
 	for _, source := range j.restsOn {
 		if source.neverSeals() {
 			l.noteEnded(source)

@@ -60,7 +60,9 @@ func (l *Ledger) deleteAll(jobs []*Job) {
 		}
 		l.removeMember(j)
 		j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
-		l.dropResult(j)
+		if !j.contract.KeepsFiles() { // or it is dropped below, unless a reader needs it
+			l.dropResult(j)
+		}
 		l.announce(j)
 	}
 	l.buryNeedless(slices.Concat(jobs, l.sourcesOf(jobs...)))
@@ -72,8 +74,16 @@ func (l *Ledger) deleteAll(jobs []*Job) {
 // buryNeedless buries those of the jobs that are deleted, and that no other needs.
 func (l *Ledger) buryNeedless(jobs []*Job) {
 	deleted := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.record.Deleted })
-	needed := l.upholders(deleted)
+	needed, held := l.upholders(deleted), map[*Job]bool{}
 	for _, j := range deleted {
+		if j.record.Deleted && j.contract.KeepsFiles() {
+			if l.isHeldForReaders(j, held) {
+				l.noteEnded(j)
+				continue
+			}
+			l.dropResult(j)
+			l.saveJob(j)
+		}
 		if j.record.Deleted && (!needed[j.ID()] || !j.hasVotes()) { // it may be listed twice
 			l.end(j, schema.State_STATE_DELETED)
 			l.bury(j)
@@ -144,6 +154,9 @@ func (book *jobBook) bury(j *Job) {
 		Settings: &schema.Settings{},
 		Serial:   was.Serial, State: schema.State_STATE_DELETED, Ended: was.Ended, VotesDropped: true,
 		Dispute: was.Dispute, FormerReport: was.FormerReport,
+	}
+	if book.RulesVersion() >= 5 {
+		j.record.Order.Group = was.Order.Group // which a later reader of its export must keep to
 	}
 	if hash := was.Result.GetHash(); len(hash) > 0 {
 		j.record.Result = &schema.Result{Hash: hash}

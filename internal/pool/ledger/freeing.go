@@ -156,7 +156,7 @@ func (book *fileBook) replaceLostPacks(fresh *Job, lost []uint64) {
 // indexes returns those of the job's inputs that are cut into chunks.
 func (j *Job) indexes() (hashes []contract.Hash) {
 	for _, input := range j.contract.Inputs {
-		if input.Kind != contract.Whole {
+		if input.Kind.HasIndex() {
 			hashes = append(hashes, input.Hash)
 		}
 	}

@@ -73,6 +73,7 @@ func (book *jobBook) noteEnded(j *Job) {
 func (book *valueBook) failMisled() {
 	for i := 0; i < len(book.endedSources); i++ {
 		source := book.endedSources[i]
+		book.tellFileReaders(source)
 		if source.neverSeals() {
 			for _, j := range book.dependantsOf(source) {
 				if j.Unfinished() && !j.Screening() {

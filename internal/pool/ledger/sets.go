@@ -218,11 +218,15 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 	s := book.Set(order.GetSet())
 	switch {
 	case order.GetSet() == 0:
-		return order, nil, nil
+		order, err = book.withinSourcesGroup(order, "")
+		return order, nil, err
 	case s == nil || s.record.Analyst != order.Analyst:
 		return order, nil, ErrNoSuchSet
 	case order.Group != "" && !s.allows(order.Group) && order.Extends == 0:
 		return order, nil, refuse("%s is kept to the group %q, so its job cannot have the group %q", s.name(), s.record.Group, order.Group)
+	}
+	if order, err = book.withinSourcesGroup(order, s.record.Group); err != nil {
+		return order, nil, err
 	}
 	order = order.CloneVT()
 	order.Group = cmp.Or(s.record.Group, order.Group)

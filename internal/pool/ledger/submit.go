@@ -47,6 +47,9 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
 		return err
 	}
+	if err := l.checkKeptInputs(j); err != nil {
+		return err
+	}
 	if order.Extends != 0 {
 		if err := l.withJob(order.Extends, func(parent *Job) error { return l.inherit(j, parent) }); err != nil {
 			return err

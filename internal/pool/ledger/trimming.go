@@ -71,7 +71,7 @@ func (book *fileBook) useOf(pack *schema.Pack) PackUse {
 	for _, j := range book.jobsListing(pack.Id) {
 		use.Jobs[j.ID()] = j.indexes()
 		for _, input := range j.contract.Inputs {
-			if input.Kind != contract.Whole {
+			if input.Kind.HasIndex() {
 				use.Inputs[input.Hash] = input
 			}
 		}

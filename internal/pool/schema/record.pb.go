@@ -2322,7 +2322,9 @@ type Order struct {
 	// A variant's parameters, each as NAME=VALUE.
 	Parameters []string `protobuf:"bytes,242,rep,name=parameters,proto3" json:"parameters,omitempty"`
 	// What it has read of those among rests_on that were not sealed then.
-	Readings      []*Reading `protobuf:"bytes,243,rep,name=readings,proto3" json:"readings,omitempty"`
+	Readings []*Reading `protobuf:"bytes,243,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Empty unless an input is kept. Then it has, for each input, the job among rests_on that has its files, or zero.
+	KeptBy        []uint64 `protobuf:"fixed64,380,rep,packed,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2500,6 +2502,13 @@ func (x *Order) GetParameters() []string {
 func (x *Order) GetReadings() []*Reading {
 	if x != nil {
 		return x.Readings
+	}
+	return nil
+}
+
+func (x *Order) GetKeptBy() []uint64 {
+	if x != nil {
+		return x.KeptBy
 	}
 	return nil
 }
@@ -4904,7 +4913,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xf1\x04\n" +
+	"idleSweeps\"\x8b\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -4931,7 +4940,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\xf2\x01 \x03(\tR\n" +
 	"parameters\x125\n" +
-	"\breadings\x18\xf3\x01 \x03(\v2\x18.tidepool.schema.ReadingR\breadings\"/\n" +
+	"\breadings\x18\xf3\x01 \x03(\v2\x18.tidepool.schema.ReadingR\breadings\x12\x18\n" +
+	"\akept_by\x18\xfc\x02 \x03(\x06R\x06keptBy\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\"\x81\x03\n" +

@@ -1,0 +1,131 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/memo"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+const (
+	// treesBytes holds the trees of a dozen of the largest sources, or of thousands of small ones.
+	treesBytes = 64 << 20
+	// sendingBytes bounds the files that are in memory on their way to gateways.
+	sendingBytes = 4 * contract.MaxFileBytes
+)
+
+// Parts gives later jobs the files that earlier ones kept, and the listings that prove them.
+type Parts struct {
+	node    *coordinator.Coordinator
+	trees   *memo.Cache[treeKey, *inputs.Tree]
+	sending *semaphore.Weighted
+}
+
+// A treeKey has the job's root too, which sealing may change.
+type treeKey struct {
+	job          uint64
+	output, root string
+}
+
+// NewParts returns those that a coordinator serves while it leads.
+func NewParts(node *coordinator.Coordinator) *Parts {
+	return &Parts{node, memo.New[treeKey](treesBytes, (*inputs.Tree).MaxBytes), semaphore.NewWeighted(sendingBytes)}
+}
+
+// Read returns a part of one of a job's outputs, which must have it.
+func (p *Parts) Read(ctx context.Context, job uint64, output string, part inputs.KeptPart) ([]byte, error) {
+	if !part.IsListing {
+		return p.node.KeptFile(ctx, job, output, part.Number)
+	}
+	key, shards := treeKey{job: job, output: output}, uint64(0)
+	err := p.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		j := l.Job(job)
+		if j == nil || j.Contract() == nil {
+			return ledger.ErrNoSuchJob
+		}
+		key.root, shards = string(j.Result().GetRoot()), j.Contract().Shards
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := p.trees.Get(ctx, key, func() (*inputs.Tree, error) {
+		tree := inputs.NewTree(shards, func(ctx context.Context, start, end uint64) ([]contract.Digest, error) {
+			return p.node.KeptDigests(ctx, job, output, start, end)
+		})
+		return tree, p.node.EachSubtreeDigest(ctx, job, output, tree.Know)
+	})
+	if err != nil {
+		return nil, err
+	}
+	listing, err := tree.Listing(ctx, part.Number)
+	if key.root == "" && err != nil { // the job is being sealed, so what the tree knows may be out of date
+		p.trees.Forget(key)
+	}
+	return listing, err
+}
+
+// ServeHTTP gives a gateway the part of a job's kept input that the path names. The parameter bytes says how large that may be.
+func (p *Parts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reader, _ := strconv.ParseUint(r.PathValue("job"), 10, 64)
+	var input contract.Input
+	var source uint64
+	err := p.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		if j := l.Job(reader); j != nil {
+			input, source = j.KeptInput(r.PathValue("input"))
+		}
+		return nil
+	})
+	part, found := inputs.ParseKeptPart(r.PathValue("part"), input.Source.Shards)
+	if err == nil && !found {
+		http.NotFound(w, r)
+		return
+	}
+	size, _ := strconv.ParseUint(r.URL.Query().Get("bytes"), 10, 64)
+	weight := int64(min(size, contract.MaxFileBytes))
+	if p.sending.Acquire(r.Context(), weight) != nil {
+		return
+	}
+	defer p.sending.Release(weight)
+	var data []byte
+	if err == nil {
+		data, err = p.Read(r.Context(), source, input.Source.Output, part)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+}
+
+// supplySources gives an export the digests of a job's kept inputs, and the jobs that made them. keptBy is as in its order.
+func (s Store) supplySources(ctx context.Context, source *bundle.Source, keptBy []uint64) {
+	terms := source.Contract
+	source.Digests = func(input int, start, end uint64) ([]contract.Digest, error) {
+		return s.Node.KeptDigests(ctx, keptBy[input], terms.Inputs[input].Source.Output, start, end)
+	}
+	source.Origin = func(input int) (origin bundle.Source, err error) {
+		err = s.Node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+			j := l.Job(keptBy[input])
+			if j == nil || j.Contract() == nil {
+				return ledger.ErrNoSuchJob
+			}
+			origin = bundle.Source{Contract: j.Contract(), Submitted: contract.Hash(j.Order().SubmittedKernel)}
+			s.Supply(ctx, &origin, j.Order().KeptBy...)
+			return nil
+		})
+		return origin, err
+	}
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A job may read the files that one of its sources kept. It needs them to run, and its export needs their digests,
+// with that source's contract, kernel and inputs. So a source that is deleted keeps all those until its last such reader goes.
+
+// KeptInput returns one of the job's kept inputs, and the job that has its files. Both are zero if it has no such input.
+func (j *Job) KeptInput(name string) (input contract.Input, source uint64) {
+	for i, id := range j.record.Order.KeptBy {
+		if id != 0 && j.contract.Inputs[i].Name == name {
+			return j.contract.Inputs[i], id
+		}
+	}
+	return input, 0
+}
+
+// checkKeptInputs is for a new job whose sources have been checked. The leader has taken each input's digest from its source's root.
+func (book *jobBook) checkKeptInputs(j *Job) error {
+	order := j.record.Order
+	if len(order.KeptBy) == 0 && !j.contract.ReadsKeptFiles() {
+		return nil
+	} else if len(order.KeptBy) != len(j.contract.Inputs) {
+		return refuse("a job must name the source of each kept input")
+	}
+	held := map[*Job]bool{}
+	for i, input := range j.contract.Inputs {
+		switch id := order.KeptBy[i]; {
+		case input.Kind != contract.Kept && id == 0:
+		case !slices.Contains(order.RestsOn, id) || !book.hasFilesFor(book.Job(id), input, held):
+			return refuse("input %q: job %s no longer has its files", input.Name, JobName(id))
+		}
+	}
+	sources := reach([]*Job{j}, func(j *Job, visit func(*Job)) {
+		for _, id := range j.record.Order.KeptBy {
+			if id != 0 {
+				visit(book.Job(id))
+			}
+		}
+	})
+	if len(sources) > contract.MaxSources {
+		return refuse("it would rest on the files of %d jobs, and an export can hold %d", len(sources), contract.MaxSources)
+	}
+	return nil
+}
+
+func (book *jobBook) hasFilesFor(source *Job, input contract.Input, held map[*Job]bool) bool {
+	return source.isLive() && source.contractHash == input.Source.Contract && (!source.Deleted() || book.isHeldForReaders(source, held))
+}
+
+// isHeldForReaders reports whether any job still needs the files that j kept. known remembers answers.
+func (book *jobBook) isHeldForReaders(j *Job, known map[*Job]bool) bool {
+	held, ok := known[j]
+	if !ok {
+		held = j.isLive() && slices.ContainsFunc(book.readers[j.ID()], func(reader *Job) bool {
+			return reader.readsFilesOf(j) && reader.mayHaveResult() && (!reader.Deleted() || book.isHeldForReaders(reader, known))
+		})
+		known[j] = held
+	}
+	return held
+}
+
+func (j *Job) readsFilesOf(source *Job) bool {
+	return slices.Contains(j.record.Order.KeptBy, source.ID())
+}
+
+// AwaitedFiles returns a source whose files the job cannot read just now, or nil. A screened job gives them up while it is being sealed, which may change them.
+func (j *Job) AwaitedFiles() *Job {
+	for _, source := range j.restsOn {
+		if source.Result() == nil && j.readsFilesOf(source) {
+			return source
+		}
+	}
+	return nil
+}
+
+// tellFileReaders is for a source that has gained or lost its result. If it has lost its files for good, the jobs that were to read them fail.
+func (book *valueBook) tellFileReaders(source *Job) {
+	for _, reader := range slices.Clone(book.readers[source.ID()]) {
+		switch {
+		case !reader.Unfinished() || !reader.readsFilesOf(source):
+		case source.isLive():
+			book.announce(reader)
+		default:
+			book.failFor(reader, fmt.Sprintf("it reads the files of job %s, which no longer has them: submit that job again, and read the new one's",
+				book.SourceName(reader.record.Order.Analyst, source.ID())))
+		}
+	}
+}
+
+// withinSourcesGroup returns the order as it must run: what a job of a group has computed is shown only to that group.
+// Jobs with one result stand for each other, so it is enough to suit any of them.
+func (book *jobBook) withinSourcesGroup(order *schema.Order, setGroup string) (*schema.Order, error) {
+	if book.RulesVersion() < 5 {
+		return order, nil
+	}
+	group, shownTo := cmp.Or(setGroup, order.GetGroup()), map[[2]string]bool{}
+	resultOf := func(j *Job) string {
+		if !j.hasBeenSealed() {
+			return JobName(j.ID())
+		}
+		// A job that earlier rules buried has lost its group, and its root. It must not pass for a public twin.
+		return string(j.Result().Hash) + string(j.Result().Root)
+	}
+	var sources []*Job
+	for _, id := range order.GetRestsOn() {
+		if source := book.Job(id); source != nil {
+			sources, shownTo[[2]string{resultOf(source), source.record.Order.Group}] = append(sources, source), true
+		}
+	}
+	for _, source := range sources {
+		switch result, its := resultOf(source), source.record.Order.Group; {
+		case shownTo[[2]string{result, ""}] || shownTo[[2]string{result, group}]:
+		case group == "":
+			group = its
+		default:
+			return order, refuse("it reads from job %s, which is kept to the group %q, so it cannot run in the group %q", book.SourceName(order.Analyst, source.ID()), its, group)
+		}
+	}
+	if group != cmp.Or(setGroup, order.GetGroup()) {
+		order = order.CloneVT()
+		order.Group = group
+	}
+	return order, nil
+}
