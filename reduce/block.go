@@ -3,7 +3,6 @@ package reduce
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -94,11 +93,21 @@ func RoomFor(c *contract.Contract, concatBytes float64) uint64 {
 
 // MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together. It leaves
 // out concat outputs, whose size no contract shows.
-func MaxKeptBytes(c *contract.Contract) (bytes uint64) {
-	fixed := *c
-	fixed.Outputs = slices.DeleteFunc(slices.Clone(c.Outputs), func(o contract.Output) bool { return o.Reduce == contract.Concat })
-	for _, block := range append(Kept(c), Block{Level: uint8(bits.Len64(c.Shards))}) {
-		bytes += uint64(MaxEncodedBytes(&fixed, block))
+func MaxKeptBytes(c *contract.Contract) uint64 {
+	level := KeptLevel(c, c.Shards)
+	bytes := c.Shards>>level*MaxFixedBytes(c, level) + MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
+	for edge := range level {
+		bytes += (c.Shards >> edge & 1) * MaxFixedBytes(c, edge)
+	}
+	return bytes
+}
+
+// MaxFixedBytes is [MaxEncodedBytes] for a block of some level, without its concat outputs.
+func MaxFixedBytes(c *contract.Contract, level uint8) (bytes uint64) {
+	for _, o := range c.Outputs {
+		if o.Reduce != contract.Concat {
+			bytes += uint64(maxOutputBytes(o, level))
+		}
 	}
 	return bytes
 }

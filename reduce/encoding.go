@@ -99,16 +99,20 @@ func MaxEncodedBytes(c *contract.Contract, b Block) int {
 			size += len(contract.Hash{}) + binary.MaxVarintLen64
 			continue
 		}
-		each := contract.ValueBytes
-		if o.Type == contract.I64 {
-			each = binary.MaxVarintLen64
-		}
-		if isWide(o) {
-			each = (64 + int(b.Level) + 6) / 7
-		}
-		size += binary.MaxVarintLen32 + maxRows(o)*int(o.Length)*each
+		size += maxOutputBytes(o, b.Level)
 	}
 	return size
+}
+
+func maxOutputBytes(o contract.Output, level uint8) int {
+	each := contract.ValueBytes
+	if o.Type == contract.I64 {
+		each = binary.MaxVarintLen64
+	}
+	if isWide(o) {
+		each = (64 + int(level) + 6) / 7
+	}
+	return binary.MaxVarintLen32 + maxRows(o)*int(o.Length)*each
 }
 
 func maxRows(o contract.Output) int {

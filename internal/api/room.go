@@ -8,12 +8,10 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 )
 
 const theResult = "the job's result"
-
-// passingBytes bounds the second copies that results have in the log, and in the store until that is compacted.
-const passingBytes = 256 << 20
 
 // arrivals has, by analyst, the room of the jobs that have been let in, and are not in the ledger yet.
 type arrivals struct {
@@ -59,29 +57,30 @@ func (s *server) bookRoom(l *ledger.Ledger, analyst string, bytes uint64) (relea
 }
 
 func (s *server) findRoom(l *ledger.Ledger, analyst, what string, bytes uint64) error {
-	all, own := l.BookedBytes(analyst)
-	for _, arriving := range s.arrivals.bytes {
-		all += arriving
+	standing := l.RoomOn(s.node.Health().Disks)
+	for whose, arriving := range s.arrivals.bytes {
+		standing.Book(whose, room.Use{Booked: arriving}, 0)
 	}
-	all, own = all+min(all, passingBytes), own+s.arrivals.bytes[analyst]
-	health := s.node.Health()
-	room, stored, quota := health.RoomBytes-min(all, health.RoomBytes), l.StoredBytes()[analyst], ledger.QuotaOf(l.Account(analyst))
-	switch {
-	case health.Full:
+	switch short, own := standing.Check(analyst, room.Request{Need: room.Need{Result: bytes}}), standing.Accounts[analyst]; {
+	case short == nil:
+		return nil
+	case standing.Full:
 		return refuse(http.StatusInsufficientStorage, "the coordinators' disks are full: delete old jobs, or ask an operator to make room")
-	case bytes > room && !health.InBucket:
+	case short.Of == room.Disk:
 		return refuse(http.StatusInsufficientStorage, "%s may take %s, and the coordinators' disks have room for %s%s: delete old jobs, or ask an operator to make room",
-			what, humanize.IBytes(bytes), humanize.IBytes(room), besides(all))
-	case bytes > quota-min(stored+own, quota):
+			what, humanize.IBytes(short.Takes), humanize.IBytes(short.Left), besides(short))
+	default:
 		return refuse(http.StatusInsufficientStorage, "%s may take %s, and you store %s of your quota of %s%s: delete old jobs, or ask an operator for more",
-			what, humanize.IBytes(bytes), humanize.IBytes(stored), humanize.IBytes(quota), besides(own))
+			what, humanize.IBytes(short.Takes), humanize.IBytes(own.Stored), humanize.IBytes(own.Quota), besides(short))
 	}
-	return nil
 }
 
-func besides(booked uint64) string {
-	if booked == 0 {
-		return ""
+func besides(short *room.Shortage) (text string) {
+	if short.ForJobs > 0 {
+		text = ", besides " + humanize.IBytes(short.ForJobs) + " kept for the results of unfinished jobs until they end or are cancelled"
 	}
-	return ", besides " + humanize.IBytes(booked) + " kept for the results of unfinished jobs until they end or are cancelled"
+	if short.ForOthers > 0 {
+		text += ", and " + humanize.IBytes(short.ForOthers) + " is set aside for other analysts"
+	}
+	return text
 }

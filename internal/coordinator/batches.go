@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -61,7 +62,7 @@ func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byt
 	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes {
 		return false
 	}
-	if s := r.sealerOf[vote.Job]; s != nil && s.room >= scarce {
+	if s := r.sealerOf[vote.Job]; s != nil && s.Pressure >= room.Scarce {
 		return false // a value in the log gives its room back as soon as it is merged
 	}
 	at := slices.IndexFunc(all.filling, func(b *batch) bool { return b.job == j && b.bytes < batchBytes })

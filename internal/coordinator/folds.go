@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -77,7 +78,7 @@ func (r *sealing) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.A
 func (r *sealing) mergingChores(s *sealer) (chores []*Chore) {
 	overturns := s.job.Overturns()
 	s.nextFold += min(time.Duration(s.job.Contract().Shards)*mergePausePerShard, longestMergePause)
-	all := slices.DeleteFunc(s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce)), func(plan ledger.Plan) bool {
+	all := slices.DeleteFunc(s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.Pressure >= room.Scarce)), func(plan ledger.Plan) bool {
 		return slices.ContainsFunc(s.merging, func(span reduce.Block) bool { return span.Start < plan.Span.End() && plan.Span.Start < span.End() })
 	})
 	for plans := range slices.Chunk(all[:min(len(all), mergesAtOnce-len(s.merging))], mergesPerTask) {

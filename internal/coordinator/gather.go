@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -111,7 +112,7 @@ func (r *valueFetcher) schedule(v *heldValue) {
 // isDue has the value wait if it is not. Where no block is worth waiting at, the next review tries again.
 func (r *valueFetcher) isDue(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
-	v.scheduled = v == r.bestCopy(v.place()) && v.job.Open() && (s == nil || s.room < used || v.span().End() <= s.decidedTo)
+	v.scheduled = v == r.bestCopy(v.place()) && v.job.Open() && (s == nil || s.Pressure < room.Used || v.span().End() <= s.decidedTo)
 	if !v.scheduled {
 		return false
 	}
@@ -143,10 +144,10 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 	}
 	for ; len(f.due) > 0 && f.claimedBytes < most; f.due = f.due[1:] {
 		first := f.due[0]
-		if !r.mayFetch(now, first) {
-			first.scheduled = false
+		if first.gathering == nil && !r.isDue(first) { // room has become short meanwhile
 			continue
-		} else if !r.isDue(first) { // room has become short meanwhile
+		} else if !r.mayFetch(now, first) {
+			first.scheduled = false
 			continue
 		}
 		g := r.gatherAround(now, first)
@@ -159,7 +160,7 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 
 // mayFetch leaves a holder that is stalled to catch up first, so that it fills no room and keeps no neighbour waiting.
 func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
-	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now)
+	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now) && r.findRoomFor(v)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.

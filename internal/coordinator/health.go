@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // Health is what holds the pool's work back, as its leader last saw it. Nothing changes it once it is made.
 type Health struct {
-	Storage
+	room.Disks
 	// Hindrances says why a running job is slowed or stopped by storage, for each that is.
 	Hindrances map[uint64]string
 	// Stall is set if the pool has work and makes no progress, whatever the cause.
@@ -40,7 +41,7 @@ func (c *Coordinator) Health() *Health {
 	if health := c.health.Load(); health != nil {
 		return health
 	}
-	return &Health{Storage: Storage{RoomBytes: math.MaxUint64}}
+	return &Health{Disks: room.Disks{RoomBytes: room.Unknown}}
 }
 
 // A mark is when a count last changed.
@@ -69,7 +70,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 		return
 	}
 	r.watch.due = now + healthInterval
-	health := &Health{Storage: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
+	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)

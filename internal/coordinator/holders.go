@@ -42,6 +42,8 @@ type heldValue struct {
 	promised bool
 	// scheduled says that it waits for its group, or is due.
 	scheduled bool
+	// counted says that its job has been given the room for its rows.
+	counted bool
 	// gathering is nil while it is parked.
 	gathering *gathering
 	upload
@@ -180,6 +182,7 @@ func (r *valueFetcher) letGo(v *heldValue, outcome wire.Ack_Outcome) {
 		s.acknowledge(v.block(), outcome)
 	}
 	r.park(v)
+	r.uncountRows(v)
 	h.values, h.bytes = without(h.values, v), h.bytes-v.vote.ValueBytes
 	copies[v.place()] = without(copies[v.place()], v)
 	if len(copies[v.place()]) == 0 {

@@ -60,6 +60,7 @@ func newReign(c *Core) *reign {
 	r.tenure, r.sessionTable = t, newSessionTable(t, r.resumeUpload)
 	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger)}, sealerOf: map[uint64]*sealer{}}
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
+	r.openRooms()
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())
 	}

@@ -10,55 +10,29 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// A job's room is measured against what is free, not against a fixed share. So
-// one job may use most of a disk that nobody else wants, several shrink to fit
-// together, and a job that stores next to nothing is never held back by them.
-//
-// What a job stores is its settled blocks that wait for a neighbour. So the cures
-// are to merge sooner, to store only whole groups of neighbours, and at last to
-// finish the lowest blocks before any others.
-type room int
+// Package room decides what each job may have of the disks. The leader tells it how things stand, and holds the jobs to what it says.
 
 const (
-	ample room = iota
-	// scarce: the job merges as soon as it can.
-	scarce
-	// used: it runs only its lowest unsettled shards, and stores no values but theirs.
-	used
-)
-
-const (
-	// The job's stored bytes for each free byte, from which its room is scarce, and used.
-	scarceRatio, usedRatio = 0.5, 16
-	// From groupRatio on it stores a block only together with its sibling. Its groups double twice each time that the ratio does.
-	groupRatio = 2
 	// fileBytes is the least that a file takes of a disk.
 	fileBytes = 4 << 10
 	// crawlShards is how many shards a job runs at once when it has used its room.
 	crawlShards = 256
-	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.
-	roomInterval  = 250 * time.Millisecond
-	quotaInterval = 3 * time.Second
+	// roomInterval is how often the leader looks at the disks.
+	roomInterval = 250 * time.Millisecond
+	// While no job is short of room, it goes through them only every roomPausePerJob for each, or once the room has shrunk by one part in roomStep.
+	roomPausePerJob, roomStep = time.Millisecond, 16
 	// Reports lag, so the values on their way take at most one part in spendShare of the room. Merges then always find some.
 	spendShare = 2
 )
 
-// Storage is how the pool's disks stand: as the fullest of those that a majority needs.
-type Storage struct {
-	// RoomBytes is what they have free beyond their reserves. It is the largest number while that is not known.
-	RoomBytes uint64
-	// Full says that they are well into their reserves. Then no work is taken, and what is left is for cancelling and deleting.
-	Full     bool
-	InBucket bool
-}
-
 // Storage returns what the coordinators have last reported.
-func (c *Core) Storage() Storage {
-	storage := Storage{RoomBytes: math.MaxUint64}
+func (c *Core) Storage() room.Disks {
+	storage := room.Disks{RoomBytes: room.Unknown}
 	if c.config.Objects == nil {
 		return storage
 	}
@@ -71,7 +45,7 @@ func (c *Core) Storage() Storage {
 	slices.SortFunc(reports, func(a, b objects.Report) int { return -a.Compare(b.Space) })
 	if needed := len(voters) / 2; needed < len(reports) {
 		last := reports[needed]
-		storage = Storage{RoomBytes: last.Room(), Full: last.Full(), InBucket: last.InBucket}
+		storage = room.Disks{RoomBytes: last.Room(), Full: last.Full(), InBucket: last.InBucket}
 	}
 	return storage
 }
@@ -87,69 +61,86 @@ func votersOf(status replica.Status) map[string]bool {
 	return voters
 }
 
-// rooms is what the leader last knew of disks and quotas.
+// rooms is what the leader last knew of the disks, and who has what of them.
 type rooms struct {
-	Storage
-	overQuota      map[string]bool
-	due, quotasDue time.Duration
+	room.Disks
+	tenants          room.Tenants
+	due, reviewDue   time.Duration
+	reviewBelowBytes uint64
 }
 
 func (r *reign) reviewRoom(now time.Duration) {
-	if now < r.rooms.due {
+	all := &r.rooms
+	if now < all.due {
 		return
 	}
-	r.rooms.due, r.rooms.Storage = now+roomInterval, r.Storage()
+	wasFull := all.Full
+	all.due, all.Disks = now+roomInterval, r.Storage()
 	r.reviewKeepers()
-	if now >= r.rooms.quotasDue && len(r.sealers) > 0 {
-		r.rooms.quotasDue, r.rooms.overQuota = now+quotaInterval, r.ledger.OverQuota()
+	if all.tenants.Settled() && now < all.reviewDue && all.RoomBytes >= all.reviewBelowBytes && all.Full == wasFull {
+		return
 	}
+	all.reviewDue, all.reviewBelowBytes = now+roomPausePerJob*time.Duration(len(r.sealers)), all.RoomBytes-all.RoomBytes/roomStep
 	for _, s := range r.sealers {
-		r.dispatcher.Confine(s.job.ID(), r.reviewRoomOf(s))
+		s.Report = r.reportOn(s.job)
+		s.Stuck = all.tenants.InTheWay(&s.Tenant) && (s.job.Unsettled() == 0 && s.job.UnsealedSource() != nil || now < s.orphanedUntil || r.dispatcher.Waiting(s.job.ID()) != "")
+	}
+	all.tenants.Review(r.ledger.RoomOn(all.Disks))
+	for _, s := range r.sealers {
+		r.applyPressure(s)
+		r.dispatcher.Confine(s.job.ID(), r.leasesEnd(s))
 	}
 }
 
-// reviewRoomOf returns the shard from which the job gets no leases.
-func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
-	j := s.job
-	onDisks := j.StoredBytes()
+// openRooms is for a new leader.
+func (t *tenure) openRooms() {
+	t.rooms.Disks = t.Storage()
+	t.rooms.tenants.Review(t.ledger.RoomOn(t.rooms.Disks))
+}
+
+// enterRoom asks for the working room of a job that begins, or that an earlier leader began.
+func (r *sealing) enterRoom(s *sealer) {
+	j, order := s.job, s.job.Order()
+	s.Tenant, s.runsTo = room.Tenant{Analyst: order.Analyst, Need: j.Need(), Shards: j.Contract().Shards, Report: r.reportOn(j)}, math.MaxUint64
+	if order.Abreast {
+		s.Sweep = room.Sweep{Analyst: order.Analyst, Set: order.Set}
+	}
+	s.Inherit(j.LeastRowBytes(), j.Contract().Shards-j.Unsettled())
+	r.rooms.tenants.Enter(&s.Tenant)
+}
+
+func (r *sealing) reportOn(j *ledger.Job) room.Report {
+	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused}
 	if r.rooms.InBucket {
-		onDisks -= j.ObjectBytes()
+		report.OnDisks -= j.ObjectBytes()
 	}
-	ratio := float64(onDisks) / float64(max(r.rooms.RoomBytes, 1))
-	if r.restFits(j) {
-		ratio = 0
+	if done := min(j.ValueShards(), j.Contract().Shards); done > 0 && !j.Bulky() {
+		report.Rest = float64(j.ValueBytes()) / float64(done) * float64(j.Contract().Shards-done)
 	}
-	if r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0 {
-		ratio = usedRatio
+	return report
+}
+
+func (r *reign) applyPressure(s *sealer) {
+	r.regrouped = r.regrouped || s.groupLevels != s.GroupLevels
+	s.groupLevels, s.runsTo = s.GroupLevels, math.MaxUint64
+	if s.groupLevels > 0 || r.fetching.inflow.groupLevel > 0 && s.job.Bulky() {
+		s.decidedTo = s.job.DecidedPrefix()
+		r.wake(place{s.job.ID(), s.decidedTo}) // the first shards wait for no group, so that the job can be cut short to them
 	}
-	levels := s.groupLevels
-	s.room, s.groupLevels, s.runsTo = ample, 0, math.MaxUint64
-	if ratio >= scarceRatio {
-		s.room = scarce
+	if s.Pressure == room.Used {
+		s.runsTo = s.job.SettledPrefix() + crawlShards
 	}
-	if ratio >= groupRatio {
-		s.groupLevels = 1 + uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio))
-	}
-	r.regrouped = r.regrouped || s.groupLevels != levels
-	if s.groupLevels > 0 || r.fetching.inflow.groupLevel > 0 && j.Bulky() {
-		s.decidedTo = j.DecidedPrefix()
-		r.wake(place{j.ID(), s.decidedTo}) // the first shards wait for no group, so that the job can be cut short to them
-	}
-	if ratio >= usedRatio {
-		s.room, s.runsTo = used, j.SettledPrefix()+crawlShards
-	}
-	if r.rooms.Full {
+}
+
+// leasesEnd returns the shard from which a job gets no leases. One that has no sealer is being rechecked, and stores nothing.
+func (r *sealing) leasesEnd(s *sealer) uint64 {
+	switch {
+	case s == nil:
+		return math.MaxUint64
+	case r.rooms.Full || s.Waits != room.Nothing:
 		return 0
 	}
 	return s.runsTo
-}
-
-// restFits reports whether all the small values that a job has yet to store would leave a fifth of the room free.
-// Merging those takes a file for a few kilobytes, and frees a batch only once all of its values are merged.
-func (r *sealing) restFits(j *ledger.Job) bool {
-	done := min(j.ValueShards(), j.Contract().Shards)
-	rest := float64(j.ValueBytes()) / float64(done) * float64(j.Contract().Shards-done)
-	return !j.Bulky() && rest < 0.8*float64(r.rooms.RoomBytes)
 }
 
 // hasRoomFor reports whether a value that has come with its vote may be stored now. If not, its voter keeps it.
@@ -158,7 +149,27 @@ func (r *sealing) restFits(j *ledger.Job) bool {
 // So once room is scarce, it gets no value that is worth a file.
 func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 	s := r.sealerOf[vote.Job]
-	return s == nil || s.room == ample || len(value) < fileBytes && (s.room < used || vote.Start < s.runsTo)
+	return s == nil || (s.Pressure == room.Ample || len(value) < fileBytes && vote.Start < s.runsTo) && r.countRows(s, vote, uint64(len(value)))
+}
+
+// countRows reports whether a job has room for the rows in a value of so many bytes, and if so counts them.
+func (r *sealing) countRows(s *sealer, vote *schema.Vote, bytes uint64) bool {
+	span := ledger.SpanOf(vote)
+	return r.rooms.tenants.Write(&s.Tenant, room.RowBytesIn(s.job.Contract(), span, bytes), span.Size())
+}
+
+// findRoomFor is [sealing.countRows] for a held value, which counts only once.
+func (r *sealing) findRoomFor(v *heldValue) bool {
+	s := r.sealerOf[v.vote.Job]
+	v.counted = v.counted || s != nil && r.countRows(s, v.vote, v.vote.ValueBytes)
+	return v.counted || s == nil
+}
+
+// uncountRows is for a held value that is let go of. Its size was only its holder's word, unless it has been stored.
+func (r *sealing) uncountRows(v *heldValue) {
+	if s := r.sealerOf[v.vote.Job]; s != nil && v.counted && r.ledger.AwaitsValue(v.vote) {
+		s.Unwrite(room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes), v.span().Size())
+	}
 }
 
 // noteStoring remembers how the last try to store or read one of a job's objects went.
@@ -180,10 +191,16 @@ func (r *sealing) hindrance(s *sealer) string {
 	case r.config.Uptime() < s.orphanedUntil:
 		return fmt.Sprintf("the pool has lost outputs of job %s, which it extends: cancel it and submit all its shards as a new job, or ask an operator to restore a backup",
 			ledger.JobName(j.Order().Extends))
-	case s.room == used && r.rooms.overQuota[j.Order().Analyst]:
+	case s.Waits == room.Quota:
+		return fmt.Sprintf("it writes more rows than its submission declared, and %s's storage quota has no room for them: delete old jobs, or ask an operator for more", j.Order().Analyst)
+	case s.Waits == room.Disk:
+		return "it writes more rows than its submission declared, and the coordinators' disks have no room for them: it goes on once an operator has made room, or jobs are deleted"
+	case s.OverQuota && s.Waits == room.Nothing:
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
 	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:
 		return "the coordinators' disks are too full for its outputs: it goes on once an operator has made room, or jobs are deleted"
+	case s.Waits == room.WorkingRoom:
+		return "it waits for working room on the coordinators' disks, which running jobs give back when they end"
 	case errors.Is(s.storeErr, keeper.ErrDisagreed):
 		return "no two of the pool's servers agree on the sum of its outputs: `tidepool doctor` tells an operator what to do"
 	case errors.Is(s.storeErr, keeper.ErrNotShipped):
@@ -192,7 +209,7 @@ func (r *sealing) hindrance(s *sealer) string {
 		return "the pool cannot store or read its outputs just now: `tidepool doctor` tells an operator why"
 	case r.config.Uptime() < s.mendingUntil:
 		return "the pool has lost some of its outputs, and runs those shards again: `tidepool doctor` tells an operator more"
-	case s.room == used:
+	case s.Pressure == room.Used:
 		return "it runs slowly, because its outputs have used their room on the coordinators' disks"
 	}
 	return ""

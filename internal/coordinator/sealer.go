@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -58,8 +59,8 @@ type sealer struct {
 	// witnessed says that all its sums have their hashes in the ledger.
 	witnessed bool
 
+	room.Tenant
 	// The job runs only blocks that start before runsTo.
-	room   room
 	runsTo uint64
 	// It stores a block only if that ends by decidedTo, or if all is decided in the subtree so many levels above it.
 	groupLevels uint8
@@ -83,10 +84,12 @@ func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 	switch s, wanted := r.sealerOf[j.ID()], begun && j.Running(); {
 	case wanted && s == nil:
 		s = &sealer{job: j}
+		r.enterRoom(s)
 		r.sealers, r.sealerOf[j.ID()] = append(r.sealers, s), s
 	case !wanted && s != nil:
 		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
 		delete(r.sealerOf, j.ID())
+		r.rooms.tenants.Leave(&s.Tenant)
 		r.regrouped = true
 		r.bookRoot(s, 0)
 		if j.Sealed() {
@@ -126,7 +129,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 		return []*Chore{r.finishingChore(s, version)}
 	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes:
 		return r.trialChores(s, now)
-	case j.Bulky() || s.room >= scarce:
+	case j.Bulky() || s.Pressure >= room.Scarce:
 		return r.mergingChores(s)
 	default:
 		return r.foldingChores(s)

@@ -48,6 +48,7 @@ type unsaved struct {
 func (c *clerk) save(key []byte, r record) { c.unsaved.records[string(key)] = r }
 
 func (c *clerk) saveJob(j *Job) {
+	c.touch(j)
 	if !j.unsaved {
 		j.unsaved, c.unsaved.jobs = true, append(c.unsaved.jobs, j)
 	}
@@ -142,6 +143,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		l.weighIfSealed(j)
 	}
 	l.repairSpeeds()
+	l.loadCharges()
 	return l, nil
 }
 

@@ -15,8 +15,7 @@ type Job struct {
 	contract     *contract.Contract
 	contractHash contract.Hash
 	pageLevel    uint8 // of all but its last few pages
-	// resultBytes is the room for its result, if it was open when it was indexed.
-	resultBytes uint64
+	jobCharge
 
 	restsOn []*Job // its sources, while it is open
 	// takesAnyTwin says that it waits for no source whose result another source vouches for.

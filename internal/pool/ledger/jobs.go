@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A jobBook has the jobs. Its lists are in order of submission.
@@ -97,7 +97,7 @@ func (book *jobBook) indexJob(j *Job) {
 		book.remembered = append(book.remembered, j)
 	}
 	if j.Open() {
-		book.open, j.resultBytes = append(book.open, j), reduce.RoomFor(j.contract, j.record.Order.ConcatBytes)
+		book.open, j.need = append(book.open, j), room.NeedOf(j.contract, j.record.Order)
 		book.linkSources(j)
 	}
 	if j.recounting() {

@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -120,7 +121,8 @@ type clerk struct {
 	pool    *schema.Pool
 	secret  cipher.Block
 	unsaved unsaved
-	aside   func(work func())
+	charges
+	aside func(work func())
 	// lastAudit is not stored, so no rule may read it.
 	lastAudit AuditMark
 
@@ -136,6 +138,7 @@ type clerk struct {
 // New returns the ledger of a pool that has not been founded.
 func New(rules Rules) *Ledger {
 	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}, aside: func(work func()) { work() }}
+	c.totals = room.NewTotals()
 	l := &Ledger{clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), jobBook: newJobBook(c)}
 	l.requestBook = requestBook{clerk: c, requestsByKey: map[string]*schema.Request{}}
 	l.fileBook = newFileBook(c, &l.jobBook)
@@ -171,6 +174,7 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outc
 		l.failDisputed()
 	}
 	l.tidy()
+	l.settleCharges()
 	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}

@@ -2,9 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // DefaultQuotaBytes holds two of the largest inputs, and some thousands of the largest results.
@@ -15,55 +18,122 @@ func QuotaOf(account *schema.Account) uint64 {
 	return cmp.Or(account.GetQuotaBytes(), DefaultQuotaBytes)
 }
 
+// charges keeps the totals of all jobs' room up to date.
+type charges struct {
+	totals room.Totals
+	// touched are the jobs whose charge the command being applied may have changed.
+	touched []*Job
+}
+
+// A jobCharge is one job's place in those.
+type jobCharge struct {
+	// need is set if the job was open when it was indexed.
+	need    room.Need
+	charged room.Charge
+	touched bool
+}
+
+// Need returns the room that an open job takes.
+func (j *Job) Need() room.Need { return j.need }
+
+func (j *Job) charge() room.Charge {
+	if j.Unfinished() {
+		return j.need.Unfinished(j.StoredBytes())
+	}
+	return room.Charge{Use: room.Use{Stored: j.StoredBytes()}}
+}
+
+// touch is for any change to what a job stores. [clerk.saveJob] includes it.
+func (c *charges) touch(j *Job) {
+	if !j.touched {
+		j.touched, c.touched = true, append(c.touched, j)
+	}
+}
+
+// settleCharges ends a command, or a load.
+func (c *charges) settleCharges() {
+	for _, j := range c.touched {
+		now := j.charge()
+		c.totals.Change(j.record.Order.Analyst, j.charged, now)
+		j.charged, j.touched = now, false
+	}
+	clear(c.touched)
+	c.touched = c.touched[:0]
+}
+
+// LeastRowBytes returns how much of what a running job stores must be the rows of its concat outputs.
+func (j *Job) LeastRowBytes() uint64 {
+	values := j.StoredBytes() - j.record.KeptBytes
+	return values - min(values, uint64(j.blocks)*reduce.MaxFixedBytes(j.contract, j.pageLevel))
+}
+
+// UnfinishedJobs counts an analyst's.
+func (c *charges) UnfinishedJobs(analyst string) int { return c.totals.Of(analyst).Jobs }
+
+// RoomOn returns what each analyst has of some disks. The caller may keep and change it.
+func (l *Ledger) RoomOn(disks room.Disks) *room.Standing {
+	s, stored := &room.Standing{Disks: disks, Accounts: map[string]room.Account{}, Working: l.totals.Working()}, l.StoredBytes()
+	for name, account := range l.accounts {
+		if account.Role == schema.Role_ROLE_ANALYST && len(account.TokenHash) > 0 {
+			s.Accounts[name] = room.Account{Quota: QuotaOf(account)}
+		}
+	}
+	for name, bytes := range stored {
+		use := l.totals.Of(name)
+		use.Stored = bytes
+		s.Accounts[name] = room.Account{Use: use, Quota: QuotaOf(l.accounts[name])}
+	}
+	return s
+}
+
 // StoredBytes returns the size of each analyst's files, results and running jobs' values.
 func (book *fileBook) StoredBytes() map[string]uint64 {
 	bytes := map[string]uint64{}
+	for analyst, use := range book.totals.All() {
+		bytes[analyst] = use.Stored
+	}
 	for analyst, s := range book.shelves {
-		bytes[analyst] = s.bytes
+		bytes[analyst] += s.bytes
 	}
 	moved := map[uint64]uint64{} // by pack
 	for _, blob := range book.blobs {
-		// Whoever sent its packs pays only while they hold it.
 		for _, extent := range blob.Extents {
-			if pack := book.pack(extent.Pack); len(blob.Holders) > 0 && !slices.Contains(blob.Holders, pack.Analyst) {
+			if pack := book.pack(extent.Pack); isHandedOn(blob, pack) {
 				charge := min(chargeFor(pack)*uint64(extent.Count)/uint64(chunksIn(pack)), chargeFor(pack)-moved[pack.Id])
 				moved[pack.Id] += charge
 				bytes[pack.Analyst] -= charge
 				bytes[blob.Holders[0]] += charge
 			}
 		}
-		if len(blob.Extents) == 0 { // it came through the log, and is in no pack
+		if len(blob.Extents) == 0 {
 			for _, holder := range blob.Holders {
 				bytes[holder] += blob.Size
 			}
 		}
 	}
-	for _, j := range book.jobs {
-		bytes[j.record.Order.Analyst] += j.StoredBytes()
-	}
 	return bytes
 }
 
-// BookedBytes returns what the results of unfinished jobs may yet add to what is stored: of all, and of one analyst's.
-func (book *jobBook) BookedBytes(analyst string) (all, own uint64) {
-	for _, j := range book.open {
-		if j.isScreened() || j.FirstShardsKept() {
-			continue
-		}
-		bytes := j.resultBytes - min(j.StoredBytes(), j.resultBytes)
-		all += bytes
-		if j.record.Order.Analyst == analyst {
-			own += bytes
-		}
-	}
-	return all, own
+// isHandedOn reports whether another pays for a blob's part of a pack. Whoever sent that pays only while they hold the blob.
+func isHandedOn(blob *schema.Blob, pack *schema.Pack) bool {
+	return len(blob.Holders) > 0 && !slices.Contains(blob.Holders, pack.GetAnalyst())
 }
 
-// OverQuota says of each analyst whether they store more than they may.
-func (l *Ledger) OverQuota() map[string]bool {
-	over := map[string]bool{}
-	for analyst, bytes := range l.StoredBytes() {
-		over[analyst] = bytes > QuotaOf(l.accounts[analyst])
+// loadCharges comes once all records are loaded.
+func (book *fileBook) loadCharges() {
+	for _, j := range book.jobs {
+		book.touch(j)
 	}
-	return over
+	book.settleCharges()
+}
+
+func (book *fileBook) checkCharges() error {
+	totals := room.NewTotals()
+	for _, j := range book.jobs {
+		totals.Change(j.record.Order.Analyst, room.Charge{}, j.charge())
+	}
+	if !totals.Equal(book.totals) {
+		return fmt.Errorf("the ledger counts the room %v, but has %v", book.totals, totals)
+	}
+	return nil
 }

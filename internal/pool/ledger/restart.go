@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 )
 
 // startAgain is for a screened job that is asked to seal after its votes were dropped. It keeps its id and its progress, and runs every shard anew.
@@ -13,7 +13,7 @@ func (l *Ledger) startAgain(j *Job) {
 	r.VotesDropped, r.AcceptedBefore, r.Accepted, r.OneClassShards, r.TwoMakerShards = false, j.Accepted(), 0, 0, 0
 	r.ValueBytes, r.ValueShards, r.UnloggedBytes = 0, 0, 0
 	j.blocks, j.settled, j.waived, j.folded, j.onTwo = 0, 0, 0, 0, 0
-	j.resultBytes = reduce.RoomFor(j.contract, r.Order.ConcatBytes)
+	j.need = room.NeedOf(j.contract, r.Order)
 	l.remembered, l.open, l.restarted = enlist(l.remembered, j), enlist(l.open, j), enlist(l.restarted, j)
 	l.linkSources(j)
 	l.inheritFaults(j)

@@ -40,6 +40,7 @@ func (j *Job) subtreeKey(s *subtree) []byte { return numberKey(subtreeKind, j.re
 func (book *valueBook) indexSubtree(j *Job, s *subtree) {
 	j.subtrees = slices.Insert(j.subtrees, j.subtreesFrom(s.Start), s)
 	j.objectBytes += s.Object.Size
+	book.touch(j)
 	book.holdObject(s.Object)
 }
 
@@ -57,6 +58,7 @@ func (book *valueBook) loadSubtree(key []byte, s *subtree) error {
 func (book *valueBook) dropSubtrees(j *Job, from, to int) {
 	for _, s := range j.subtrees[from:to] {
 		j.objectBytes -= s.Object.Size
+		book.touch(j)
 		book.releaseObject(s.Object)
 		book.save(j.subtreeKey(s), nil)
 	}

@@ -151,6 +151,7 @@ func (book *valueBook) holdValue(j *Job, object *schema.Object) {
 	}
 	j.values[NameOf(object)]++
 	j.objectBytes += object.Size
+	book.touch(j)
 	book.holdObject(object)
 }
 
@@ -166,6 +167,7 @@ func (book *valueBook) dropValue(j *Job, b *block, answer *Answer) {
 			delete(j.values, name)
 		}
 		j.objectBytes -= name.Size
+		book.touch(j)
 		book.releaseObject(answer.Object)
 	case answer.Batch != 0:
 		book.countInBatch(j, answer.Batch, -1)

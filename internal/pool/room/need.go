@@ -1,0 +1,52 @@
+// Package room decides who may take how much of the coordinators' disks. It has no clock and reads no disk.
+//
+// A job takes room in three steps:
+//
+//  1. Its submission books its result, or is refused: see [Standing].
+//  2. It gets its working room when it starts, and waits if there is none: see [Tenants].
+//     Running jobs may borrow what queued ones have booked, since they give it back.
+//  3. If it writes more rows than it declared, it books more as it goes, or waits.
+//
+// The ledger keeps the [Totals], the API asks before it lets anything in, and the leader does what [Tenants] says.
+package room
+
+import (
+	"math/bits"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// keptCopies is how often a sealed job has each row of its concat outputs: in a kept subtree, and in its root.
+	keptCopies = 2
+	// passingCopies is how often more a root is on a disk for a while: in the log, and in the store until that is compacted.
+	passingCopies = 2
+)
+
+// A Need is what one job takes, in bytes.
+type Need struct {
+	// Result bounds what it keeps once it is sealed, if its concat outputs have no more than Rows.
+	Result, Rows uint64
+	// Working is what it needs beyond that to come to its end, when it is held to as little as can be.
+	Working uint64
+}
+
+// NeedOf goes by a job's contract, and by what its order declares of outputs whose size no contract shows.
+func NeedOf(c *contract.Contract, order *schema.Order) Need {
+	result := reduce.RoomFor(c, order.ConcatBytes)
+	rows := (result - reduce.MaxKeptBytes(c)) / keptCopies
+	// A page that is added up in order has at most one unpaired subtree of each level.
+	unpaired := uint64(reduce.KeptLevel(c, c.Shards))
+	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
+	return Need{Result: result, Rows: rows, Working: unpaired*value + passingCopies*(value+rows)}
+}
+
+// RowBytesIn returns how much of a block's value of so many bytes must be rows of concat outputs.
+func RowBytesIn(c *contract.Contract, b reduce.Block, bytes uint64) uint64 {
+	return less(bytes, reduce.MaxFixedBytes(c, b.Level))
+}
+
+// less is a - b, or zero.
+func less(a, b uint64) uint64 { return a - min(a, b) }
