@@ -57,7 +57,11 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, paired, standard or strict")
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
 	flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
-	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
+	if scenario.Job.FileBytes > 0 {
+		flags.IntVar(&scenario.Job.FileBytes, "file-bytes", scenario.Job.FileBytes, "the mean size of a shard's file, which every coordinator stores")
+	} else {
+		flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
+	}
 	if scenario.Job.Wet > 0 {
 		flags.IntVar(&scenario.Job.Wet, "wet", scenario.Job.Wet, "how many of them are not zero")
 		flags.BoolVar(&scenario.Job.Scattered, "scattered", false, "put those anywhere, and not along a river")

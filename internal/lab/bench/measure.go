@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // jobPoll is the resolution of every time in a [Run].
@@ -130,7 +131,10 @@ func (r *Rig) loadJob(job kernels.Job) (file *jobfile.Job, err error) {
 			return nil, err
 		}
 	}
-	return jobfile.Load(path)
+	fetch := func(id string) (*contract.Contract, *reduce.Value, error) {
+		return r.Analyst.Result(context.Background(), id)
+	}
+	return jobfile.Loader{Fetch: fetch, FetchKept: r.Analyst.KeptOutput}.Load(path)
 }
 
 // complete submits a job as an analyst, and returns it with its outputs.

@@ -14,7 +14,7 @@ import (
 
 func (j *job) drawFiles() {
 	const share = 0.25
-	if j.s.forFiles.Float64() < share {
+	if j.s.forFiles != nil && j.s.forFiles.Float64() < share {
 		j.s.count("job that keeps files")
 		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "wet", Reduce: contract.Files, MaxBytes: 1 << 10})
 	}

@@ -50,6 +50,15 @@ var plantedBugs = []plantedBug{
 	{"a merged value kept after an overturn", "promise 1", []mutant.Edit{
 		{File: "pool/ledger/subtrees.go", Sound: "book.unmerge(p, spanOf(b))", Broken: ""},
 	}},
+	{"a block accepted before its files have come", "promise 2: .* 0 crates", []mutant.Edit{
+		{File: "pool/ledger/values.go", Sound: "(!b.Answers[answer].Uncrated || !j.Open())", Broken: "true"},
+	}},
+	{"files taken without a look at their hashes", "promise 2: .* right files", []mutant.Edit{
+		{File: "keeper/crates.go", Sound: "contract.JoinAll(digests[i]) != value.Digest(place)", Broken: "len(digests[i]) < 0 && value.Digest(place).Size > 0"},
+	}},
+	{"a liar's files kept after an overturn", "promise 2: .* 2 crates", []mutant.Edit{
+		{File: "pool/ledger/crates.go", Sound: "return span == spanOf(b)", Broken: "return false"},
+	}},
 	{"a sum taken on one keeper's word", "promise 1", []mutant.Edit{
 		{File: "keeper/agree.go", Sound: "answered[len(answered)-1])", Broken: "answered[0])"},
 	}},
@@ -57,7 +66,7 @@ var plantedBugs = []plantedBug{
 		{File: "keeper/read.go", Sound: "contract.HashOf(value) != piece.Hash {\n\t\treturn fmt", Broken: "false {\n\t\treturn fmt"},
 	}},
 	{"a result taken on the leader's word", "promise 1", []mutant.Edit{
-		{File: "pool/ledger/ending.go", Sound: "err := book.checkResult(j, finish); err != nil", Broken: "err := book.checkResult(j, finish); false"},
+		{File: "pool/ledger/ending.go", Sound: "return book.checkResult(j, finish)", Broken: "return nil"},
 	}},
 	{"a block accepted before its value is on a majority", "promise 2: .* lacks a value", []mutant.Edit{
 		{File: "coordinator/core.go", Sound: "outcome := c.ledger.Apply(index, command, store)", Broken: `for _, v := range command.GetVotes().GetVotes() {

@@ -60,6 +60,8 @@ type sim struct {
 type Options struct {
 	// LogOnly runs a plain counter in place of the pool, for more seeds a second.
 	LogOnly bool
+	// NoFiles has no job keep files, and changes no other draw.
+	NoFiles bool
 	// Trace gets a line for each thing that happens.
 	Trace io.Writer
 }
@@ -87,10 +89,12 @@ func Run(seed uint64, options Options) Result {
 func newSim(seed uint64, options Options) *sim {
 	s := &sim{
 		world:     world{rand: rand.New(rand.NewPCG(seed, 0)), trace: options.Trace, counts: map[string]int{}},
-		forFiles:  rand.New(rand.NewPCG(seed, 1)),
 		history:   newHistory(),
 		byAddress: map[string]*member{},
 		peers:     map[string]string{},
+	}
+	if !options.NoFiles {
+		s.forFiles = rand.New(rand.NewPCG(seed, 1))
 	}
 	w := &s.world
 	s.size = pick(w, 3, 3, 5)

@@ -27,7 +27,7 @@ func sweep(t *testing.T, options Options) {
 		t.Error(violation)
 	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
-		"parcels shipped", "value read from a batch", "coordinator spared an object"}
+		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files"}
 	if options.LogOnly {
 		wanted = nil
 	}
