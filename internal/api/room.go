@@ -13,10 +13,10 @@ import (
 
 const theResult = "the job's result"
 
-// arrivals has, by analyst, the room of the jobs that have been let in, and are not in the ledger yet.
+// arrivals has the requests of jobs that have been let in, and are not in the ledger yet, each with its analyst.
 type arrivals struct {
-	mu    sync.Mutex
-	bytes map[string]uint64
+	mu       sync.Mutex
+	requests map[*room.Request]string
 }
 
 // expectedConcatBytes returns what the caller expects of a shard, or else one row of each concat output that has room for so many.
@@ -37,31 +37,31 @@ func expectedConcatBytes(c *call, terms *contract.Contract) (float64, error) {
 func (s *server) checkStorage(l *ledger.Ledger, analyst, what string, bytes uint64) error {
 	s.arrivals.mu.Lock()
 	defer s.arrivals.mu.Unlock()
-	return s.findRoom(l, analyst, what, bytes)
+	return s.findRoom(l, analyst, what, room.Request{Need: room.Need{Result: bytes}})
 }
 
-// bookRoom is [server.checkStorage] for a job. It keeps the room from others until release, by when the ledger must have the job.
-func (s *server) bookRoom(l *ledger.Ledger, analyst string, bytes uint64) (release func(), err error) {
+// bookRoom is [server.checkStorage] for jobs. It keeps the room from others until release, by when the ledger must have them.
+func (s *server) bookRoom(l *ledger.Ledger, analyst string, request room.Request) (release func(), err error) {
 	a := &s.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err := s.findRoom(l, analyst, theResult, bytes); err != nil {
+	if err := s.findRoom(l, analyst, theResult, request); err != nil {
 		return nil, err
 	}
-	a.bytes[analyst] += bytes
+	a.requests[&request] = analyst
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.bytes[analyst] -= bytes
+		delete(a.requests, &request)
 	}, nil
 }
 
-func (s *server) findRoom(l *ledger.Ledger, analyst, what string, bytes uint64) error {
+func (s *server) findRoom(l *ledger.Ledger, analyst, what string, request room.Request) error {
 	standing := l.RoomOn(s.node.Health().Disks)
-	for whose, arriving := range s.arrivals.bytes {
-		standing.Book(whose, room.Use{Booked: arriving}, 0)
+	for arriving, whose := range s.arrivals.requests {
+		standing.Book(whose, room.Use{Booked: arriving.Result, Jobs: arriving.Jobs}, arriving.Working)
 	}
-	switch short, own := standing.Check(analyst, room.Request{Need: room.Need{Result: bytes}}), standing.Accounts[analyst]; {
+	switch short, own := standing.Check(analyst, request), standing.Accounts[analyst]; {
 	case short == nil:
 		return nil
 	case standing.Full:

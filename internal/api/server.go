@@ -19,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
@@ -64,7 +65,7 @@ type server struct {
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
-	s.arrivals.bytes = map[string]uint64{}
+	s.arrivals.requests = map[*room.Request]string{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
 	s.reading = newReadingRoom()

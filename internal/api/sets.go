@@ -10,9 +10,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // setRules is the first version of the rules that has sets.
@@ -156,17 +156,16 @@ func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
 			}
 		}
 		length, cuts, err := l.PlanStop(set, stop.Shards)
-		var reruns int
-		var room uint64
+		var reruns room.Request
 		for _, cut := range cuts {
 			if cut.Rerun != nil && !cut.Rerun.Unfinished() {
 				terms := *cut.Rerun.Contract()
 				terms.Shards = length
-				reruns, room = reruns+1, room+reduce.RoomFor(&terms, cut.Rerun.Order().ConcatBytes)
+				reruns.Add(room.NeedOf(&terms, cut.Rerun.Order()))
 			}
 		}
-		if reruns > 0 {
-			release, err = s.bookJobs(l, c.account.Name, reruns, room)
+		if reruns.Jobs > 0 {
+			release, err = s.bookJobs(l, c.account.Name, reruns)
 		}
 		return err
 	})

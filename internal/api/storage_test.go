@@ -99,3 +99,30 @@ func TestRoomIsKeptForTheRowsThatTheSubmitterExpects(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	refusedInTime(p, submitRows(p, 1, client.SubmitOptions{ConcatBytes: 8000}))
 }
+
+// No contract shows how many rows a concat gets. Unless the submitter says, only running the jobs shows that the third does not fit.
+func TestJobsThatWriteMoreThanTheyDeclaredKeepToTheQuota(t *testing.T) {
+	tier.Long(t)
+	const quota = 20_000_000
+	p := startPool(t, smallPool(3))
+	p.operator.run("account", "quota", "analyst", fmt.Sprint(quota))
+	path, ids := writeRows(t, 1), make([]string, 3)
+	for i := range ids {
+		ids[i] = must(p.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{})).ID
+	}
+	sealed := 0
+	for _, id := range ids {
+		if p.analyst.await(id, func(j client.Job) bool {
+			return j.State == client.Sealed || strings.Contains(j.Waiting, "quota has no room")
+		}).State == client.Sealed {
+			sealed++
+		}
+	}
+	if stored := p.storedBytes(); stored > quota || sealed == 0 || sealed == len(ids) {
+		t.Fatalf("%d jobs were sealed, and the analyst stores %d bytes", sealed, stored)
+	}
+	p.operator.run("account", "quota", "analyst", "1GiB")
+	for _, id := range ids {
+		p.analyst.sealsRightly(id, path)
+	}
+}

@@ -11,9 +11,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
@@ -154,26 +154,20 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 	if err := checkMayReadFiles(l, order.Analyst, order.KeptBy...); err != nil {
 		return nil, err
 	}
-	return s.bookJobs(l, order.Analyst, 1, reduce.RoomFor(terms, order.ConcatBytes))
+	return s.bookJobs(l, order.Analyst, room.Request{Jobs: 1, Need: room.NeedOf(terms, order)})
 }
 
 // bookJobs is [server.bookRoom] for some new jobs, which it also refuses if their analyst would have too many.
-func (s *server) bookJobs(l *ledger.Ledger, analyst string, jobs int, bytes uint64) (release func(), err error) {
-	if err := checkOpenJobs(l, analyst, jobs); err != nil {
+func (s *server) bookJobs(l *ledger.Ledger, analyst string, request room.Request) (release func(), err error) {
+	if err := checkOpenJobs(l, analyst, request.Jobs); err != nil {
 		return nil, err
 	}
-	return s.bookRoom(l, analyst, bytes)
+	return s.bookRoom(l, analyst, request)
 }
 
 // checkOpenJobs leaves out screened jobs, since the ledger bounds their votes by itself.
 func checkOpenJobs(l *ledger.Ledger, analyst string, more int) error {
-	open := 0
-	for _, j := range l.OpenJobs() {
-		if j.Order().Analyst == analyst && j.Unfinished() {
-			open++
-		}
-	}
-	if open+more > maxOpenJobs {
+	if open := l.UnfinishedJobs(analyst); open+more > maxOpenJobs {
 		return refuse(http.StatusConflict, "you have %d jobs that are running, paused or out of time, and %d is the limit: wait for or cancel some", open, maxOpenJobs)
 	}
 	return nil

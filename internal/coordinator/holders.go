@@ -42,8 +42,9 @@ type heldValue struct {
 	promised bool
 	// scheduled says that it waits for its group, or is due.
 	scheduled bool
-	// counted says that its job has been given the room for its rows.
-	counted bool
+	// counted says that its job has been given the room for countedBytes of rows or files.
+	counted      bool
+	countedBytes uint64
 	// gathering is nil while it is parked.
 	gathering *gathering
 	upload

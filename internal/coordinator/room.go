@@ -105,7 +105,7 @@ func (r *sealing) enterRoom(s *sealer) {
 	if order.Abreast {
 		s.Sweep = room.Sweep{Analyst: order.Analyst, Set: order.Set}
 	}
-	s.Inherit(j.LeastRowBytes(), j.Contract().Shards-j.Unsettled())
+	s.Count(j.LeastRowBytes(), j.Contract().Shards-j.Unsettled())
 	r.rooms.tenants.Enter(&s.Tenant)
 }
 
@@ -149,26 +149,45 @@ func (r *sealing) leasesEnd(s *sealer) uint64 {
 // So once room is scarce, it gets no value that is worth a file.
 func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 	s := r.sealerOf[vote.Job]
-	return s == nil || (s.Pressure == room.Ample || len(value) < fileBytes && vote.Start < s.runsTo) && r.countRows(s, vote, uint64(len(value)))
-}
-
-// countRows reports whether a job has room for the rows in a value of so many bytes, and if so counts them.
-func (r *sealing) countRows(s *sealer, vote *schema.Vote, bytes uint64) bool {
+	if s == nil {
+		return true
+	}
 	span := ledger.SpanOf(vote)
-	return r.rooms.tenants.Write(&s.Tenant, room.RowBytesIn(s.job.Contract(), span, bytes), span.Size())
+	bytes, shards := room.RowBytesIn(s.job.Contract(), span, uint64(len(value))), span.Size()
+	if s.job.KeepsFiles() {
+		shards = 0 // they count when their files come
+	}
+	return (s.Pressure == room.Ample || len(value) < fileBytes && vote.Start < s.runsTo) && r.rooms.tenants.Write(&s.Tenant, bytes, shards)
 }
 
-// findRoomFor is [sealing.countRows] for a held value, which counts only once.
+// findRoomFor reports whether a held value may be fetched. If so it counts against its job's room, but only once.
 func (r *sealing) findRoomFor(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
-	v.counted = v.counted || s != nil && r.countRows(s, v.vote, v.vote.ValueBytes)
-	return v.counted || s == nil
+	if s == nil || v.counted {
+		return true
+	}
+	v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes)
+	if s.job.KeepsFiles() { // whose size shows only when they come
+		v.countedBytes = s.packedBytes
+	}
+	v.counted = r.rooms.tenants.Write(&s.Tenant, v.countedBytes, v.span().Size())
+	return v.counted
+}
+
+// noteSizeOf is for a value that has come whole.
+func (s *sealer) noteSizeOf(v *heldValue) {
+	s.packedBytes = max(v.size, s.packedBytes-s.packedBytes/16)
+	if v.counted && s.job.KeepsFiles() {
+		s.Uncount(v.countedBytes, 0)
+		s.Count(v.size, 0)
+		v.countedBytes = v.size
+	}
 }
 
 // uncountRows is for a held value that is let go of. Its size was only its holder's word, unless it has been stored.
 func (r *sealing) uncountRows(v *heldValue) {
 	if s := r.sealerOf[v.vote.Job]; s != nil && v.counted && r.ledger.AwaitsValue(v.vote) {
-		s.Unwrite(room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes), v.span().Size())
+		s.Uncount(v.countedBytes, v.span().Size())
 	}
 }
 
@@ -192,9 +211,9 @@ func (r *sealing) hindrance(s *sealer) string {
 		return fmt.Sprintf("the pool has lost outputs of job %s, which it extends: cancel it and submit all its shards as a new job, or ask an operator to restore a backup",
 			ledger.JobName(j.Order().Extends))
 	case s.Waits == room.Quota:
-		return fmt.Sprintf("it writes more rows than its submission declared, and %s's storage quota has no room for them: delete old jobs, or ask an operator for more", j.Order().Analyst)
+		return fmt.Sprintf("it writes more than its submission declared, and %s's storage quota has no room for that: delete old jobs, or ask an operator for more", j.Order().Analyst)
 	case s.Waits == room.Disk:
-		return "it writes more rows than its submission declared, and the coordinators' disks have no room for them: it goes on once an operator has made room, or jobs are deleted"
+		return "it writes more than its submission declared, and the coordinators' disks have no room for that: it goes on once an operator has made room, or jobs are deleted"
 	case s.OverQuota && s.Waits == room.Nothing:
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
 	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:

@@ -114,7 +114,7 @@ func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValu
 	switch {
 	case v.whole():
 		if sealer := r.sealerOf[v.vote.Job]; sealer != nil {
-			sealer.packedBytes = max(v.size, sealer.packedBytes-sealer.packedBytes/16)
+			sealer.noteSizeOf(v)
 		}
 		r.stopAsking(v)
 		r.offer(v.gathering)

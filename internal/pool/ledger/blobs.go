@@ -19,12 +19,14 @@ type fileBook struct {
 	shelves map[string]*shelf  // by analyst
 	objects map[ObjectName]int // how many records refer to each
 	spared  map[ObjectName]string
+	// unshelved has the few blobs that are [fileBook.isUnshelved].
+	unshelved map[contract.Hash]*schema.Blob
 }
 
 func newFileBook(c *clerk, jobs *jobBook) fileBook {
 	return fileBook{
 		clerk: c, jobBook: jobs, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, shelves: map[string]*shelf{},
-		objects: map[ObjectName]int{}, spared: map[ObjectName]string{},
+		objects: map[ObjectName]int{}, spared: map[ObjectName]string{}, unshelved: map[contract.Hash]*schema.Blob{},
 	}
 }
 
@@ -77,7 +79,7 @@ func (book *fileBook) addBlob(holder string, added *schema.Blob) error {
 		blob.AwaitedBy = append(blob.AwaitedBy, holder)
 	}
 	blob.IdleSweeps = 0
-	book.save(nameKey(blobKind, blob.Hash), blob)
+	book.saveBlob(blob)
 	return nil
 }
 
@@ -112,10 +114,10 @@ func (book *fileBook) sweep() {
 		case used[hash] && blob.IdleSweeps == 0:
 		case used[hash]:
 			blob.IdleSweeps = 0
-			book.save(nameKey(blobKind, blob.Hash), blob)
+			book.saveBlob(blob)
 		case blob.IdleSweeps < maxIdleSweeps:
 			blob.IdleSweeps++
-			book.save(nameKey(blobKind, blob.Hash), blob)
+			book.saveBlob(blob)
 		default:
 			unused = append(unused, blob)
 		}
@@ -129,6 +131,7 @@ func (book *fileBook) sweep() {
 
 func (book *fileBook) dropBlob(blob *schema.Blob) {
 	delete(book.blobs, contract.Hash(blob.Hash))
+	delete(book.unshelved, contract.Hash(blob.Hash))
 	book.save(nameKey(blobKind, blob.Hash), nil)
 	book.deleteChunks(blob.Upload)
 	for _, extent := range blob.Extents {

@@ -34,7 +34,7 @@ func (book *fileBook) noteArrived(analyst string, uploads []contract.Hash) {
 		blob := book.blobs[hash]
 		if at := slices.Index(blob.GetAwaitedBy(), analyst); at >= 0 {
 			blob.AwaitedBy = slices.Delete(blob.AwaitedBy, at, at+1)
-			book.save(nameKey(blobKind, blob.Hash), blob)
+			book.saveBlob(blob)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (book *fileBook) releaseHolders(blob *schema.Blob, users map[string]bool, c
 		copies[upload{holder, uploadOf(blob)}] = true
 		return !users[holder]
 	})
-	book.save(nameKey(blobKind, blob.Hash), blob)
+	book.saveBlob(blob)
 }
 
 // LostPacks returns the ids of the packs whose objects are lost, in order.

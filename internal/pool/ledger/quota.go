@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -96,7 +97,7 @@ func (book *fileBook) StoredBytes() map[string]uint64 {
 		bytes[analyst] += s.bytes
 	}
 	moved := map[uint64]uint64{} // by pack
-	for _, blob := range book.blobs {
+	for _, blob := range book.unshelved {
 		for _, extent := range blob.Extents {
 			if pack := book.pack(extent.Pack); isHandedOn(blob, pack) {
 				charge := min(chargeFor(pack)*uint64(extent.Count)/uint64(chunksIn(pack)), chargeFor(pack)-moved[pack.Id])
@@ -119,12 +120,33 @@ func isHandedOn(blob *schema.Blob, pack *schema.Pack) bool {
 	return len(blob.Holders) > 0 && !slices.Contains(blob.Holders, pack.GetAnalyst())
 }
 
+// isUnshelved reports whether the shelves do not show who pays for a blob. One that came through the log is in no pack.
+func (book *fileBook) isUnshelved(blob *schema.Blob) bool {
+	return len(blob.Extents) == 0 || slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return isHandedOn(blob, book.pack(extent.Pack)) })
+}
+
+func (book *fileBook) noteWhoPays(blob *schema.Blob) {
+	if book.isUnshelved(blob) {
+		book.unshelved[contract.Hash(blob.Hash)] = blob
+	} else {
+		delete(book.unshelved, contract.Hash(blob.Hash))
+	}
+}
+
+func (book *fileBook) saveBlob(blob *schema.Blob) {
+	book.save(nameKey(blobKind, blob.Hash), blob)
+	book.noteWhoPays(blob)
+}
+
 // loadCharges comes once all records are loaded.
 func (book *fileBook) loadCharges() {
 	for _, j := range book.jobs {
 		book.touch(j)
 	}
 	book.settleCharges()
+	for _, blob := range book.blobs {
+		book.noteWhoPays(blob)
+	}
 }
 
 func (book *fileBook) checkCharges() error {
@@ -134,6 +156,11 @@ func (book *fileBook) checkCharges() error {
 	}
 	if !totals.Equal(book.totals) {
 		return fmt.Errorf("the ledger counts the room %v, but has %v", book.totals, totals)
+	}
+	for hash, blob := range book.blobs {
+		if listed := book.unshelved[hash] == blob; listed != book.isUnshelved(blob) {
+			return fmt.Errorf("blob %v is marked unshelved=%v, against its holders", hash, listed)
+		}
 	}
 	return nil
 }

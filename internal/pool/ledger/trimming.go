@@ -197,5 +197,5 @@ func (book *fileBook) moveBlob(blob *schema.Blob, from PackUse, to func(contract
 		}
 	}
 	blob.Extents = moved
-	book.save(nameKey(blobKind, blob.Hash), blob)
+	book.saveBlob(blob)
 }

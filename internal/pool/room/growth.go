@@ -6,8 +6,8 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-// No contract shows how many rows a concat output gets, and what a submission declares may be a guess.
-// So a job's rows are counted as they come, and none is stored that it has no room for.
+// No contract shows how many rows a concat output gets, or how large kept files are, and what a submission declares may be a guess.
+// Both are called rows here. They are counted as they come, and none is stored that it has no room for.
 //
 // Jobs that all grew together would use up the room with none at its end. So the first gets all that it seems to need,
 // and the next only what that leaves. A forecast thus orders the jobs, and never fails one.
@@ -30,11 +30,13 @@ type rows struct{ bytes, shards uint64 }
 
 func (t *Tenant) declared() uint64 { return t.Need.Rows + max(t.Need.Rows/slack, slackBytes) }
 func (t *Tenant) excess() uint64   { return less(t.written.bytes, t.Need.Rows) }
-func (t *Tenant) result() uint64   { return t.Need.Result + keptCopies*t.excess() }
-func (t *Tenant) working() uint64  { return t.Need.Working + passingCopies*t.excess() }
+func (t *Tenant) result() uint64   { return t.Need.with(t.excess()).Result }
+func (t *Tenant) working() uint64  { return t.Need.with(t.excess()).Working }
 
-// Inherit counts rows that were stored under an earlier leader.
-func (t *Tenant) Inherit(bytes, shards uint64) { t.written = rows{bytes, shards} }
+// Count is for rows that are past refusing, as when an earlier leader stored them.
+func (t *Tenant) Count(bytes, shards uint64) {
+	t.written = rows{t.written.bytes + bytes, t.written.shards + shards}
+}
 
 // Write reports whether a value of some shards with so many bytes of rows may be stored now, and if so counts it.
 func (ts *Tenants) Write(t *Tenant, bytes, shards uint64) bool {
@@ -48,12 +50,12 @@ func (ts *Tenants) Write(t *Tenant, bytes, shards uint64) bool {
 	if !t.lacksRoomFor(t.refused.bytes) {
 		t.refused = rows{}
 	}
-	t.written = rows{t.written.bytes + bytes, t.written.shards + shards}
+	t.Count(bytes, shards)
 	return true
 }
 
-// Unwrite is for a value that was counted, and never came.
-func (t *Tenant) Unwrite(bytes, shards uint64) {
+// Uncount is for a value that was counted, and never came.
+func (t *Tenant) Uncount(bytes, shards uint64) {
 	t.written = rows{less(t.written.bytes, bytes), less(t.written.shards, shards)}
 }
 
@@ -63,7 +65,10 @@ func (t *Tenant) lacksRoomFor(bytes uint64) bool { return t.written.bytes+bytes 
 func (t *Tenant) forecast() uint64 {
 	bytes, shards := t.written.bytes+t.refused.bytes, t.written.shards+t.refused.shards
 	rest := float64(bytes) / float64(max(shards, 1)) * float64(less(t.Shards, shards))
-	return bytes + uint64(min(rest+rest/slack, contract.MaxPoolConcatBytes))
+	if rest += rest / slack; !t.Need.Files {
+		rest = min(rest, contract.MaxPoolConcatBytes)
+	}
+	return bytes + uint64(min(rest, Unknown))
 }
 
 // shareGrowth sets how much each job may write, and has those wait that cannot store their next value.
@@ -85,7 +90,8 @@ func (ts *Tenants) shareGrowth(s *Standing) {
 			t.Waits = lack
 			continue
 		}
-		s.Book(t.Analyst, Use{Booked: less(t.result()+keptCopies*more, t.Stored) - t.booked()}, t.working()+passingCopies*more)
+		grown := t.Need.with(t.excess() + more)
+		s.Book(t.Analyst, Use{Booked: less(grown.Result, t.Stored) - t.booked()}, grown.Working)
 	}
 	headStarts := map[string]uint64{}
 	for _, t := range ts.all {
@@ -105,14 +111,15 @@ func (ts *Tenants) headStart(analyst string) uint64 {
 
 // roomToGrow returns how many more bytes of rows a job could book, and what sets that limit.
 func (s *Standing) roomToGrow(t *Tenant) (uint64, Lack) {
+	kept, passing := t.Need.copies()
 	// What it stores beyond its result is gone when it ends.
 	own, interim := s.Accounts[t.Analyst], less(t.Stored, t.result())
 	quota := cmp.Or(own.Quota, Unknown) // an account may be newer than the standing
-	byQuota := less(min(quota, Unknown)+interim, own.Stored+own.Booked) / keptCopies
+	byQuota := less(min(quota, Unknown)+interim, own.Stored+own.Booked) / kept
 
 	forJobs, forOthers := s.kept(t.Analyst, own.Jobs)
 	left := less(s.forResults()+interim, forJobs+forOthers)
-	byDisks := min(left/keptCopies, (left+less(s.Working, t.working()))/(keptCopies+passingCopies))
+	byDisks := min(left/kept, (left+less(s.Working, t.working()))/(kept+passing))
 	if byQuota < byDisks {
 		return byQuota, Quota
 	}

@@ -27,10 +27,12 @@ const (
 
 // A Need is what one job takes, in bytes.
 type Need struct {
-	// Result bounds what it keeps once it is sealed, if its concat outputs have no more than Rows.
+	// Result bounds what it keeps once it is sealed, if its concat outputs and kept files have no more than Rows.
 	Result, Rows uint64
 	// Working is what it needs beyond that to come to its end, when it is held to as little as can be.
 	Working uint64
+	// Files says that what it writes beyond Rows is taken to be kept files, which are stored once and are in no root.
+	Files bool
 }
 
 // NeedOf goes by a job's contract, and by what its order declares of outputs whose size no contract shows.
@@ -40,7 +42,22 @@ func NeedOf(c *contract.Contract, order *schema.Order) Need {
 	// A page that is added up in order has at most one unpaired subtree of each level.
 	unpaired := uint64(reduce.KeptLevel(c, c.Shards))
 	value := reduce.MaxFixedBytes(c, uint8(bits.Len64(c.Shards)))
-	return Need{Result: result, Rows: rows, Working: unpaired*value + passingCopies*(value+rows)}
+	files := uint64(min(order.FileBytes, float64(c.FileBytes())) * float64(c.Shards))
+	return Need{Result: result + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles()}
+}
+
+// copies returns how many bytes of result, and of working room, a byte beyond Rows takes.
+func (n Need) copies() (kept, passing uint64) {
+	if n.Files {
+		return 1, 0
+	}
+	return keptCopies, passingCopies
+}
+
+// with returns the need once so many more bytes of rows are written.
+func (n Need) with(rows uint64) Need {
+	kept, passing := n.copies()
+	return Need{n.Result + kept*rows, n.Rows + rows, n.Working + passing*rows, n.Files}
 }
 
 // RowBytesIn returns how much of a block's value of so many bytes must be rows of concat outputs.

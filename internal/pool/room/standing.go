@@ -66,6 +66,11 @@ type Request struct {
 	Need
 }
 
+// Add makes the request one for a further job.
+func (r *Request) Add(n Need) {
+	r.Jobs, r.Result, r.Working = r.Jobs+1, r.Result+n.Result, max(r.Working, n.Working)
+}
+
 // A Shortage is why a request is refused: it Takes more than is Left of the [Disk] or the [Quota].
 type Shortage struct {
 	Of          Lack
