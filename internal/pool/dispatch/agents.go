@@ -41,6 +41,9 @@ type agent struct {
 	restUntil         float64
 	relapses          int // on probation
 	isHungry          bool
+	// offers counts the times that it has connected or changed its capacity, the last at offeredAt.
+	offers    int
+	offeredAt float64
 	// exposed is set once a fault search has shown it to repeat another's lie, which needs no second search.
 	exposed bool
 }
@@ -136,7 +139,7 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 }
 
 func (d *Dispatcher) fit(a *agent, hadPaused bool) {
-	d.shortenRests(a)
+	a.offers, a.offeredAt = a.offers+1, d.now
 	if a.Capacity.Slots == 0 {
 		d.stop(a)
 		return

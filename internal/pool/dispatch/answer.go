@@ -175,7 +175,7 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 	w := l.task.work
 	// All that it held when the trouble began will come back, and counts as once.
 	if last := w.rests[id]; last.releases == 0 || l.sentAt > last.since {
-		w.rests[id] = rest{since: d.now, until: d.now + releaseRest*float64(int(1)<<min(last.releases, maxReleaseDoublings)), releases: last.releases + 1}
+		w.rests[id] = rest{since: d.now, until: d.now + releaseRest*float64(int(1)<<min(last.releases, maxReleaseDoublings)), releases: last.releases + 1, offers: a.offers}
 	}
 	l.task.troubled().noteRelease(id)
 	d.drop(l)
@@ -186,16 +186,7 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 type rest struct {
 	since, until float64
 	releases     int // in a row
-}
-
-// shortenRests follows a new connection or offer, which may have mended what made the agent give work back.
-func (d *Dispatcher) shortenRests(a *agent) {
-	for _, w := range d.work {
-		if r, rests := w.rests[a.ID()]; rests {
-			r.until = min(r.until, d.now+releaseRest)
-			w.rests[a.ID()] = r
-		}
-	}
+	offers       int // that its agent had made
 }
 
 // mayTake reports whether the agent can be given some of the job now.
@@ -203,7 +194,11 @@ func (d *Dispatcher) mayTake(a *agent, w *work) bool {
 	return w.trust.Admits(&a.Machine) && !d.isResting(a, w)
 }
 
-func (d *Dispatcher) isResting(a *agent, w *work) bool { return d.now < w.rests[a.ID()].until }
+// isResting cuts a rest short after a new connection or offer, which may have mended what made the agent give work back.
+func (d *Dispatcher) isResting(a *agent, w *work) bool {
+	r := w.rests[a.ID()]
+	return d.now < r.until && (r.offers == a.offers || d.now < a.offeredAt+releaseRest)
+}
 
 // drop ends a lease that its agent did not see through.
 func (d *Dispatcher) drop(l *lease) {

@@ -84,16 +84,10 @@ func (w *work) readLedger() {
 }
 
 // catchUp draws for some of the blocks that wait, or are in a backlog. The jobs that have any share one call's worth.
-func (d *Dispatcher) catchUp(elapsed float64) {
-	d.fundReopening(elapsed)
-	var behind []*work
-	for _, w := range d.work {
-		if len(w.waiting)+len(w.backlog.spans) > 0 {
-			behind = append(behind, w)
-		}
-	}
-	for _, w := range behind {
-		most := max(drawsPerCall/len(behind), maxFailedDraws)
+func (d *Dispatcher) catchUp(works []*work, elapsed float64) {
+	d.fundReopening(works, elapsed)
+	most := max(drawsPerCall/max(d.total.behind, 1), maxFailedDraws)
+	for _, w := range works {
 		d.retryWaiting(w, most)
 		d.admitBacklog(w, most)
 	}

@@ -10,8 +10,18 @@ import (
 // CheckBooks works out afresh all that the dispatcher keeps as it goes, for tests and simulators.
 func (d *Dispatcher) CheckBooks() error {
 	errs := []error{d.CheckEstimates()}
-	for _, w := range d.work {
-		errs = append(errs, d.checkWork(w), d.checkCuts(w))
+	var total totals
+	for _, w := range d.workByID {
+		errs = append(errs, d.checkWork(w), d.checkCuts(w), d.checkTurn(w))
+		total.add(w.counted, +1)
+	}
+	if total != d.total {
+		errs = append(errs, fmt.Errorf("the totals are %+v, but the jobs add up to %+v", d.total, total))
+	}
+	for _, j := range d.ledger.OpenJobs() {
+		if needsRuns(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
+			errs = append(errs, fmt.Errorf("job %d needs runs, and has been forgotten", j.ID()))
+		}
 	}
 	for _, a := range d.agents {
 		if a != nil {
@@ -19,6 +29,20 @@ func (d *Dispatcher) CheckBooks() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// checkTurn checks that something will come back to all that a job has left.
+func (d *Dispatcher) checkTurn(w *work) error {
+	line := d.queue.lineOf(w.id)
+	switch {
+	case w.hasTurn != slices.Contains(w.analyst.inTurn, w), w.hasTurn && line != nil, w.uncut.shards > 0 && !w.hasTurn && line == nil:
+		return fmt.Errorf("job %d must either have its turn or wait for it", w.id)
+	case line != nil && line.first == nil && !slices.Contains(d.stirred, line):
+		return fmt.Errorf("job %d waits in a line that does not move", w.id)
+	case w.isDormant() && (line == nil || !w.hasNothingOut()):
+		return fmt.Errorf("job %d is dormant, but needs tending", w.id)
+	}
+	return nil
 }
 
 func (d *Dispatcher) checkWork(w *work) error {

@@ -43,16 +43,15 @@ type census struct {
 	changes int // of its roster, until then
 }
 
-func (d *Dispatcher) refreshCensus() {
-	for _, w := range d.work {
-		life := d.checkPeriod(w)
-		if w.hasShortShards() {
-			life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a straggler check is due
-		}
-		for _, r := range []*roster{d.everyone, w.roster} {
-			if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.Changes()-r.census.changes) > censusDrift*float64(r.Size()) {
-				d.takeCensus(r)
-			}
+// refreshCensus counts the agents again if a job needs newer figures than it has.
+func (d *Dispatcher) refreshCensus(w *work) {
+	life := d.checkPeriod(w)
+	if w.hasShortShards() {
+		life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a straggler check is due
+	}
+	for _, r := range []*roster{d.everyone, w.roster} {
+		if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.Changes()-r.census.changes) > censusDrift*float64(r.Size()) {
+			d.takeCensus(r)
 		}
 	}
 }

@@ -66,11 +66,14 @@ type Dispatcher struct {
 	// unswept are the agents that may still have leases of a job that has been retired.
 	unswept []*agent
 
-	work     []*work // in order of submission
+	// workByID has the jobs that have begun, and work those of them that are not dormant.
 	workByID map[uint64]*work
-	running  int // of those jobs
-	lines    []*line
-	lineOf   map[uint64]*line // of each job that waits behind another
+	work     agenda
+	total    totals
+	queue    queue
+	// stirred are the lines that may need another first job. rechecksQueued counts the sealed jobs that have joined one.
+	stirred        []*line
+	rechecksQueued uint64
 
 	feeding
 	fairShare
@@ -94,7 +97,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		sampler: rand.New(rand.NewPCG(1, 1)), pace: pace{stepLimit: never},
-		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lineOf: map[uint64]*line{},
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, queue: newQueue(),
 		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
 	d.referee = trust.New(l, d.random, func() float64 { return d.now })
@@ -106,7 +109,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	for _, j := range l.Jobs() {
 		d.followChecks(j)
 	}
-	d.moveUpLines()
+	d.moveUpStirred()
 	return d
 }
 
@@ -124,11 +127,16 @@ func (d *Dispatcher) Start(now time.Duration) {
 	for _, w := range d.work {
 		w.begin(d.now)
 		w.skipHoles()
+		d.advanceTurn(w)
+	}
+	d.moveUpStirred()
+	d.weighAnalysts()
+	works := slices.SortedFunc(slices.Values(d.work), bySubmission)
+	for _, w := range works {
 		d.recruit(w)
 	}
-	d.refreshCensus()
-	d.assessAll()
-	d.catchUp(retryInterval)
+	d.review(works)
+	d.catchUp(works[:min(len(works), drawsPerCall/maxFailedDraws)], retryInterval)
 	d.offerWork()
 }
 
@@ -142,9 +150,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
-	if len(outcome.Changed) > 0 {
-		d.moveUpLines()
-	}
+	d.moveUpStirred()
 	freed := d.closeLeases(command.GetVotes().GetVotes(), outcome)
 	if (command.GetBan().GetBanned() || command.GetLeave() != nil) && outcome.Err == nil {
 		d.dismiss(d.agent(outcome.Worker))
@@ -165,8 +171,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.fill(a)
 	}
 	if len(outcome.Changed) > 0 && d.started {
-		d.refreshCensus()
-		d.assessAll()
+		d.reviewAfter(outcome.Changed)
 		d.offerWork()
 	}
 }
@@ -178,48 +183,20 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.lastTick = d.now
 	d.pace.pass(elapsed)
 	d.askForRecount()
 	d.searchArchives()
 	d.fundSearches(elapsed)
 	d.sweep()
-	d.moveUpLines()
+	d.moveUpRechecks()
+	d.moveUpStirred()
 	d.weighAnalysts()
-	d.refreshCensus()
-	d.assessAll()
-	d.reclaim()
-	tasks := 0
-	for _, w := range d.work {
-		d.recruit(w)
-		tasks += len(w.tasks)
-	}
-	d.catchUp(elapsed)
-	for _, w := range slices.Clone(d.work) {
-		// Half of the time for straggler checks is shared equally, so that a large job leaves a small one its part.
-		d.tend(w, elapsed, (float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work)))/2)
-	}
+	d.tendDue(elapsed)
+	d.lastTick = d.now
 	d.feedInTurn(elapsed)
 	d.advanceChecks(elapsed)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil
-	}
-}
-
-// tend is one job's part of a tick.
-func (d *Dispatcher) tend(w *work, elapsed, shareOfChecks float64) {
-	if d.now >= d.ledSince+ReconnectSeconds {
-		w.uncut.skipTo = 0
-	}
-	if source := w.job.SourceInDoubt(); source != nil {
-		d.awaitRecheck(w, source)
-	}
-	d.advanceSearches(w)
-	d.giveUpIfHopeless(w)
-	d.giveUpOnNoise(w)
-	d.checkStragglers(w, elapsed, shareOfChecks*stepsPerSecond*d.pace.stride)
-	if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {
-		d.retire(w)
 	}
 }

@@ -1,6 +1,9 @@
 package dispatch
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // leasesPerCall keeps a new job or a fault search on a large fleet from holding up all else.
 const leasesPerCall = 2048
@@ -12,6 +15,8 @@ type feeding struct {
 	toFeed float64 // how many of them are due for an offer
 	// anyUncut is false only if no job has fresh work.
 	anyUncut bool
+	// period is the shortest time in which some job wants them all to have an offer. It holds until periodUntil.
+	period, periodUntil float64
 }
 
 func (f *feeding) markHungry(a *agent) {
@@ -29,16 +34,21 @@ func (d *Dispatcher) offerWork() {
 	d.feed(leasesPerCall)
 }
 
-// feedInTurn gets round the hungry agents several times in a shard's time.
-func (d *Dispatcher) feedInTurn(elapsed float64) {
-	period := never
-	for _, w := range d.work {
-		if w.hasFreshWork() || len(w.waiting) > 0 { // probation may bring back the voters that it lacks
-			period = min(period, max(w.outlook.shardTime/checksPerShard, retryInterval))
-		}
+// notePaceOfOffers has the hungry agents offered work several times in one of the job's shards.
+func (d *Dispatcher) notePaceOfOffers(w *work) {
+	period := max(w.outlook.shardTime/checksPerShard, retryInterval)
+	hasUse := w.hasFreshWork() || len(w.waiting) > 0 // probation may bring back the voters that it lacks
+	if hasUse && (period <= d.period || d.now >= d.periodUntil) {
+		d.period, d.periodUntil = period, d.now+longestUntended
 	}
-	d.anyUncut = period != never
-	d.toFeed = min(d.toFeed+float64(len(d.hungry))*elapsed/period, float64(len(d.hungry)))
+}
+
+func (d *Dispatcher) feedInTurn(elapsed float64) {
+	d.anyUncut = d.total.behind > 0 || slices.ContainsFunc(d.analysts, (*analyst).hasFreshWork)
+	if d.anyUncut {
+		d.toFeed += float64(len(d.hungry)) * elapsed / max(d.period, retryInterval)
+	}
+	d.toFeed = min(d.toFeed, float64(len(d.hungry)))
 	d.feed(leasesPerSecond * d.pace.stride)
 }
 

@@ -94,12 +94,13 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 
 // freshLease cuts a block for the agent, from the job that is next in the fair share.
 func (d *Dispatcher) freshLease(a *agent) *lease {
+	d.moveUpStirred()
 	if !d.anyUncut {
 		return nil
 	}
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
-		for _, w := range analyst.work {
+		for _, w := range analyst.inTurn {
 			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) || d.mustAwaitScouts(w) {
 				continue
 			}
@@ -119,7 +120,7 @@ func (d *Dispatcher) cut(w *work, from uint64, level uint8) *task {
 	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 	w.cuts++
 	t := d.addTask(w, w.uncut.cut(from, w.keptLevel(level)))
-	w.takeTurns()
+	d.advanceTurn(w)
 	t.scout = t.region.scouts < scoutsPerRegion
 	if t.scout {
 		t.region.scouts++

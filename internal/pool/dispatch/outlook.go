@@ -10,8 +10,8 @@ const (
 	maxWait = 32
 )
 
-// An outlook is how a job stands against its share of the fleet. It is worked out at
-// every tick, and all choices about the job's leases follow from it. Times are in seconds.
+// An outlook is how a job stands against its share of the fleet. It is worked out each
+// time that the job is tended, and all choices about the job's leases follow from it. Times are in seconds.
 type outlook struct {
 	// shardTime is how long an ordinary agent takes over a shard, or zero if that is not known yet.
 	shardTime float64
@@ -29,18 +29,6 @@ type outlook struct {
 	// headStart says that its last first votes go ahead of its confirmations. The job
 	// then ends on work whose cost is known, and that waits for nothing else.
 	headStart bool
-}
-
-func (d *Dispatcher) assessAll() {
-	d.running = 0
-	for _, w := range d.work {
-		if w.job.Running() {
-			d.running++
-		}
-	}
-	for _, w := range d.work {
-		d.assess(w)
-	}
 }
 
 func (d *Dispatcher) assess(w *work) {
@@ -77,9 +65,9 @@ func (d *Dispatcher) assess(w *work) {
 	// In shard times, which needs no cost.
 	perShard := census.medianSpeed / o.capacity
 	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
-	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
+	o.urgent = d.total.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
-	o.headStart = d.running == 1 && w.job.Running() && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
+	o.headStart = d.total.running == 1 && w.job.Running() && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
 }
 
 // throughput finds the share of its capacity that a job really gets. That is

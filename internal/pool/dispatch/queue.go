@@ -2,22 +2,21 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
+
+	"github.com/RaduBerinde/btreemap"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// Thousands of jobs may wait to begin, and one catch can reopen blocks in thousands of sealed ones. If each
-// had a [work], every tick would go through them all. So they stand in lines, and only the first of each has one.
+// A queue has the jobs that wait for a turn, in one line for each kind. Tens of thousands may wait
+// to begin, and one catch can reopen blocks in thousands of sealed ones. Nothing goes through them all.
+type queue struct {
+	lines  map[kind]*line
+	places map[uint64]place // by job
+}
 
-const (
-	// Sealed jobs are dealt into recheckLines lines. One that is not done after
-	// recheckTurn seconds goes on, and lets the next start, unless it only waits for its share of the slots.
-	recheckLines, recheckTurn = 16, 2
-)
-
-// A kind is all that decides who may run a job that has not begun, and whose turn it takes.
+// A kind is all that decides who may run a job, and whose turn it takes.
 // While the first of a kind finds no agent, neither would any other.
 type kind struct {
 	analyst, group       string
@@ -25,90 +24,81 @@ type kind struct {
 	assurance            schema.Assurance
 	vouched              bool
 	contractVersion      int
+	// abreastShards is the size of jobs that keep level with each other, and otherwise zero.
+	abreastShards uint64
 	// recheckLine counts from 1, and is all that the kind of a sealed job has.
 	recheckLine uint64
 }
 
-// A line is the waiting jobs of one kind. Once the first is cut, the next moves up.
+// A line is the waiting jobs of one kind.
 type line struct {
 	kind
-	first *work
-	rest  []*ledger.Job // in the order of compareUnbegun, or as they came if they are sealed
+	waiting *btreemap.BTreeMap[rank, *ledger.Job]
+	// shards is how many those have yet to cut.
+	shards uint64
+	// first is the last job to have left it, which then had firstUncut shards to cut. Once one of them is cut, the next moves up.
+	first      *work
+	firstUncut uint64
 }
 
-// compareUnbegun agrees with [compareWork].
-func compareUnbegun(a, b *ledger.Job) int {
-	return cmp.Or(
-		cmp.Compare(b.Settings().Priority, a.Settings().Priority),
-		cmp.Compare(a.Contract().Shards, b.Contract().Shards),
-		cmp.Compare(a.Serial(), b.Serial()),
-	)
+type place struct {
+	line   *line
+	rank   rank
+	shards uint64
 }
 
-func (d *Dispatcher) joinLine(j *ledger.Job) {
-	if j.Sealed() {
-		l := d.lineFor(kind{recheckLine: 1 + j.ID()%recheckLines})
-		l.rest, d.lineOf[j.ID()] = append(l.rest, j), l
-		d.moveUp(l)
-		return
+// A rank orders one analyst's jobs: by priority, and then so that a small job never waits for a large one.
+type rank struct {
+	priority int32
+	shards   uint64
+	// lead is how many shards it had cut when its last turn ended, if it runs abreast.
+	lead, serial uint64
+}
+
+func rankOf(j *ledger.Job, cut uint64) rank {
+	r := rank{priority: j.Settings().GetPriority(), shards: j.Contract().Shards, serial: j.Serial()}
+	if j.Order().Abreast {
+		r.lead = cut
 	}
-	const mib = 1 << 20
-	order := j.Order()
-	l := d.lineFor(kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched, j.VersionNeeded(), 0})
-	at, _ := slices.BinarySearchFunc(l.rest, j, compareUnbegun)
-	l.rest, d.lineOf[j.ID()] = slices.Insert(l.rest, at, j), l
+	return r
 }
 
-func (d *Dispatcher) lineFor(k kind) *line {
-	at := slices.IndexFunc(d.lines, func(l *line) bool { return l.kind == k })
-	if at < 0 {
-		at, d.lines = len(d.lines), append(d.lines, &line{kind: k})
-	}
-	return d.lines[at]
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(other.priority, r.priority), cmp.Compare(r.shards, other.shards), cmp.Compare(r.lead, other.lead), cmp.Compare(r.serial, other.serial))
 }
 
-func (d *Dispatcher) leaveLine(j *ledger.Job) {
-	if l := d.lineOf[j.ID()]; l != nil {
-		at := slices.Index(l.rest, j)
-		l.rest = slices.Delete(l.rest, at, at+1)
-		delete(d.lineOf, j.ID())
+func compareWork(a, b *work) int { return a.rank.compare(b.rank) }
+
+func newQueue() queue { return queue{lines: map[kind]*line{}, places: map[uint64]place{}} }
+
+func (q *queue) has(job uint64) bool { return q.lineOf(job) != nil }
+
+// lineOf returns nil for a job that does not wait.
+func (q *queue) lineOf(job uint64) *line { return q.places[job].line }
+
+// join is for a job that is in no line, and has so many shards to cut.
+func (q *queue) join(j *ledger.Job, k kind, r rank, shards uint64) *line {
+	l := q.lines[k]
+	if l == nil {
+		const degree = 8
+		l = &line{kind: k, waiting: btreemap.New[rank, *ledger.Job](degree, rank.compare)}
+		q.lines[k] = l
+	}
+	l.waiting.ReplaceOrInsert(r, j)
+	l.shards, q.places[j.ID()] = l.shards+shards, place{l, r, shards}
+	return l
+}
+
+func (q *queue) leave(job uint64) {
+	if p, waits := q.places[job]; waits {
+		p.line.waiting.Delete(p.rank)
+		p.line.shards -= p.shards
+		delete(q.places, job)
 	}
 }
 
-// wake gives a job that waits in a line its work. That comes early if an agent shows that an earlier leader began it, or a running job rests on it.
-func (d *Dispatcher) wake(job uint64) {
-	if d.lineOf[job] != nil {
-		j := d.ledger.Job(job)
-		d.leaveLine(j)
-		if needsRuns(j) {
-			d.addWork(j)
-		}
-	}
-}
-
-func (d *Dispatcher) moveUpLines() {
-	for _, l := range d.lines {
-		d.moveUp(l)
-	}
-	// A job whose kind has changed may have been put back in a line that has had its turn.
-	d.lines = slices.DeleteFunc(d.lines, func(l *line) bool { return l.first == nil && len(l.rest) == 0 })
-}
-
-// moveUp gives a line the first job that it should have.
-func (d *Dispatcher) moveUp(l *line) {
-	switch w := l.first; {
-	case w == nil, l.recheckLine > 0 && !w.retired && (d.now < w.began+recheckTurn || len(w.backlog.spans) > 0 && len(w.waiting) == 0):
-	case w.retired || w.cuts > 0 || w.uncut.shards < w.contract.Shards:
-		l.first = nil
-	case len(l.rest) > 0 && compareUnbegun(l.rest[0], w.job) < 0:
-		d.retire(w)
-		d.joinLine(w.job)
-		l.first = nil
-	}
-	for l.first == nil && len(l.rest) > 0 {
-		id := l.rest[0].ID()
-		d.wake(id)
-		l.first = d.workByID[id]
-		d.feedAllSoon()
+func (q *queue) dropIfEmpty(l *line) {
+	if l.first == nil && l.waiting.Len() == 0 && q.lines[l.kind] == l {
+		delete(q.lines, l.kind)
 	}
 }

@@ -94,29 +94,32 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	kept := func(l *lease) bool { return !l.running() && outlasted(l.task.work) }
 	// In a small pool, a quorum may need this very agent, however little its holder has.
 	waits := (slices.ContainsFunc(a.held, kept) || slices.ContainsFunc(a.owed, kept)) && (d.surplus(holder) >= 1 || short.slots == 0)
-	fresh := slices.IndexFunc(short.work, func(w *work) bool {
+	fresh := slices.IndexFunc(short.inTurn, func(w *work) bool {
 		return outlasted(w) && w.hasFreshWork() && w.roster.census.idleShare < idleEnough && d.mayTake(a, w) && !d.mustAwaitConfirmers(a, w)
 	})
 	if !waits && (fresh < 0 || d.surplus(holder) < 1 && short.slots > 0) {
 		return false
 	}
 
+	var wanting *work
+	if !waits {
+		wanting = short.inTurn[fresh]
+	}
 	holder.slots, short.slots = holder.slots-long.width(), short.slots+long.width()
 	loser.lostRun = max(loser.lostRun, d.ran(long))
 	if long.startedAt >= loser.setbacks.last {
 		loser.setbacks = setbacks{loser.setbacks.count + 1, d.now}
 	}
 	for _, w := range holder.work { // or the holder would have the slot again between a vote and its confirmation
-		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun}
+		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun, offers: a.offers}
 	}
 	long.charge(max(long.charged, d.ran(long)*a.speed*float64(long.width())))
 	behind := slices.DeleteFunc(slices.Concat(a.owed, a.held), func(l *lease) bool { return l.running() || l.task.work.analyst != holder })
 	for _, l := range append(behind, long) {
 		d.giveBack(l)
 	}
-	if !waits {
-		w := short.work[fresh]
-		d.send(d.assign(a, d.cut(w, w.uncut.next(), 0)))
+	if wanting != nil && wanting.hasFreshWork() && !wanting.retired {
+		d.send(d.assign(a, d.cut(wanting, wanting.uncut.next(), 0)))
 	}
 	d.fill(a)
 	return true
@@ -129,7 +132,7 @@ func (d *Dispatcher) giveBack(l *lease) {
 	if t.place >= 0 && !t.side && t.trouble == nil && len(t.leases) == 0 && !t.work.job.Block(t.span).Exists() {
 		d.dropTask(t)
 		t.work.uncut.add(wholeGap(t.span))
-		d.anyUncut = true
+		d.offer(t.work)
 	}
 	d.supply(t)
 }

@@ -17,7 +17,7 @@ func (d *Dispatcher) askForRecount() {
 func (d *Dispatcher) observeRecount(command *schema.Command, outcome ledger.Outcome) {
 	d.recountAsked = d.recountAsked && !command.GetRecount()
 	for _, ref := range outcome.Reopened {
-		w := d.workByID[ref.Job.ID()]
+		w := d.wake(ref.Job.ID())
 		if w == nil || ref.Job.VotesDropped() {
 			continue
 		}

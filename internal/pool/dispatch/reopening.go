@@ -18,33 +18,29 @@ const (
 
 // rechecking is what the rechecks of all sealed jobs have in common.
 type rechecking struct {
-	// jobsAreBusy says that a running job has a use for agents.
-	jobsAreBusy bool
 	// credit is in seconds of work. open counts their tasks, but for those that find nobody, and may wait for days.
 	credit float64
 	open   int
 }
 
 // fundReopening gives the backlogs their shares of some seconds. A recheck has that of a job which waits for it, besides its part of the pool's.
-func (d *Dispatcher) fundReopening(seconds float64) {
+func (d *Dispatcher) fundReopening(works []*work, elapsed float64) {
 	const mostOfOneJob = 0.5 // its analyst's other jobs may be the ones with fresh work
 	census, r := &d.everyone.census, &d.rechecking
-	fund := func(credit *float64, share float64) {
+	fund := func(credit *float64, share, seconds float64) {
 		*credit = min(*credit+share*census.capacity*seconds, share*census.capacity*max(seconds, retryInterval))
 	}
-	fund(&r.credit, recheckShare+census.idleShare)
-	r.jobsAreBusy, r.open = false, 0
-	for _, w := range d.work {
+	fund(&r.credit, recheckShare+census.idleShare, elapsed)
+	r.open = d.total.rechecks
+	for _, w := range works {
 		share := min(w.analyst.fraction, mostOfOneJob)
 		if w.job.Sealed() {
-			r.open, share = r.open+max(w.backlog.open-len(w.waiting), 0), 0
-		} else if w.hasFreshWork() || len(w.tasks) > len(w.waiting) {
-			r.jobsAreBusy = true
+			share = 0
 		}
 		if w.lender != nil && !w.lender.retired {
 			share = w.lender.analyst.fraction
 		}
-		fund(&w.backlog.credit, share)
+		fund(&w.backlog.credit, share, max(elapsed, d.now-w.tendedAt))
 	}
 }
 
@@ -56,11 +52,17 @@ func (d *Dispatcher) hasRoomToReopen(w *work) bool {
 	case q.credit > 0:
 		return true
 	case !w.job.Sealed():
-		return !d.anyUncut || !slices.ContainsFunc(d.work, func(other *work) bool { return other != w && other.hasFreshWork() })
-	case d.rechecking.jobsAreBusy:
+		return !d.anyUncut || !d.othersHaveFreshWork(w)
+	case d.total.busy > 0:
 		return d.rechecking.credit > 0
 	}
 	return !w.fillsSlots(d.rechecking.open, idleRechecks*d.everyone.census.slots)
+}
+
+func (d *Dispatcher) othersHaveFreshWork(w *work) bool {
+	return slices.ContainsFunc(d.analysts, func(a *analyst) bool {
+		return slices.ContainsFunc(a.inTurn, func(other *work) bool { return other != w && other.hasFreshWork() })
+	})
 }
 
 // fillsSlots reports whether so many of the job's tasks keep some slots at work. Short ones spend most of their time on the way.
@@ -85,7 +87,7 @@ func (d *Dispatcher) countAsReopened(t *task) {
 	switch work := cmp.Or(t.seconds(), d.lastCost) * float64(t.missing); {
 	case q.credit > 0:
 		q.credit -= work
-	case sealed && d.rechecking.jobsAreBusy:
+	case sealed && d.total.busy > 0:
 		d.rechecking.credit -= work
 	}
 	if sealed {

@@ -73,7 +73,7 @@ const compileBytes = 1 << 30
 
 // Waiting says in words what a running job waits for, or nothing if it is getting on.
 func (d *Dispatcher) Waiting(job uint64) string {
-	j, w := d.ledger.Job(job), d.workByID[job]
+	j, w, line := d.ledger.Job(job), d.workByID[job], d.queue.lineOf(job)
 	switch {
 	case j == nil || !j.Running():
 		return ""
@@ -81,8 +81,8 @@ func (d *Dispatcher) Waiting(job uint64) string {
 		return "it is paused"
 	case j.Unsettled() == 0 && j.SourceInDoubt() != nil:
 		return d.waitsForRecheck(j, j.SourceInDoubt())
-	case d.lineOf[job] != nil && d.lineOf[job].first != nil:
-		return d.Waiting(d.lineOf[job].first.id)
+	case line != nil && line.first != nil && line.first.hasTurn && (w == nil || w.hasNothingOut()):
+		return d.Waiting(line.first.id)
 	case w == nil || !d.started:
 		return ""
 	}
@@ -180,7 +180,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 
 // Effort is how much a dispatcher has in hand.
 type Effort struct {
-	// Jobs need runs, and Tasks are their blocks that do.
+	// Jobs have their turn or have blocks out, and Tasks are their blocks that need runs.
 	Jobs, Tasks int
 	// Samples is how many agents its draws have sampled since it began.
 	Samples uint64

@@ -25,7 +25,11 @@ func (d *Dispatcher) dropWork(w *work) {
 	for 0 < len(w.tasks) && len(w.tasks) <= leasesPerCall {
 		d.dropTask(w.tasks[0])
 	}
-	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
+	d.work.remove(w)
+	d.queue.leave(w.id)
+	d.stir(w.heads)
+	d.offer(w)
+	d.count(w)
 	delete(d.workByID, w.id)
 	d.discharge(w)
 }

@@ -146,7 +146,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 		s.due, s.resting = append(s.due, s.resting[0]), s.resting[1:]
 	}
 	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
-	if d.running > 0 && isBusy() {
+	if d.total.running > 0 && isBusy() {
 		s.calmFrom = d.now + calmSeconds
 	}
 	if len(s.rounds)+len(s.due) == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
@@ -158,7 +158,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	if d.now >= d.everyone.census.takenAt+quietSeconds {
 		d.takeCensus(d.everyone)
 	}
-	if s.paused = isBusy() || d.running > 0 && d.now < s.calmFrom; s.paused {
+	if s.paused = isBusy() || d.total.running > 0 && d.now < s.calmFrom; s.paused {
 		return
 	}
 	if d.everyone.census.idleShare >= mostlyIdle {

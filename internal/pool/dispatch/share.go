@@ -11,7 +11,8 @@ import (
 // served least for their share.
 type analyst struct {
 	name string
-	work []*work // in the order of compareWork
+	// work has all of its jobs that have one, and inTurn those that fresh blocks are cut from, by rank.
+	work, inTurn []*work
 	// served is the work leased for it, each block's divided by its fraction when that block was cut.
 	// So what it began on an idle pool is not held against it once others have come.
 	served  float64
@@ -67,8 +68,6 @@ func (d *Dispatcher) enlist(w *work) {
 		d.analysts, a.shortSince = append(d.analysts, a), 0
 	}
 	w.analyst, a.work = a, append(a.work, w)
-	a.sortWork()
-	d.weighAnalysts()
 }
 
 func (d *Dispatcher) discharge(w *work) {
@@ -79,9 +78,7 @@ func (d *Dispatcher) discharge(w *work) {
 	}
 }
 
-func (a *analyst) sortWork() { slices.SortFunc(a.work, compareWork) }
-
-func (a *analyst) hasFreshWork() bool { return slices.ContainsFunc(a.work, (*work).hasFreshWork) }
+func (a *analyst) hasFreshWork() bool { return slices.ContainsFunc(a.inTurn, (*work).hasFreshWork) }
 
 // sortAnalysts is an insertion sort, since at most a few have moved since the last.
 func (d *Dispatcher) sortAnalysts() {

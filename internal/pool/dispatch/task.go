@@ -121,15 +121,17 @@ func (d *Dispatcher) dropTask(t *task) {
 // reconsider brings the dispatcher up to date with a block that the ledger has counted again.
 func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 	if d.workByID[ref.Job.ID()] == nil {
-		if d.lineOf[ref.Job.ID()] == nil || !ref.Job.Sealed() {
+		if !d.queue.has(ref.Job.ID()) || !ref.Job.Sealed() {
 			d.follow(ref.Job)
 		}
 		if !ref.Job.Sealed() || !d.isContested(ref.Job.Block(ref.Span)) {
 			return
 		}
-		d.wake(ref.Job.ID())
 	}
-	w := d.workByID[ref.Job.ID()]
+	w := d.wake(ref.Job.ID())
+	if w == nil {
+		return
+	}
 	if ref.Job.VotesDropped() {
 		d.retire(w)
 		return
@@ -190,6 +192,7 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 		giveWay(start)
 	}
 	w.uncut.remove(span)
+	d.advanceTurn(w)
 }
 
 // recount copies what the ledger says of an unsettled block into its task.

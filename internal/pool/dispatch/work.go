@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -36,8 +35,15 @@ type work struct {
 	// unconfirmed is the shards of its tasks that have a first vote.
 	unconfirmed int64
 
-	// lead is how many shards it had cut when its last turn ended, if it runs abreast.
-	lead uint64
+	// A job that has shards to cut either has its turn, or waits in the line of its kind. heads is the line that it is the first of.
+	rank    rank
+	kind    kind
+	hasTurn bool
+	heads   *line
+	// inAgenda is its place there, or -1. counted is its part of the dispatcher's totals.
+	inAgenda        int
+	dueAt, tendedAt float64
+	counted         totals
 
 	costs       costs
 	throughput  throughput
@@ -83,24 +89,26 @@ func needsRuns(j *ledger.Job) bool {
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
 	w, wanted := d.workByID[j.ID()], needsRuns(j)
-	d.leaveLine(j)
+	if w == nil {
+		d.queue.leave(j.ID())
+	}
 	switch {
-	case wanted && w == nil && (j.Sealed() || j.Blank()):
-		d.joinLine(j)
+	case wanted && w == nil && d.canWait(j):
+		d.joinLine(j, rankOf(j, j.Contract().Shards-j.Unsettled()), j.Unsettled())
 	case wanted && w == nil:
 		d.addWork(j)
 	case wanted && j.Running() && j.FaultyEngines() != w.faultyEngines:
 		d.beginAfresh(w)
 	case wanted:
-		w.analyst.sortWork()
+		d.rerank(d.wake(w.id))
 	case w != nil:
 		d.retire(w)
 	}
 }
 
-func (d *Dispatcher) addWork(j *ledger.Job) {
+func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.out.Begin(j.ID())
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.faultyEngines = j.FaultyEngines()
 	w.readLedger()
@@ -109,12 +117,11 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	w.rests = map[ledger.WorkerID]rest{}
 	w.begin(d.now)
 	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.inRegion))}
-	d.work = append(d.work, w)
+	d.work.schedule(w, d.now)
 	d.workByID[w.id] = w
-	if j.Order().Abreast {
-		w.lead = w.contract.Shards - w.uncut.shards
-	}
 	d.enlist(w)
+	d.takePlace(w)
+	d.weighAnalysts()
 	if isHeavy(w.contract) {
 		w.crew, w.roster = newCrew(w.roster), &roster{Roster: w.trust.Roster()}
 		if d.started {
@@ -122,20 +129,21 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 		}
 		d.takeCensus(w.roster)
 	}
-	d.anyUncut = true
-	d.assessAll()
+	d.count(w)
+	d.assess(w)
 	for _, c := range d.ledger.CatchesIn(j) {
 		d.followCatch(c) // the log does not say how far its search had come
 	}
 	if d.started {
 		d.admitBacklog(w, drawsPerCall)
 	}
+	return w
 }
 
 // begin starts the job's clocks. A new leader starts them again when it first gives out work. Otherwise
 // it would take its few answers for all that the fleet has done since it booted, and see no lease as late.
 func (w *work) begin(now float64) {
-	w.began, w.lastCut, w.throughput = now, now, throughput{share: 1, since: now}
+	w.began, w.lastCut, w.tendedAt, w.throughput = now, now, now, throughput{share: 1, since: now}
 }
 
 // skipHoles puts off the gaps between the blocks that an earlier leader cut in order. They may
@@ -197,16 +205,6 @@ func (w *work) failsAt() uint64 {
 		start = min(start, w.job.FailsAt())
 	}
 	return start
-}
-
-// compareWork orders one analyst's jobs: by priority, and then so that a small job never waits for a large one.
-func compareWork(a, b *work) int {
-	return cmp.Or(
-		cmp.Compare(b.job.Settings().Priority, a.job.Settings().Priority),
-		cmp.Compare(a.contract.Shards, b.contract.Shards),
-		cmp.Compare(a.lead, b.lead),
-		cmp.Compare(a.job.Serial(), b.job.Serial()),
-	)
 }
 
 // firstWaiting returns a few of the tasks for which nobody could be drawn. Some may have been dropped since.

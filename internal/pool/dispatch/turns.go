@@ -1,0 +1,220 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// Fresh blocks are cut only from the few jobs that have their turn. Each line keeps one such job that has yet
+// to be cut, so the next starts at the moment when agents have a use for it, and no sooner. A turn ends
+// when the job is all cut, or when one that runs abreast has come far enough, and goes back to its line.
+
+const (
+	// Sealed jobs are dealt into recheckLines lines. One that is not done after
+	// recheckTurn seconds goes on, and lets the next start, unless it only waits for its share of the slots.
+	recheckLines, recheckTurn = 16, 2
+	// Jobs that run abreast have the fleet for turnSeconds each, since an agent loads a kernel anew for each job that it turns to.
+	turnSeconds = 2
+	firstTurn   = 32 // shards
+)
+
+// canWait reports whether a job without a work needs none until its turn comes.
+func (d *Dispatcher) canWait(j *ledger.Job) bool {
+	return j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID())
+}
+
+// joinLine is for a job that has so many shards to cut.
+func (d *Dispatcher) joinLine(j *ledger.Job, r rank, shards uint64) {
+	if j.Sealed() {
+		d.rechecksQueued++
+		d.moveUp(d.queue.join(j, kind{recheckLine: 1 + j.ID()%recheckLines}, rank{serial: d.rechecksQueued}, 0))
+		return
+	}
+	d.stir(d.queue.join(j, d.kindOf(j), r, shards))
+}
+
+func (d *Dispatcher) kindOf(j *ledger.Job) kind {
+	const mib = 1 << 20
+	order := j.Order()
+	k := kind{
+		analyst: order.Analyst, group: order.Group, assurance: order.Assurance, vouched: order.Vouched, contractVersion: j.VersionNeeded(),
+		memoryBytes: j.Contract().MemoryBytes, diskMiB: (d.ledger.DiskNeeded(j) + mib - 1) / mib,
+	}
+	if order.Abreast {
+		k.abreastShards = j.Contract().Shards
+	}
+	return k
+}
+
+// wake returns a job's work, or nil if it needs no runs, and makes sure that it is tended. A job that waits gets its
+// work early in this way, if an agent shows that an earlier leader began it, or a running job rests on it.
+func (d *Dispatcher) wake(job uint64) *work {
+	switch w := d.workByID[job]; {
+	case w != nil:
+		if w.isDormant() {
+			w.tendedAt = d.lastTick
+			d.work.schedule(w, d.now)
+		}
+		return w
+	case d.queue.has(job):
+		d.queue.leave(job)
+		if j := d.ledger.Job(job); needsRuns(j) {
+			return d.addWork(j)
+		}
+	}
+	return nil
+}
+
+// takePlace is for a new work. A new leader may find blocks out in all of a sweep's jobs, and those go on taking turns.
+func (d *Dispatcher) takePlace(w *work) {
+	w.rank = rankOf(w.job, w.contract.Shards-w.uncut.shards)
+	if w.job.Running() {
+		w.kind = d.kindOf(w.job)
+	}
+	if w.kind.abreastShards > 0 && w.uncut.shards > 0 {
+		d.joinLine(w.job, w.rank, w.uncut.shards)
+	}
+	d.offer(w)
+}
+
+// offer gives a job its turn if it has shards to cut and waits in no line, and otherwise ends its turn.
+func (d *Dispatcher) offer(w *work) {
+	hasTurn := w.uncut.shards > 0 && !w.retired && !d.queue.has(w.id)
+	if hasTurn == w.hasTurn {
+		return
+	}
+	a := w.analyst
+	if w.hasTurn = hasTurn; hasTurn {
+		at, _ := slices.BinarySearchFunc(a.inTurn, w, compareWork)
+		a.inTurn, d.anyUncut = slices.Insert(a.inTurn, at, w), true
+	} else {
+		a.inTurn = slices.DeleteFunc(a.inTurn, func(other *work) bool { return other == w })
+	}
+}
+
+// rerank follows a change in a job's priority or assurance.
+func (d *Dispatcher) rerank(w *work) {
+	d.stir(d.queue.lines[w.kind])
+	w.rank = rankOf(w.job, w.rank.lead)
+	slices.SortFunc(w.analyst.inTurn, compareWork)
+	if w.job.Running() {
+		w.kind = d.kindOf(w.job)
+	}
+	if d.queue.has(w.id) {
+		d.queue.leave(w.id)
+		d.joinLine(w.job, w.rank, w.uncut.shards)
+	}
+}
+
+// advanceTurn follows a change in a job's uncut shards.
+func (d *Dispatcher) advanceTurn(w *work) {
+	d.stir(w.heads)
+	cut := w.contract.Shards - w.uncut.shards
+	switch {
+	case w.uncut.shards == 0:
+		d.queue.leave(w.id)
+	case w.job.Order().Abreast && float64(cut) >= float64(w.rank.lead)+w.turnShards():
+		w.rank.lead = cut
+		d.queue.leave(w.id)
+		d.joinLine(w.job, w.rank, w.uncut.shards)
+	}
+	d.offer(w)
+}
+
+// turnShards returns the length of a turn. The first are short, so that no job is ever much more than twice as far as another.
+func (w *work) turnShards() float64 {
+	turn := float64(max(w.rank.lead, firstTurn))
+	if cost := w.shardSeconds(); cost > 0 {
+		turn = min(turn, turnSeconds*w.roster.census.capacity/cost)
+	}
+	return max(turn, 1)
+}
+
+// shardsBehind returns how many the jobs that wait in the job's line have to cut.
+func (d *Dispatcher) shardsBehind(w *work) uint64 {
+	if l := d.queue.lines[w.kind]; l != nil {
+		return l.shards
+	}
+	return 0
+}
+
+// stir notes that a line, which may be nil, may need another first job.
+func (d *Dispatcher) stir(l *line) {
+	if l != nil && (len(d.stirred) == 0 || d.stirred[len(d.stirred)-1] != l) {
+		d.stirred = append(d.stirred, l)
+	}
+}
+
+func (d *Dispatcher) moveUpStirred() {
+	for len(d.stirred) > 0 {
+		l := d.stirred[0]
+		d.stirred = d.stirred[1:]
+		d.moveUp(l)
+	}
+}
+
+// moveUpRechecks is for the lines whose turns end with time.
+func (d *Dispatcher) moveUpRechecks() {
+	for number := uint64(1); number <= recheckLines && d.rechecksQueued > 0; number++ {
+		if l := d.queue.lines[kind{recheckLine: number}]; l != nil {
+			d.moveUp(l)
+		}
+	}
+}
+
+// moveUp gives a line the first job that it should have.
+func (d *Dispatcher) moveUp(l *line) {
+	if w := l.first; w != nil {
+		next, _, waits := l.waiting.Min()
+		switch {
+		case d.makesWay(l):
+			l.first, w.heads = nil, nil
+		case l.recheckLine == 0 && waits && next.compare(w.rank) < 0:
+			l.first, w.heads = nil, nil
+			d.sendBack(w)
+		}
+	}
+	for l.first == nil && l.waiting.Len() > 0 {
+		_, j, _ := l.waiting.Min()
+		if w := d.wake(j.ID()); w != nil {
+			d.beginTurn(w, l)
+		}
+	}
+	d.queue.dropIfEmpty(l)
+}
+
+// makesWay reports whether the first job of a line lets the next start.
+func (d *Dispatcher) makesWay(l *line) bool {
+	w := l.first
+	if l.recheckLine > 0 {
+		awaitsItsShare := len(w.backlog.spans) > 0 && len(w.waiting) == 0
+		return w.retired || d.now >= w.began+recheckTurn && !awaitsItsShare
+	}
+	return !w.hasTurn || w.uncut.shards != l.firstUncut || w.kind != l.kind || d.isHeldUp(w)
+}
+
+// isHeldUp reports whether a job gets no block for a reason of its own, which the others of its kind may not have.
+// One that has yet to be given its room keeps its place, since all behind it would ask for theirs too.
+func (d *Dispatcher) isHeldUp(w *work) bool {
+	if !w.hasFreshWork() {
+		return !w.job.Blank() || w.job.Order().Abreast
+	}
+	return len(w.rests) > 0 && d.now > w.lastCut+retryInterval
+}
+
+func (d *Dispatcher) beginTurn(w *work, l *line) {
+	d.queue.leave(w.id)
+	l.first, l.firstUncut, w.heads, w.lastCut = w, w.uncut.shards, l, d.now
+	d.offer(w)
+	d.assess(w)
+}
+
+// sendBack puts a job in line again, before any of its turn was used.
+func (d *Dispatcher) sendBack(w *work) {
+	if w.job.Blank() && w.hasNothingOut() {
+		d.retire(w)
+	}
+	d.joinLine(w.job, w.rank, w.uncut.shards)
+	d.offer(w)
+}
