@@ -129,7 +129,9 @@ func (d *Draw) Among() []*Machine {
 }
 
 // Weight returns the chance that a sample which meets the machine goes on to consider it.
-func (d *Draw) Weight(m *Machine) float64 { return d.block.job.survey.Weight(m.asMember(), d.kind) }
+func (d *Draw) Weight(m *Machine) float64 {
+	return d.block.job.survey.odds.Weight(m.asMember(), d.kind)
+}
 
 func (d *Draw) urn() draw.Urn[*Machine] {
 	b, r := d.block, d.block.job.referee
@@ -143,7 +145,7 @@ func (d *Draw) urn() draw.Urn[*Machine] {
 	}
 	if b.firstIndex != 0 {
 		u.Spent = &b.spent
-		if b.job.shrunk {
+		if b.job.survey.shrunk {
 			b.spent.LoseCount()
 		}
 	}

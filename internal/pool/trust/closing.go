@@ -167,7 +167,7 @@ func (r *Referee) remembers(w *ledger.Worker) bool {
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.
 func (j *Job) Absentees() string {
-	if j.odds(); !j.shrunk || j.job.Strict() {
+	if j.odds(); !j.survey.shrunk || j.job.Strict() {
 		return ""
 	}
 	return fmt.Sprintf("; two can decide only once the pool's other owners have left, are banned or have been away for %d days, or if one is vouched for", forgottenAfter)

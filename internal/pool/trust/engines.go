@@ -90,12 +90,12 @@ func (s *engineSurvey) meet(m *Machine) {
 // canInterpret reports whether a draw for the interpreter would be from most of the fleet, and could fill a quorum.
 // While few agents are new enough, colluders could be all of them.
 func (j *Job) canInterpret() bool {
-	owners, s := j.odds().Owners, &j.engines
+	owners, s := j.odds().Owners, &j.survey.engines
 	return 2*s.interpreters >= s.machines && len(s.interpreting) >= min(owners, quorum.Full)
 }
 
 // CanTry reports whether some machine could check the job on an engine, and a trial could follow.
-func (j *Job) CanTry(e quorum.Engine) bool { return j.canInterpret() && j.engines.any.Has(e) }
+func (j *Job) CanTry(e quorum.Engine) bool { return j.canInterpret() && j.survey.engines.any.Has(e) }
 
 // closingOfTrial is [Block.Closing] for a block on trial. A machine counts for minutes after it has paused,
 // and nothing ends while the pool sleeps: to end a step too soon could have the one machine caught that is right.

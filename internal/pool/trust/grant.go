@@ -148,7 +148,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 		return
 	}
 	v.Dominant, v.Stake = c.Job.odds().Dominant(v.Class), uint32(c.Job.stake(v, m))
-	v.SmallPool = c.Job.small
+	v.SmallPool = c.Job.survey.small
 	v.ArbiterAtHand = guardsSeal && c.Job.expectsArbiter(c.Block) || slices.ContainsFunc(r.arbiters, func(other *Machine) bool {
 		return other != m && c.Job.isPresent(other) && (c.Block == nil || c.Block.awaitsVoteOf(other.id) && !c.GaveUp(other))
 	})

@@ -6,11 +6,6 @@ import (
 )
 
 const (
-	// A survey meets at most surveySample machines, and is taken again after surveyLife seconds,
-	// or once surveyDrift of the machines have come, gone or changed.
-	surveySample = 1024
-	surveyLife   = 2
-	surveyDrift  = 0.05
 	// Machines have equal chances in a draw, but for those so small that confirming would take over drawLoad of their time.
 	drawLoad = 0.8
 	// A paused machine counts towards its class's share for classPatience seconds, so
@@ -24,10 +19,7 @@ const (
 type Job struct {
 	referee *Referee
 	job     *ledger.Job
-	group   string
-	// A machine must offer so much to run it.
-	memoryBytes, diskBytes uint64
-	contractVersion        int
+	needs
 
 	// fleet has the connected machines that may see it. Draws are from roster, which is the same unless it has a crew.
 	fleet, roster *Roster
@@ -37,21 +29,14 @@ type Job struct {
 	since        uint64
 	wasScreening bool
 
-	survey       *draw.Odds
-	engines      engineSurvey
-	surveyedAt   float64
-	offerChanges int
-	// shrunk says that the survey met only a few owners of a larger pool. Two of those must not pass for a fair draw from it.
-	shrunk bool
-	// small says that the pool has few owners and machines. It withstands only one who is wrong,
-	// so two of one class are a quorum. A third vote would tie its pace to that of its smallest owner.
-	small bool
+	survey survey
 }
 
 // NewJob takes a job on. With a crew, only the machines that [Job.Recruit] lets in may run it.
 func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 	j := &Job{
-		referee: r, job: job, group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded(),
+		referee: r, job: job,
+		needs: needs{group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded()},
 		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised != 0 && (r.raised == job.ID() || r.raised == job.Order().Set),
 	}
 	j.fleet = r.Roster(j.group)
@@ -84,43 +69,12 @@ func (j *Job) HasFewOwners() bool { return j.odds().Owners <= draw.FewOwners }
 // PairShare returns about what share of its blocks have two first voters who can be a quorum, if they are trusted and the budget lasts.
 func (j *Job) PairShare() float64 {
 	switch odds := j.odds(); {
-	case j.shrunk:
+	case j.survey.shrunk:
 		return 0
-	case j.job.MixedPairs() && !j.small:
+	case j.job.MixedPairs() && !j.survey.small:
 		return odds.MixedShare()
 	}
 	return 1
-}
-
-func (j *Job) odds() *draw.Odds {
-	r := j.referee
-	drift := float64(r.offerChanges - j.offerChanges)
-	if j.survey != nil && r.clock() < j.surveyedAt+surveyLife && drift <= surveyDrift*float64(r.Roster("").Size()) {
-		return j.survey
-	}
-	j.survey, j.surveyedAt, j.offerChanges = j.surveyOf(j.roster.machines), r.clock(), r.offerChanges
-	j.shrunk = j.survey.Owners <= draw.FewOwners && !j.isSmall(func(w *ledger.Worker) bool { return !w.MayVote() }, nil)
-	j.small = j.survey.Owners <= draw.FewOwners && !j.shrunk && j.fleet.Size() < manyMachines
-	if j.crew != nil {
-		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
-		j.survey.TakeDominant(j.surveyOf(j.fleet.machines))
-	}
-	return j.survey
-}
-
-func (j *Job) surveyOf(machines []*Machine) *draw.Odds {
-	// Steps of a large prime meet every machine once, in an order that follows no pattern of the list.
-	const step = 1_000_003
-	j.engines = engineSurvey{}
-	members, met := make([]draw.Member, 0, min(len(machines), surveySample)), 0
-	for at := 0; met < len(machines) && len(members) < surveySample; met++ {
-		at = (at + step) % len(machines)
-		if j.countsForClass(machines[at]) {
-			members = append(members, machines[at].asMember())
-			j.engines.meet(machines[at])
-		}
-	}
-	return draw.Survey(members, met < len(machines), drawLoad)
 }
 
 func (j *Job) countsForClass(m *Machine) bool {

@@ -23,7 +23,9 @@ type Referee struct {
 	batches  map[string]uint32  // numbered from 1
 	owned    []int32            // how many machines each owner has had connected, by its number
 	// offerChanges counts the times that a machine has come, gone or changed its offer.
-	offerChanges int
+	offerChanges   int
+	surveys        map[surveyKey]survey
+	pruneSurveysAt float64
 
 	// The tickets of the secret that the pool had at an epoch.
 	tickets *draw.Tickets
@@ -37,7 +39,7 @@ type Referee struct {
 
 // New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}}
+	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}}
 }
 
 // Start says that most machines have had time to connect.
