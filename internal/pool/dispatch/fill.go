@@ -133,6 +133,9 @@ func (d *Dispatcher) cut(w *work, from uint64, level uint8) *task {
 // shard may prove many times as long, and must then be confirmed. So near the end slow agents only confirm.
 func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 	o := &w.outlook
+	if float64(d.shardsBehind(w)) > float64(w.roster.census.slots) && a.ConfirmedShards() > 0 {
+		return true // or a long queue of small jobs would leave all slow agents idle
+	}
 	if o.horizon == never {
 		return d.fitsBlindly(a, w)
 	}
@@ -150,10 +153,10 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	switch {
 	case w.outlook.urgent:
 		return a.speed >= w.roster.census.fastSpeed || nobodyElse
-	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.roster.Size()) > w.contract.Shards:
+	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.roster.Size()) > w.contract.Shards+d.shardsBehind(w):
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
 	}
 	// A shard must not wait behind another while other agents idle.
-	return len(a.held) < a.slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
+	return len(a.held) < a.slots || float64(w.uncut.shards+d.shardsBehind(w)) > float64(w.roster.census.slots)*w.analyst.fraction
 }

@@ -36,6 +36,11 @@ func (d *Dispatcher) assess(w *work) {
 	o.shardTime, o.capacity = cost/census.medianSpeed, min(census.capacity, d.everyone.census.capacity*w.analyst.fraction)
 	w.throughput.update(d.now, o, w.uncut.shards > 0)
 	w.compareRegions()
+	// Jobs that run abreast end together. Taken alone, each would always seem about to end, and be hurried.
+	var abreast int64 // runs
+	if w.job.Order().Abreast {
+		abreast = int64(d.shardsBehind(w)) * d.runsPerShard(w)
+	}
 
 	switch {
 	case w.job.Sealed() && !d.ledger.Awaited(w.job):
@@ -45,7 +50,7 @@ func (d *Dispatcher) assess(w *work) {
 	case cost == 0 || o.capacity == 0:
 		o.horizon = never
 	default:
-		o.horizon = d.secondsLeft(w) / o.capacity
+		o.horizon = (d.secondsLeft(w) + float64(abreast)*cost) / o.capacity
 	}
 	longest := maxWait * max(o.shardTime, 1)
 	if w.job.Bulky() {
@@ -64,7 +69,7 @@ func (d *Dispatcher) assess(w *work) {
 
 	// In shard times, which needs no cost.
 	perShard := census.medianSpeed / o.capacity
-	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
+	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)) + abreast)
 	o.urgent = d.total.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
 	o.headStart = d.total.running == 1 && w.job.Running() && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart

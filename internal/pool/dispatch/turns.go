@@ -131,10 +131,11 @@ func (w *work) turnShards() float64 {
 	return max(turn, 1)
 }
 
-// shardsBehind returns how many the jobs that wait in the job's line have to cut.
+// shardsBehind returns how many the jobs that wait in the job's line have to cut. None counts for
+// more than the job's own size, so that a small job is still hurried if a few large ones wait behind it.
 func (d *Dispatcher) shardsBehind(w *work) uint64 {
 	if l := d.queue.lines[w.kind]; l != nil {
-		return l.shards
+		return min(l.shards, uint64(l.waiting.Len())*w.contract.Shards)
 	}
 	return 0
 }
