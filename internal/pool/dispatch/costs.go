@@ -1,7 +1,7 @@
 package dispatch
 
 const (
-	// minTimings is how many shards' times make a mean worth acting on.
+	// minTimings is how many shards' times make a mean worth acting on. Half as many do if they are a third of the job.
 	minTimings = 8
 	// maxCostSurprise bounds how far one unconfirmed time can move what is expected of other shards.
 	maxCostSurprise = 16
@@ -52,7 +52,7 @@ func (w *work) regionOf(shard uint64) *region { return &w.costs.regions[w.uncut.
 
 // shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
 func (w *work) shardSeconds() float64 {
-	if all := w.costs.all; all.count >= minTimings || all.count >= float64(w.contract.Shards) {
+	if all := w.costs.all; all.count >= minTimings || all.count >= float64(min(w.contract.Shards, max(w.contract.Shards/3, minTimings/2))) {
 		return all.value
 	}
 	return 0
