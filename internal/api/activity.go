@@ -77,14 +77,14 @@ func (s *server) keepSampling(ctx context.Context) {
 			since = next.applied
 		} else {
 			s.samples.clear()
+			since = 0
 		}
 	}
 }
 
 func takeSample(l *ledger.Ledger, since uint64) sample {
-	taken := sample{Time: time.Now(), applied: l.Pool().Applied}
-	for _, j := range l.Jobs() {
-		taken.accepted += j.Accepted()
+	taken := sample{Time: time.Now(), applied: l.Pool().Applied, accepted: l.JobCounts().Accepted}
+	for j := range l.JobsAfter(cmp.Or(since, taken.applied)) { // a leader's first sample gives no rate
 		if j.LogIndex() > since && (j.Order().Extends != 0 || j.StoppedFrom() != 0) {
 			taken.inherited += j.Accepted()
 		}
@@ -104,9 +104,9 @@ func (s *server) getActivity(*call) (any, error) {
 
 func (s *server) largestOwners() ([]ownerActivity, error) {
 	byName := map[string]ownerActivity{}
-	err := s.node.WalkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+	err := s.node.WalkPresentWorkers(func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) {
 		owner := byName[w.OwnerName()]
-		owner.Name, owner.Workers = w.OwnerName(), owner.Workers+1
+		owner.Name, owner.Workers = w.OwnerName(), w.OwnersWorkers()
 		if presence, _, connected := d.Presence(w.ID()); connected {
 			owner.Connected, owner.Slots = owner.Connected+1, owner.Slots+presence.Capacity.Slots
 		}
@@ -114,7 +114,6 @@ func (s *server) largestOwners() ([]ownerActivity, error) {
 			owner.Caught++
 		}
 		byName[owner.Name] = owner
-		return true
 	})
 	owners := slices.AppendSeq([]ownerActivity{}, maps.Values(byName))
 	slices.SortFunc(owners, func(a, b ownerActivity) int {

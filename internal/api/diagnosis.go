@@ -142,12 +142,7 @@ func checkResults(l *ledger.Ledger, postponedRechecks int) client.Finding {
 		return finding(client.Warning, "results", "%d old jobs wait to be checked again after a catch or ban, behind others: "+
 			"if that lasts, those lack machines, such as a vouched one or a group's", postponedRechecks)
 	}
-	sealed := 0
-	for _, j := range l.Jobs() {
-		if j.State() == schema.State_STATE_SEALED {
-			sealed++
-		}
-	}
+	sealed := l.JobCounts().InState[schema.State_STATE_SEALED]
 	if len(disputed) > 0 {
 		return finding(client.Fine, "results", "%d sealed, and none is disputed; the audit log has %d earlier disputes", sealed, len(disputed))
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,14 +35,7 @@ func describeEngineFault(l *ledger.Ledger, fault *schema.EngineFault) string {
 	text := fmt.Sprintf("%v is faulty: on %v of job %s it repeats an answer that the interpreter contradicts",
 		engine, ledger.SpanOf(&schema.Vote{Start: fault.Start, Level: fault.Level}), ledger.JobName(fault.Job))
 	// Only their own samples have been checked, and a rare fault may have missed those.
-	earlier := 0
-	for _, j := range l.Jobs() {
-		if j.State() == schema.State_STATE_SEALED && j.Dispute() == nil && !j.Distrusts(engine) &&
-			slices.Contains([]quorum.Engine{engine, quorum.NoEngine}, j.UsualEngine()) && bytes.Equal(j.Contract().Kernel[:], fault.Kernel) {
-			earlier++
-		}
-	}
-	if earlier > 0 {
+	if earlier := l.SealsRestingOn(fault.Kernel, engine); earlier > 0 {
 		text += fmt.Sprintf(", and %d earlier seals of that kernel may rest on it, so replay those with another --engine", earlier)
 	}
 	return text

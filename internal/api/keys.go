@@ -10,18 +10,22 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
 
 func (s *server) getNodeKeys(c *call) (any, error) {
-	seals, err := read(s, func(l *ledger.Ledger) (seals [][]byte, _ error) {
-		for _, j := range l.Jobs() {
-			seals = append(seals, bytes.Clone(j.Result().GetSeal()))
-		}
-		return seals, nil
+	var seals [][]byte
+	var after uint64
+	err := s.node.Walk(func(l *ledger.Ledger, _ *dispatch.Dispatcher) bool {
+		return coordinator.VisitSome(l.JobsAfter(after), func(j *ledger.Job) bool {
+			after, seals = j.Serial(), append(seals, bytes.Clone(j.Result().GetSeal()))
+			return true
+		})
 	})
 	if err != nil {
 		return nil, err

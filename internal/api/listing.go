@@ -2,10 +2,13 @@ package api
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -51,6 +54,27 @@ func (f listFilter) takesSet(v setView) bool {
 	return (f.state == "" || v.state() == f.state) && (f.finds(v.set.ID(), v.set.Record().Settings) || slices.ContainsFunc(v.set.Jobs(), findsMember))
 }
 
+// candidates yields the jobs before a serial that may have a row, newest first. It takes the shortest list that has them all.
+func (f listFilter) candidates(l *ledger.Ledger, before uint64) iter.Seq[*ledger.Job] {
+	var jobs []*ledger.Job
+	switch {
+	case f.set != 0:
+		if set := l.Set(f.set); set != nil {
+			jobs = set.Jobs()
+		}
+	case !f.foldsSets && (f.state == client.Running || f.state == client.Paused):
+		jobs = l.OpenJobs()
+	default:
+		return l.JobsOf(f.reader, before)
+	}
+	return func(yield func(*ledger.Job) bool) {
+		at, _ := slices.BinarySearchFunc(jobs, before, func(j *ledger.Job, serial uint64) int { return cmp.Compare(j.Serial(), serial) })
+		for at > 0 && yield(jobs[at-1]) {
+			at--
+		}
+	}
+}
+
 // newestOf returns the job at whose place in a list a set's row stands.
 func newestOf(set *ledger.Set, reader string) *ledger.Job {
 	for _, j := range slices.Backward(set.Jobs()) {
@@ -67,12 +91,9 @@ func (s *server) listJobs(c *call) (any, error) {
 	if err := cmp.Or(badPage, badFilter); err != nil {
 		return nil, err
 	}
-	left, err := read(s, func(l *ledger.Ledger) (int, error) {
-		older, err := jobsBefore(l, c.account.Name, after)
-		return len(older), err
-	})
+	before, err := read(s, func(l *ledger.Ledger) (uint64, error) { return serialOf(l, c.account.Name, after) })
 	list := client.JobPage{Jobs: []client.Job{}}
-	if err != nil || left == 0 {
+	if err != nil {
 		return list, err
 	}
 	var recalled []recollection
@@ -89,9 +110,8 @@ func (s *server) listJobs(c *call) (any, error) {
 			recalled = append(recalled, recall(j, row))
 		}
 	}
-	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		left--
-		switch j := l.Jobs()[left]; {
+	consider := func(l *ledger.Ledger, d *dispatch.Dispatcher, j *ledger.Job) {
+		switch {
 		case !mayRead(filter.reader, j):
 		case !filter.foldsSets || !mayReadWhole(filter.reader, l.SetOf(j)):
 			if filter.takesJob(j) {
@@ -102,22 +122,27 @@ func (s *server) listJobs(c *call) (any, error) {
 				add(j, func() client.Job { return s.viewSet(l, d, v) })
 			}
 		}
-		return list.Next == "" && left > 0
+	}
+	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		return coordinator.VisitSome(filter.candidates(l, before), func(j *ledger.Job) bool {
+			before = j.Serial()
+			consider(l, d, j)
+			return list.Next == ""
+		})
 	})
 	return list, cmp.Or(err, s.checkMemory(recalled...))
 }
 
-// jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
+// serialOf returns that of the job with a name, or one after all if the name is empty.
 // A page ends at a job's name, since a serial number would tell how busy other analysts are.
-func jobsBefore(l *ledger.Ledger, analyst, name string) ([]*ledger.Job, error) {
+func serialOf(l *ledger.Ledger, analyst, name string) (uint64, error) {
 	if name == "" {
-		return l.Jobs(), nil
+		return math.MaxUint64, nil
 	}
 	id, _ := ledger.ParseJobName(name)
 	last := l.Job(id)
 	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
-		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
+		return 0, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
 	}
-	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial(), func(j *ledger.Job, serial uint64) int { return cmp.Compare(j.Serial(), serial) })
-	return l.Jobs()[:at], nil
+	return last.Serial(), nil
 }

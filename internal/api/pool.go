@@ -45,11 +45,14 @@ func (s *server) readPool() (client.Pool, error) {
 		view.OldestAgent, view.IdleChecks = record.OldestAgent, !record.ChecksOff
 		view.RevokedGateways = slices.Clone(record.RevokedGateways)
 		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
-		for _, j := range l.Jobs() {
-			if j.State() != schema.State_STATE_DELETED {
-				view.Jobs[stateOf(j)]++
+		counts := l.JobCounts()
+		for state, jobs := range counts.InState {
+			if state != schema.State_STATE_DELETED {
+				view.Jobs[states[state]] = jobs
 			}
 		}
+		view.Jobs[client.Running], view.Jobs[client.Paused] = view.Jobs[client.Running]-counts.Paused, counts.Paused
+		maps.DeleteFunc(view.Jobs, func(_ client.State, jobs int) bool { return jobs == 0 })
 		return view, nil
 	})
 }

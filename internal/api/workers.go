@@ -25,13 +25,16 @@ func (s *server) getFleet(*call) (any, error) { return s.readFleet() }
 
 func (s *server) readFleet() (client.Fleet, error) {
 	return s.fleet.get(s, "", func() (client.Fleet, error) {
-		attached, enrolled, standings := dispatch.NewFleet(), 0, map[client.Standing]int{}
-		err := s.node.WalkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
-			enrolled++
-			standings[client.Standing(l.Standing(w))]++
-			d.AddToFleet(&attached, w.ID())
-			return true
+		attached, standings := dispatch.NewFleet(), map[client.Standing]int{}
+		enrolled, err := read(s, func(l *ledger.Ledger) (int, error) {
+			for standing, workers := range l.Standings() {
+				standings[client.Standing(standing)] = workers
+			}
+			return l.WorkerCount(), nil
 		})
+		if err == nil {
+			err = s.node.WalkPresentWorkers(func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) { d.AddToFleet(&attached, w.ID()) })
+		}
 		return client.Fleet{
 			Enrolled: enrolled, Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
 			Standings: standings, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
@@ -104,9 +107,9 @@ func (s *server) listWorkers(c *call) (any, error) {
 	}
 	return s.workerPages.get(s, c.URL.RawQuery, func() (client.WorkerPage, error) {
 		list := client.WorkerPage{Workers: []client.Worker{}}
-		err := s.node.WalkWorkers(int(last), func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		err := s.node.WalkWorkers(last, owner, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
 			switch {
-			case standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner:
+			case standing != "" && l.Standing(w) != standing:
 			case len(list.Workers) == size:
 				list.Next = fmt.Sprint(list.Workers[size-1].ID)
 			default:
@@ -218,7 +221,7 @@ type keptAnswer[T any] struct {
 }
 
 func (r *reused[T]) get(s *server, question string, work func() (T, error)) (T, error) {
-	enrolled, err := read(s, func(l *ledger.Ledger) (int, error) { return len(l.Workers()), nil })
+	enrolled, err := read(s, func(l *ledger.Ledger) (int, error) { return l.WorkerCount(), nil })
 	if err != nil || enrolled <= manyWorkers {
 		return work()
 	}

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -28,9 +26,10 @@ func (r *reign) compareStates() {
 		last.round = applied // so that leaders who last a short time do not all sample the same records
 	}
 	round := last.round
-	if last.suspect != 0 {
-		round, last.suspect = uint64(slices.Index(r.ledger.Jobs(), r.ledger.Job(last.suspect))), 0
+	if j := r.ledger.Job(last.suspect); j != nil {
+		round = r.ledger.RoundWith(j)
 	}
+	last.suspect = 0
 	last.underWay = true
 	r.log.Propose(encodeCommand(&schema.Command{Op: &schema.Command_Compare{Compare: round}}, r.config.Date()), func(any, error) {
 		last.index, last.underWay = r.ledger.Pool().Applied, false

@@ -60,7 +60,7 @@ type Coordinator struct {
 	removing sync.Mutex
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
-	// mu guards the core. No socket is waited for under it, and the disk only to read back an evicted job.
+	// mu guards the core. No socket is waited for under it, and the disk only for what the ledger keeps in the store.
 	mu       timedLock
 	core     *Core
 	relieved *sync.Cond // the core may no longer be congested
@@ -144,7 +144,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 }
 
-func (c *Coordinator) locked(do func()) { c.stepper.do(do) }
+func (c *Coordinator) locked(do func()) { c.stepper.do(func() { c.core.guard(do) }) }
 
 func (c *Coordinator) follow() {
 	c.core.Follow()
@@ -212,7 +212,8 @@ func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) erro
 	if err != nil {
 		return err
 	}
-	return visit(l, dispatcher)
+	unreadable := ledger.Reading(func() { err = visit(l, dispatcher) })
+	return cmp.Or(unreadable, err)
 }
 
 // Changed returns a channel that is closed when the job's state or settings next
@@ -220,7 +221,7 @@ func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) erro
 func (c *Coordinator) Changed(job uint64) <-chan struct{} {
 	c.mu.lockAhead()
 	defer c.mu.unlockAhead()
-	if j := c.core.ledger.Job(job); j == nil || !j.Open() {
+	if !c.core.ledger.IsOpen(job) {
 		return nil // nobody waits for this job, and nothing would ever forget its channel
 	}
 	if c.watchers[job] == nil {

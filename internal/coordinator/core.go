@@ -184,11 +184,32 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 	return c.apply(index, command, store)
 }
 
-func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
+func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) (result any) {
+	c.guard(func() { result = c.applyUnguarded(index, command, store) })
+	if err := c.ledger.Err(); err != nil {
+		c.Follow() // the ledger may hold half of a command
+		return replica.NotUnderstood{Reason: err}
+	}
+	return result
+}
+
+// guard takes one of the core's steps. If that is cut short because the store cannot be read, the leader's
+// own state may be half changed. So it stops leading, and the next entry stops it until its store is mended.
+func (c *Core) guard(step func()) {
+	if err := ledger.Reading(step); err != nil {
+		c.ledger.GiveUp(err)
+		if c.leading {
+			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.config.Date()), nil)
+		}
+		c.Follow()
+	}
+}
+
+func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledger.Writer) any {
 	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
 	outcome := c.ledger.Apply(index, command, store)
-	if err := c.ledger.Err(); err != nil {
-		return replica.NotUnderstood{Reason: err}
+	if c.ledger.Err() != nil {
+		return nil
 	}
 	if outcome.Repeated { // it did nothing, so nothing may follow from what it asked for
 		command = &schema.Command{Op: &schema.Command_Note{}}

@@ -51,7 +51,7 @@ func (l lockedLog) Propose(entry []byte, done func(any, error)) {
 	l.Host.Propose(entry, func(result any, err error) {
 		forget()
 		l.c.stepper.post(func() {
-			done(result, err)
+			l.c.core.guard(func() { done(result, err) })
 			l.c.relieved.Broadcast()
 		})
 	})

@@ -71,7 +71,7 @@ func newReign(c *Core) *reign {
 }
 
 func (r *reign) tick() {
-	longest := longestReports * time.Duration(1+len(r.ledger.Workers())/reportsOf)
+	longest := longestReports * time.Duration(1+r.ledger.WorkerCount()/reportsOf)
 	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longest) {
 		r.start()
 	}

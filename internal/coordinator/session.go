@@ -65,7 +65,7 @@ type sessionTable struct {
 
 func newSessionTable(t *tenure, onAttach func(*session)) sessionTable {
 	table := sessionTable{tenure: t, onAttach: onAttach, lastBans: map[string]uint64{}}
-	for _, w := range t.ledger.Workers() {
+	for _, w := range t.ledger.NotableWorkers() {
 		table.noteBan(w)
 	}
 	return table

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -12,6 +13,8 @@ const (
 	walkStep = time.Millisecond
 	// workersAtOnce is how many workers a walk looks at between two readings of the clock.
 	workersAtOnce = 256
+	// readsAtOnce is the same for jobs or workers that may be in the store.
+	readsAtOnce = 64
 )
 
 // Walk is [Coordinator.Peek] for a look at many jobs or workers. It calls next until that
@@ -36,22 +39,50 @@ func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more
 	return nil
 }
 
-// WalkWorkers visits the workers after one, until visit returns false.
-func (c *Coordinator) WalkWorkers(after int, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
+// WalkWorkers visits the workers after one, until visit returns false. If owner is not empty, it visits only that one's.
+func (c *Coordinator) WalkWorkers(after ledger.WorkerID, owner string, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
 	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		for end := min(after+workersAtOnce, len(l.Workers())); after < end; after++ {
-			if !visit(l, d, l.Workers()[after]) {
-				return false
+		return VisitSome(l.WorkersAfter(after, owner), func(w *ledger.Worker) bool {
+			after = w.ID()
+			return visit(l, d, w)
+		})
+	})
+}
+
+// VisitSome takes one step of a walk over what may have to be read from the store. It reports whether more is left, and wanted.
+func VisitSome[T any](all iter.Seq[T], visit func(T) (more bool)) (more bool) {
+	visited := 0
+	for item := range all {
+		if !visit(item) {
+			return false
+		}
+		if visited++; visited == readsAtOnce {
+			return true
+		}
+	}
+	return false
+}
+
+// WalkPresentWorkers visits those that are attached, or are among [ledger.Ledger.WorkersAtHand].
+func (c *Coordinator) WalkPresentWorkers(visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker)) error {
+	var id ledger.WorkerID
+	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		for range min(workersAtOnce, l.WorkerCount()-int(id)) {
+			id++
+			if s := c.core.reign.sessionOf(id); s != nil {
+				visit(l, d, s.worker)
+			} else if w := l.WorkerAtHand(id); w != nil {
+				visit(l, d, w)
 			}
 		}
-		return after < len(l.Workers())
+		return int(id) < l.WorkerCount()
 	})
 }
 
 // Fleet returns the figures for a group's agents, or for all if group is empty. It leaves out those that offer under so much memory, and counts them.
 func (c *Coordinator) Fleet(group string, memoryBytes uint64) (fleet dispatch.Fleet, tooSmall int, err error) {
 	fleet = dispatch.NewFleet()
-	err = c.WalkWorkers(0, func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+	err = c.WalkPresentWorkers(func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) {
 		switch presence, _, attached := d.Presence(w.ID()); {
 		case !attached || group != "" && group != w.Group():
 		case presence.Capacity.Slots > 0 && presence.Capacity.MemoryBytes < memoryBytes:
@@ -59,7 +90,6 @@ func (c *Coordinator) Fleet(group string, memoryBytes uint64) (fleet dispatch.Fl
 		default:
 			d.AddToFleet(&fleet, w.ID())
 		}
-		return true
 	})
 	return fleet, tooSmall, err
 }

@@ -232,6 +232,7 @@ func TestAnUpgradedPoolChecksTheJobsThatItHadSealed(t *testing.T) {
 	rules.RecountBudget = 5
 	r := pairRig(t, rules, 16)
 	r.ledger.Pool().Rules = schema.OldestVersion
+	r.reload()
 	random := rand.New(rand.NewPCG(1, 1))
 	sound, onTwo, _ := r.sealOnPairs(random, 45, 45, r.ledger.Workers()[:3])
 	wrong, _, _ := r.sealOnPairs(random, 45, 7, r.ledger.Workers()[3:6])

@@ -21,9 +21,10 @@ func TestEndingAJobDoesNotCopyTheListOfSealedOnes(t *testing.T) {
 			j.State = schema.State_STATE_SEALED
 		}
 	})
+	running := r.ledger.Jobs()[sealed:]
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	for _, j := range r.ledger.Jobs()[sealed:] {
+	for _, j := range running {
 		r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: j.ID()}})
 	}
 	runtime.ReadMemStats(&after)

@@ -47,9 +47,13 @@ type rig struct {
 // The first bytes of three kinds of the ledger's keys.
 const jobKind, pageKind, archiveKind = 'j', 'p', 'h'
 
+// dropIndex has the next start read all records and index them, as it does those of an earlier release.
+func (r *rig) dropIndex() { delete(r.store, "C") }
+
 var testKernel = contract.HashOf([]byte("kernel"))
 
 func newRig(t testing.TB, rules ledger.Rules) *rig {
+	rules.Cache = ledger.Cache{}
 	r := &rig{
 		t: t, rules: rules, ledger: ledger.New(rules), store: memory{}, tuning: dispatch.DefaultTuning(),
 		ids: map[string]ledger.WorkerID{}, holds: map[ledger.WorkerID][]dispatch.Lease{}, issued: map[ledger.WorkerID][]dispatch.Lease{},
@@ -97,6 +101,10 @@ func (r *rig) count(votes ...*schema.Vote) ledger.Outcome {
 
 func (r *rig) reload() {
 	r.ledger.Checkpoint(r.store)
+	r.load()
+}
+
+func (r *rig) load() {
 	var err error
 	if r.ledger, err = ledger.Load(r.rules, r.store); err != nil {
 		r.t.Fatal(err)
@@ -112,7 +120,8 @@ func (r *rig) rewriteJobs(change func(*schema.Job)) {
 			r.store[key], _ = job.MarshalVT()
 		}
 	}
-	r.reload()
+	r.dropIndex()
+	r.load()
 }
 
 func (r *rig) checkBooks() {
@@ -181,7 +190,8 @@ func (r *rig) finishWith(root []byte) error {
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
 		finish.Result.Seal, finish.PoolKey = slices.Concat(text, ed25519.Sign(key, text)), key.Public().(ed25519.PublicKey)
-		finish.Result.Hash = fmt.Append([]byte("hash"), j.Order().RestsOn, j.Order().Extends) // other inputs make another result
+		hash := contract.HashOf(fmt.Append(nil, j.Order().RestsOn, j.Order().Extends)) // other inputs make another result
+		finish.Result.Hash = hash[:]
 		finish.Witness = witnessOf(j, j.KeptPieces(), root, finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err

@@ -36,7 +36,7 @@ func (r *runner) load(store *sharedStore, at checkpoint) {
 		return
 	}
 	r.sound = true
-	if err := r.machine.Load(machineReader{store}); err != nil {
+	if err := r.machine.Load(liveReader{r.n, store}); err != nil {
 		r.check(fmt.Errorf("loading %s: %w", r.n.cfg.storeDir(store.number), err))
 	}
 	r.n.machineAt.Store(at.Applied.Index)

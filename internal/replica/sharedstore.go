@@ -74,9 +74,14 @@ func (n *Node) removeUnused() error {
 
 // Store reads the machine's keys. It is safe for concurrent use. Outside a
 // leader's machine it may lag, or fail with [ErrNoStore].
-func (n *Node) Store() Reader { return liveReader{n} }
+func (n *Node) Store() Reader { return liveReader{n: n} }
 
-type liveReader struct{ n *Node }
+// A liveReader keeps a store open while it reads, and reports any damage that it meets.
+type liveReader struct {
+	n *Node
+	// only, if set, is the store that a machine was loaded from. Otherwise it reads whichever is in use.
+	only *sharedStore
+}
 
 func (r liveReader) Get(key []byte) (value []byte, err error) {
 	err = r.with(func(store Reader) error {
@@ -95,12 +100,15 @@ func (r liveReader) ScanFrom(prefix, first []byte, visit func(key, value []byte)
 }
 
 func (r liveReader) with(read func(Reader) error) error {
-	r.n.applying.RLock()
-	store := r.n.served.Load()
-	r.n.applying.RUnlock()
+	store := r.only
+	if store == nil {
+		r.n.applying.RLock()
+		store = r.n.served.Load()
+		r.n.applying.RUnlock()
+	}
 	for !store.acquire() {
 		replaced := store
-		if store = r.n.served.Load(); store == replaced {
+		if store = r.n.served.Load(); store == replaced || r.only != nil {
 			return ErrNoStore
 		}
 	}

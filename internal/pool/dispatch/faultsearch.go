@@ -106,7 +106,7 @@ func (d *Dispatcher) beginSearch(s *faultSearch) {
 	}
 	if !d.hasSavings { // a new leader gets what one leader would have saved since the first worker joined
 		d.hasSavings = true
-		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Workers()[0].Joined())-(d.now-d.ledSince), 0))
+		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Worker(1).Joined())-(d.now-d.ledSince), 0))
 	}
 	s.begun = true
 	d.narrow(s)

@@ -20,11 +20,13 @@ const fingerprintBytes = 8
 // of a job whose recheck is under way, or that a running job rests on. These have as much room again.
 func (book *jobBook) forgetOldestSealed() {
 	excess, spare := book.recheckBlocks-book.rules.RecheckBlocks, book.rules.RecheckBlocks
-	for at := 0; at < len(book.remembered) && excess > 0; at++ {
-		j := book.remembered[at]
+	if excess <= 0 {
+		return
+	}
+	for j := range book.sealedWithVotes() {
 		freed := j.recheckBlocks
 		switch {
-		case !j.Sealed() || j.archiving():
+		case j.archiving():
 		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || book.Awaited(j)):
 			freed = min(freed, spare)
 			spare -= freed
@@ -34,11 +36,13 @@ func (book *jobBook) forgetOldestSealed() {
 			book.saveJob(j)
 		default:
 			book.dropVotes(j)
-			if at--; j.Deleted() {
+			if j.Deleted() {
 				book.bury(j)
 			}
 		}
-		excess -= freed
+		if excess -= freed; excess <= 0 {
+			return
+		}
 	}
 }
 

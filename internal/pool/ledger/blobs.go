@@ -154,8 +154,13 @@ func (book *jobBook) eachBlobInUse(visit func(hash contract.Hash, analyst string
 	}
 	for _, s := range book.setsByID {
 		for _, hash := range reportsIn(s.record.Settings) {
-			visit(hash, s.record.Analyst)
+			if !s.dropped {
+				visit(hash, s.record.Analyst)
+			}
 		}
+	}
+	for name := range book.absent[blobTotal] {
+		visit(contract.Hash([]byte(name[:hashBytes])), name[hashBytes:])
 	}
 }
 

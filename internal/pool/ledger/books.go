@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
 func (l *Ledger) CheckBooks() error {
-	errs := []error{l.checkLists(), l.checkObjects(), l.checkCharges(), l.CheckEstimates()}
+	errs := []error{l.checkLists(), l.checkCounts(), l.checkObjects(), l.checkCharges(), l.CheckEstimates()}
 	for _, j := range l.remembered {
 		errs = append(errs, l.checkJob(j), j.checkPairs())
 	}
@@ -22,7 +24,7 @@ func (l *Ledger) CheckBooks() error {
 func (l *Ledger) checkLists() error {
 	var open []*Job
 	recheckBlocks := 0
-	for _, j := range l.jobs {
+	for _, j := range l.Jobs() {
 		if j.Open() {
 			open = append(open, j)
 		} else if j.Sealed() && !j.VotesDropped() {
@@ -31,6 +33,25 @@ func (l *Ledger) checkLists() error {
 	}
 	if !slices.Equal(open, l.open) || recheckBlocks != l.recheckBlocks {
 		return fmt.Errorf("the ledger counts %d open jobs and %d blocks to recheck, but has %d and %d", len(l.open), l.recheckBlocks, len(open), recheckBlocks)
+	}
+	return nil
+}
+
+func (l *Ledger) checkCounts() error {
+	counts, standings := JobCounts{InState: maps.Clone(l.counts.InState)}, map[Standing]int{}
+	for _, j := range l.Jobs() {
+		counts.InState[j.State()]--
+		counts.Paused, counts.Accepted = counts.Paused+int(j.count().paused), counts.Accepted+j.Accepted()
+	}
+	maps.DeleteFunc(counts.InState, func(_ schema.State, excess int) bool { return excess == 0 })
+	if len(counts.InState) > 0 || counts.Paused != l.counts.Paused || counts.Accepted != l.counts.Accepted {
+		return fmt.Errorf("the ledger counts %+v, but has %d paused, %d accepted and %v too many", l.counts, counts.Paused, counts.Accepted, counts.InState)
+	}
+	for _, w := range l.Workers() {
+		standings[l.Standing(w)]++
+	}
+	if l.rules.TrustStreak > 0 && !maps.Equal(standings, l.Standings()) {
+		return fmt.Errorf("the ledger counts the standings %v, but has %v", l.Standings(), standings)
 	}
 	return nil
 }
@@ -93,7 +114,7 @@ func (j *Job) checkPairs() error {
 // checkObjects counts again the references of jobs' values, and looks at every subtree.
 func (l *Ledger) checkObjects() error {
 	references := map[ObjectName]int{}
-	for _, j := range l.jobs {
+	for _, j := range l.Jobs() {
 		var bytes, next uint64
 		values := map[ObjectName]int{}
 		for _, s := range j.subtrees {

@@ -136,13 +136,13 @@ func (book *workerBook) CellOfPromise(b Block) int {
 }
 
 // WorkersOf returns how many an owner has enrolled.
-func (book *workerBook) WorkersOf(owner uint32) int { return int(book.owners[owner].Workers) }
+func (book *workerBook) WorkersOf(owner uint32) int { return int(book.owner(owner).Workers) }
 
-// PlanCells returns a table of so many cells, all the leader's, with the weights that the enrolled workers give them.
+// PlanCells returns a table of so many cells, all the leader's, with the weights that the workers at hand give them.
 // A group is spread if it has leastSpread of those.
 func (book *workerBook) PlanCells(cells, leastSpread int) *schema.Cells {
 	table, inGroup := &schema.Cells{}, map[string]int{}
-	members := slices.DeleteFunc(slices.Clone(book.Workers()), func(w *Worker) bool { return w.Left() || w.Banned() })
+	members := slices.DeleteFunc(slices.Clone(book.WorkersAtHand()), func(w *Worker) bool { return w.Left() || w.Banned() })
 	for _, w := range members {
 		if inGroup[w.Group()]++; w.Group() != "" && inGroup[w.Group()] == leastSpread {
 			table.SpreadGroups = append(table.SpreadGroups, w.Group())

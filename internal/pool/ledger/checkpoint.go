@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
@@ -42,27 +44,31 @@ type unsaved struct {
 	// lastBatch is known to be among the records.
 	lastBatch *schema.Batch
 	// Jobs whose pages are to be deleted.
-	forgotten []*Job
+	forgotten    []*Job
+	formerVoters []formerVoters
+	// wholeIndex says that the index is yet to be written for the first time.
+	wholeIndex bool
+	sets       []*Set
 }
 
 func (c *clerk) save(key []byte, r record) { c.unsaved.records[string(key)] = r }
 
 func (c *clerk) saveJob(j *Job) {
 	c.touch(j)
+	if !j.changed {
+		c.onChange(j)
+	}
 	if !j.unsaved {
 		j.unsaved, c.unsaved.jobs = true, append(c.unsaved.jobs, j)
 	}
 }
 
 func (c *clerk) savePage(p *page) {
+	if j := p.job; !j.changed && j.Sealed() { // a recheck may change nothing in its record
+		c.onChange(j)
+	}
 	if !p.unsaved {
 		p.unsaved, c.unsaved.pages = true, append(c.unsaved.pages, p)
-	}
-}
-
-func (c *clerk) saveWorker(w *Worker) {
-	if !w.unsaved {
-		w.unsaved, c.unsaved.workers = true, append(c.unsaved.workers, w)
 	}
 }
 
@@ -92,6 +98,12 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 		store.Set(numberKey(jobKind, j.record.Serial), marshal(j.record))
 		j.unsaved = false
 	}
+	for _, s := range l.unsaved.sets {
+		s.checkpoint(store)
+	}
+	if l.indexed {
+		l.writeIndex(store)
+	}
 	for _, j := range l.unsaved.forgotten { // first, since some of its blocks may have been recalled since
 		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
 	}
@@ -107,7 +119,13 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 				p.freeze(wholes[i])
 			}
 		}
+		l.checkpoints++
 		l.evictIdle()
+		if l.consultsStore() {
+			l.trimSets()
+			l.trimCache()
+			l.trimWorkers()
+		}
 	}
 }
 
@@ -121,30 +139,86 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(accountKind, infallible(l.indexAccount)),
 		loader(invitationKind, infallible(l.indexInvitation)),
 		loader(requestKind, infallible(l.indexRequest)),
-		loader(ownerKind, infallible(l.indexOwner)),
-		loader(workerKind, infallible(l.indexWorker)),
+		loader(censusKind, infallible(l.loadCensus)),
+		l.loadWorkers,
 		loader(blobKind, infallible(l.indexBlob)),
 		loader(packKind, infallible(l.indexPack)),
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
-		loader(setKind, infallible(l.indexSet)),
-		loader(jobKind, l.loadJob),
+		l.loadJobs,
 		loader(subtreeKind, l.loadSubtree),
 		loader(batchKind, l.loadBatch),
 		loader(crateKind, l.loadCrate),
-		func(store Reader) error { return l.loadPages(store) },
+		l.loadLivePages,
 	}
 	for _, load := range loaders {
-		if err := load(store); err != nil {
-			return nil, err
+		var err error
+		if unreadable := Reading(func() { err = load(store) }); unreadable != nil || err != nil {
+			return nil, cmp.Or(unreadable, err)
 		}
 	}
 	for _, j := range l.remembered {
 		j.findLowestFailure()
 		l.weighIfSealed(j)
 	}
+	if l.indexed {
+		for _, j := range l.jobs {
+			j.listed = j.listing()
+		}
+	}
+	for _, w := range l.inMemory {
+		l.holdWorker(w)
+	}
 	l.repairSpeeds()
 	l.loadCharges()
+	l.startIndexIfDue()
+	l.reviewChanged()
 	return l, nil
+}
+
+func (l *Ledger) loadWorkers(store Reader) error {
+	if l.indexed {
+		l.loadNotableWorkers()
+		return nil
+	}
+	if err := loader(ownerKind, infallible(l.indexOwner))(store); err != nil {
+		return err
+	}
+	return loader(workerKind, infallible(func(r *schema.Worker) { l.indexWorker(r, l.allOwners[r.Owner]) }))(store)
+}
+
+func (l *Ledger) loadJobs(store Reader) error {
+	if l.indexed {
+		l.loadTotals()
+		l.loadLiveJobs()
+		return nil
+	}
+	if err := loader(setKind, infallible(l.indexSet))(store); err != nil {
+		return err
+	}
+	return loader(jobKind, l.loadJob)(store)
+}
+
+// loadLivePages reads those of the jobs in memory. One look at the store passes over all the waiting jobs before the next that has any.
+func (l *Ledger) loadLivePages(store Reader) error {
+	if !l.indexed {
+		return l.loadPages(store)
+	}
+	var next uint64
+	for _, j := range l.remembered {
+		if next < j.Serial() {
+			next = math.MaxUint64
+			for rest := range l.scan([]byte{pageKind}, numberKey(pageKind, j.Serial())) {
+				next = binary.BigEndian.Uint64(rest)
+				break
+			}
+		}
+		if next == j.Serial() {
+			if err := l.loadPages(store, next); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func loader[R any, P interface {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -34,7 +33,7 @@ func (l *Ledger) delete(j *Job) error {
 
 // checkDeletion refuses to take a job from one that still needs it, unless that goes too as a member of a set.
 func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
-	for _, reader := range book.readers[j.ID()] {
+	for _, reader := range book.readersOf(j) {
 		switch {
 		case !reader.Open() || reader.FirstShardsKept() || deleted != nil && book.SetOf(reader) == deleted:
 		case reader.record.Order.Extends == j.ID():
@@ -49,7 +48,7 @@ func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 func (l *Ledger) deleteAll(jobs []*Job) {
 	var freed files
 	for _, j := range jobs {
-		for _, reader := range slices.Clone(l.readers[j.ID()]) {
+		for _, reader := range l.readersOf(j) {
 			if reader.FirstShardsKept() && reader.record.Order.Extends == j.ID() { // its first shards are this job's
 				l.dropKeptWork(reader)
 			}
@@ -118,22 +117,21 @@ func (j *Job) hasVotes() bool {
 	return j.Sealed() && (!j.record.VotesDropped || j.record.Archived && j.Dispute() == nil)
 }
 
-// upholders returns the ids of the sources of all jobs that may have a result. It is right for those of some jobs that have votes.
+// upholders says of some jobs that have votes, by their ids, whether they are sources of one that may have a result.
 func (book *jobBook) upholders(among []*Job) map[uint64]bool {
-	oldest, needed := uint64(math.MaxUint64), map[uint64]bool{}
+	needed := map[uint64]bool{}
+	var isNeeded func(*Job) bool
+	isNeeded = func(j *Job) bool {
+		if _, known := needed[j.ID()]; !known {
+			needed[j.ID()] = slices.ContainsFunc(book.readersOf(j), func(reader *Job) bool {
+				return !reader.Deleted() && reader.mayHaveResult() || isNeeded(reader)
+			})
+		}
+		return needed[j.ID()]
+	}
 	for _, j := range among {
 		if j.hasVotes() {
-			oldest = min(oldest, j.Serial())
-		}
-	}
-	for _, j := range slices.Backward(book.jobs) {
-		if j.Serial() <= oldest {
-			break
-		}
-		if needed[j.ID()] || !j.Deleted() && j.mayHaveResult() {
-			for _, id := range j.directSources() {
-				needed[id] = true
-			}
+			isNeeded(j)
 		}
 	}
 	return needed

@@ -29,7 +29,7 @@ const (
 // has records from all over it, and rounds in a row come to every record. A difference in
 // how votes are counted need not wait for that: see [Ledger.hashCount].
 func (l *Ledger) Digest(round uint64) uint64 {
-	d := &digest{round: round, evictable: l.evictable, byShards: l.RulesVersion() >= 3, sum: uint64(len(l.workers) + len(l.jobs))}
+	d := &digest{round: round, evictable: l.evictable, byShards: l.RulesVersion() >= 3, sum: l.census.Workers + l.census.Jobs}
 	d.add(0, l.pool)
 	for _, account := range l.accounts {
 		d.add(0, account)
@@ -45,23 +45,27 @@ func (l *Ledger) Digest(round uint64) uint64 {
 	for _, request := range sample(l.requests, digestRecords, round) {
 		d.add(0, request)
 	}
-	for id, owner := range sample(l.owners, digestRecords, round) {
-		d.add(id, owner)
-	}
-	for id, w := range sample(l.workers, digestRecords, round) {
-		d.add(id, w.record)
-	}
-	for _, j := range sample(l.jobs, digestRecords, round) {
-		d.add(0, j.record)
-	}
-	for _, s := range l.setsByID {
-		if step := stride(len(l.setsByID), digestRecords); s.ID()%step == round%step {
-			d.add(0, s.record)
-		}
+	if l.indexed {
+		l.addRuns(d)
+	} else {
+		l.addStrides(d)
 	}
 	d.addJobs(l.open, digestOpenJobs, digestOpenPages)
-	d.addJobs(l.remembered, digestSealedPages, digestSealedPages)
 	return d.sum
+}
+
+// addStrides is for the rules before the index, under which all is in memory.
+func (l *Ledger) addStrides(d *digest) {
+	for id, owner := range sample(l.allOwners, digestRecords, d.round) {
+		d.add(id, owner)
+	}
+	for id, w := range sample(l.inMemory, digestRecords, d.round) {
+		d.add(id, w.record)
+	}
+	for _, j := range sample(l.jobs, digestRecords, d.round) {
+		d.add(0, j.record)
+	}
+	d.addJobs(l.remembered, digestSealedPages, digestSealedPages)
 }
 
 // hashCount adds what came of one count of a block to a running hash in the pool's record,

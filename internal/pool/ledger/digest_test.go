@@ -14,7 +14,8 @@ func crowded(t testing.TB, workers int) *Ledger {
 	for i := range workers {
 		name := fmt.Sprint(i)
 		hash := contract.HashOf([]byte(name))
-		l.indexWorker(&schema.Worker{PublicKey: hash[:], Owner: l.ownerID(name), Streak: 10})
+		id, owner := l.ownerNamed(name)
+		l.indexWorker(&schema.Worker{PublicKey: hash[:], Owner: id, Streak: 10}, owner)
 		if i < 3*digestRecords {
 			l.indexInvitation(&schema.Invitation{Hash: hash[:]})
 		}
@@ -33,12 +34,12 @@ func TestRoundsInARowFindADifferenceInAnyRecord(t *testing.T) {
 	sound, invitation := crowded(t, workers), contract.HashOf([]byte("77"))
 	for name, change := range map[string]func(*Ledger){
 		"the pool":      func(l *Ledger) { l.pool.HeartbeatMs++ },
-		"a worker":      func(l *Ledger) { l.workers[workers-1].record.Streak++ },
-		"an owner":      func(l *Ledger) { l.owners[1234].Catches++ },
+		"a worker":      func(l *Ledger) { l.inMemory[workers-1].record.Streak++ },
+		"an owner":      func(l *Ledger) { l.allOwners[1234].Catches++ },
 		"an invitation": func(l *Ledger) { l.indexInvitation(&schema.Invitation{Hash: invitation[:], Uses: 1}) },
 		"a job":         func(l *Ledger) { l.jobs[20].record.Accepted++ },
 		"a page":        func(l *Ledger) { l.jobs[31].page(4).version++ },
-		"a speed":       func(l *Ledger) { l.workers[0].record.LogSpeed += 1e-15 },
+		"a speed":       func(l *Ledger) { l.inMemory[0].record.LogSpeed += 1e-15 },
 	} {
 		changed, found := crowded(t, workers), false
 		change(changed)

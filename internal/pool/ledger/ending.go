@@ -126,6 +126,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	book.announce(j)
 	book.noteEnded(j)
 	if !j.Open() {
+		book.building = unlist(book.building, j)
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
 		j.record.ReferredPages, j.record.Holds = nil, nil
 		book.dropValues(j)
@@ -168,7 +169,7 @@ func (book *valueBook) forgetOldestIdle(newest *Job) {
 }
 
 func (book *valueBook) closeScreened(j *Job) {
-	book.open = unlist(book.open, j)
+	book.open, book.building, j.restsOn = unlist(book.open, j), unlist(book.building, j), nil
 	book.dropValues(j)
 	book.dropVotes(j)
 }
@@ -195,11 +196,13 @@ func (book *jobBook) dropVotes(j *Job) {
 	if j.record.VotesDropped {
 		return
 	}
+	book.saveJob(j) // first, so that it is in the lists that it now leaves
 	for _, p := range j.pages {
 		p.unsaved = false // the checkpoint then passes over it
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
-	j.firstPages, j.readBack = nil, nil
+	j.readBack = nil
+	book.forgetVoters(j)
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)
 	book.unsaved.forgotten = append(book.unsaved.forgotten, j)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -19,9 +18,6 @@ func (j *Job) small() bool { return j.contract.Shards <= maxEvictedShards || j.r
 
 func (c *clerk) evictable(j *Job) bool { return j.Sealed() && j.small() && c.RulesVersion() >= 3 }
 
-// Err says why evicted pages could not be read back. The ledger is then of no use, and must be loaded afresh.
-func (l *Ledger) Err() error { return l.unreadable }
-
 // evictIdle follows a checkpoint. That may not be in the store yet, so it takes only jobs that were idle at the one before.
 func (l *Ledger) evictIdle() {
 	l.resident = slices.DeleteFunc(l.resident, func(j *Job) bool {
@@ -31,7 +27,10 @@ func (l *Ledger) evictIdle() {
 		wasIdle := j.idle
 		j.idle = l.evictable(j) && !j.inDoubt()
 		if wasIdle && j.idle {
-			j.pages, j.foldable, j.readBack = nil, nil, l.readBack
+			j.pages, j.foldable, j.readBack = nil, nil, l.readPagesBack
+			if l.indexed { // the checkpoint has listed its voters
+				j.firstPages = nil
+			}
 		}
 		return j.readBack != nil
 	})
@@ -46,18 +45,17 @@ func (j *Job) readBackIfEvicted() {
 
 // readBack fills an evicted job's pages. Its totals have stayed right.
 func (l *Ledger) readBack(j *Job) {
-	blocks, settled, folded := j.blocks, j.settled, j.folded
-	l.unreadable = cmp.Or(l.unreadable, l.loadPages(l.stored, j.record.Serial))
-	j.blocks, j.settled, j.folded = blocks, settled, folded
-	j.idle, l.resident = false, append(l.resident, j)
-}
-
-// noteVoter keeps what a catch must know of a small job without reading it back.
-func (j *Job) noteVoter(id WorkerID, page int) {
-	if j.firstPages == nil {
-		j.firstPages = map[WorkerID]uint16{}
+	l.cache(j)
+	blocks, settled, folded, firstPages := j.blocks, j.settled, j.folded, j.firstPages
+	j.readingBack = true
+	defer func() {
+		j.blocks, j.settled, j.folded = blocks, settled, folded
+		if j.readingBack { // the read has failed
+			j.pages, j.foldable, j.firstPages, j.readBack, j.readingBack = nil, nil, firstPages, l.readPagesBack, false
+		}
+	}()
+	if err := l.loadPages(l.stored, j.record.Serial); err != nil {
+		panic(UnreadableError{err})
 	}
-	if first, voted := j.firstPages[id]; !voted || page < int(first) {
-		j.firstPages[id] = uint16(page)
-	}
+	j.readingBack, j.idle, l.resident = false, false, append(l.resident, j)
 }

@@ -143,7 +143,11 @@ func (book *fileBook) replaceLostPacks(fresh *Job, lost []uint64) {
 		_, found := slices.BinarySearch(lost, id)
 		return found
 	}
-	for _, j := range book.jobs {
+	jobs := book.jobs // earlier rules move even those that have ended without a result
+	if book.indexed {
+		jobs = book.jobsWithPack(isLost)
+	}
+	for _, j := range jobs {
 		order := j.record.Order
 		if order.Analyst == fresh.record.Order.Analyst && slices.ContainsFunc(order.Packs, isLost) && slices.Equal(j.indexes(), fresh.indexes()) {
 			order.Packs = slices.Clone(fresh.record.Order.Packs)

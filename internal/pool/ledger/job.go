@@ -43,9 +43,20 @@ type Job struct {
 	lowestFailure *block
 	// firstPages has, for a small job, the first page that each worker has voted in.
 	firstPages map[WorkerID]uint16
+	// newVoters are those of firstPages that the index lacks.
+	newVoters []WorkerID
 	// readBack is set while its pages are evicted. idle says that they have not changed since the last checkpoint.
-	readBack func(*Job)
-	idle     bool
+	readBack          func(*Job)
+	idle, readingBack bool
+
+	// rests is [clerk.mayRest] as of the last command. uncached says that only those who hold the job have it in memory.
+	rests, uncached bool
+	// usedAt is the count of checkpoints when it was last changed, or came into the cache.
+	usedAt  uint64
+	listed  listing
+	counted jobCount
+	// changed and announced are about the command being applied. changedLately says that it is in [jobBook.lately].
+	changed, announced, changedLately bool
 
 	unsaved bool
 }

@@ -2,27 +2,32 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/resident"
 )
 
-// A jobBook has the jobs. Its lists are in order of submission.
+// A jobBook has the jobs. Its lists and maps have only those that are in memory: see jobcache.go. The lists are in order of submission.
 type jobBook struct {
 	*clerk
-	jobs      []*Job
-	jobsByID  map[uint64]*Job
-	jobsByKey map[submissionKey]*Job
-	setsByID  map[uint64]*Set
-	setsByKey map[setKey][]*Set
-	// readers has the jobs that name each job as a source, and twins those that were sealed with each result hash.
-	readers map[uint64][]*Job
-	twins   map[contract.Hash][]*Job
+	// jobs is in order only while nothing is read from the store.
+	jobs         []*Job
+	jobsBySerial map[uint64]*Job
+	jobsByID     map[uint64]*Job
+	jobsByKey    map[submissionKey]*Job
+	setsByID     map[uint64]*Set
+	setsByKey    map[setKey][]*Set
+	// These have only a part of the answer: use [jobBook.readersOf] and [jobBook.twinsOf].
+	readersAtHand map[uint64][]*Job
+	twinsAtHand   map[contract.Hash][]*Job
 
-	remembered []*Job // those that still have their votes
+	remembered []*Job // those that still have their votes, but for some that rest
 	open       []*Job // those that are running or screened
+	building   []*Job // those of them that have sources
 	disputed   []*Job
 	recounting []*Job // those with recounts left
 	restarted  []*Job // by the command being applied
@@ -37,35 +42,57 @@ type jobBook struct {
 	unused    files
 	// endedSources has the jobs that it has ended, and that others rest on.
 	endedSources []*Job
+	// changed has the jobs that it has changed, and lately, in no order, those whose changes the store may lack.
+	changed, lately []*Job
+
+	counts JobCounts
+	// cached counts the jobs in memory that rest. uncached has those that have left it, by serial.
+	cached   int
+	uncached resident.Identities[uint64, Job]
+	// readPagesBack is [Ledger.readBack].
+	readPagesBack func(*Job)
 }
 
 func newJobBook(c *clerk) jobBook {
 	return jobBook{
 		clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
-		setsByID: map[uint64]*Set{}, setsByKey: map[setKey][]*Set{}, readers: map[uint64][]*Job{}, twins: map[contract.Hash][]*Job{},
+		jobsBySerial: map[uint64]*Job{}, counts: JobCounts{InState: map[schema.State]int{}},
+		setsByID: map[uint64]*Set{}, setsByKey: map[setKey][]*Set{}, readersAtHand: map[uint64][]*Job{}, twinsAtHand: map[contract.Hash][]*Job{},
 	}
 }
 
 type submissionKey struct{ analyst, key string }
 
 // Job returns the job with an id, or nil. A deleted job keeps little: see [jobBook.bury].
-func (book *jobBook) Job(id uint64) *Job { return book.jobsByID[id] }
+func (book *jobBook) Job(id uint64) *Job {
+	if j := book.jobsByID[id]; j != nil || id == 0 {
+		return j
+	}
+	return book.findJob(withNumbers(listKey(jobIDList), id))
+}
+
+// IsOpen reports whether there is a job with an id, and it is [Job.Open]. It reads nothing.
+func (book *jobBook) IsOpen(id uint64) bool {
+	j := book.jobsByID[id]
+	return j != nil && j.Open()
+}
 
 // JobByKey returns the job that an analyst submitted with a key, or nil.
 func (book *jobBook) JobByKey(analyst, key string) *Job {
-	return book.jobsByKey[submissionKey{analyst, key}]
+	if j := book.jobsByKey[submissionKey{analyst, key}]; j != nil || key == "" {
+		return j
+	}
+	return book.findJob(listKey(jobKeyList, analyst, key))
 }
-
-// Jobs returns all jobs, deleted ones too, in order of submission.
-func (book *jobBook) Jobs() []*Job { return book.jobs }
 
 // OpenJobs returns the jobs that are [Job.Open], in order of submission.
 func (book *jobBook) OpenJobs() []*Job { return book.open }
 
-// RememberedJobs returns the jobs that still have their votes, in order of submission.
+// RememberedJobs returns the jobs that still have their votes, in order of submission. It may leave
+// out those that are small, sealed and in no doubt.
 func (book *jobBook) RememberedJobs() []*Job { return book.remembered }
 
-// rememberedJob returns nil if the votes of the job with a serial have been dropped.
+// rememberedJob returns nil if the votes of the job with a serial have been dropped, and may if it rests.
 func (book *jobBook) rememberedJob(serial uint64) *Job {
 	if at, found := slices.BinarySearchFunc(book.remembered, serial, compareSerial); found {
 		return book.remembered[at]
@@ -76,23 +103,36 @@ func (book *jobBook) rememberedJob(serial uint64) *Job {
 // stamp gives the record of a new job its serial and time. A command that makes many jobs takes serials from the next entries.
 func (book *jobBook) stamp(r *schema.Job) {
 	r.Serial, r.LogIndex, r.Submitted = book.index, 0, book.time
-	if last := len(book.jobs) - 1; last >= 0 && book.jobs[last].Serial() >= book.index {
-		r.Serial, r.LogIndex = book.jobs[last].Serial()+1, book.index
+	if last := book.census.LastSerial; last >= book.index {
+		r.Serial, r.LogIndex = last+1, book.index
 	}
 }
 
 // LogIndex returns that of the command which made the job. Unlike its serial, it may be compared with others of the log.
 func (j *Job) LogIndex() uint64 { return cmp.Or(j.record.LogIndex, j.record.Serial) }
 
+// indexJob adds a job that the census does not have.
 func (book *jobBook) indexJob(j *Job) {
+	book.countJob(j)
+	book.holdJob(j)
+	book.indexMember(j)
+}
+
+// mapJob lets a job be found without the store.
+func (book *jobBook) mapJob(j *Job) {
 	book.jobs = append(book.jobs, j)
-	book.jobsByID[j.ID()] = j
+	book.jobsByID[j.ID()], book.jobsBySerial[j.Serial()] = j, j
 	if j.record.Order.Key != "" {
 		book.jobsByKey[submissionKey{j.record.Order.Analyst, j.record.Order.Key}] = j
 	}
-	book.indexMember(j)
 	book.indexReader(j)
 	book.indexTwin(j)
+}
+
+// holdJob is for one that does not rest.
+func (book *jobBook) holdJob(j *Job) {
+	book.mapJob(j)
+	book.counts.update(j)
 	if !j.record.VotesDropped {
 		book.remembered = append(book.remembered, j)
 	}
@@ -142,13 +182,16 @@ func (book *jobBook) loadJob(_ []byte, r *schema.Job) error {
 	return err
 }
 
-// JobsToCheck returns the first so many jobs after a serial that [Job.NeedsChecks] of some kind.
-func (book *jobBook) JobsToCheck(after uint64, most int) (jobs []*Job) {
-	from, _ := slices.BinarySearchFunc(book.jobs, after+1, compareSerial)
-	for _, j := range book.jobs[from:] {
-		if len(jobs) < most && slices.ContainsFunc(CheckKinds, j.NeedsChecks) {
-			jobs = append(jobs, j)
+// sealedInMemory yields those of [jobBook.RememberedJobs]. It passes over the open ones without a look at them.
+func (book *jobBook) sealedInMemory() iter.Seq[*Job] {
+	return func(yield func(*Job) bool) {
+		open := book.open
+		for _, j := range book.remembered {
+			if len(open) > 0 && open[0] == j {
+				open = open[1:]
+			} else if j.Sealed() && !yield(j) {
+				return
+			}
 		}
 	}
-	return jobs
 }

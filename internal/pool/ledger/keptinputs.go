@@ -59,7 +59,7 @@ func (book *jobBook) hasFilesFor(source *Job, input contract.Input, held map[*Jo
 func (book *jobBook) isHeldForReaders(j *Job, known map[*Job]bool) bool {
 	held, ok := known[j]
 	if !ok {
-		held = j.isLive() && slices.ContainsFunc(book.readers[j.ID()], func(reader *Job) bool {
+		held = j.isLive() && slices.ContainsFunc(book.readersOf(j), func(reader *Job) bool {
 			return reader.readsFilesOf(j) && reader.mayHaveResult() && (!reader.Deleted() || book.isHeldForReaders(reader, known))
 		})
 		known[j] = held
@@ -83,7 +83,7 @@ func (j *Job) AwaitedFiles() *Job {
 
 // tellFileReaders is for a source that has gained or lost its result. If it has lost its files for good, the jobs that were to read them fail.
 func (book *valueBook) tellFileReaders(source *Job) {
-	for _, reader := range slices.Clone(book.readers[source.ID()]) {
+	for _, reader := range book.readersOf(source) {
 		switch {
 		case !reader.Unfinished() || !reader.readsFilesOf(source):
 		case source.isLive():

@@ -9,7 +9,7 @@ import (
 
 // The first byte of a key says what it holds. Numbers in keys are big-endian.
 const (
-	// Records, which only a checkpoint writes and only a load reads.
+	// Records, which only a checkpoint writes.
 	poolKind       = 'm'
 	accountKind    = 'a' // name
 	invitationKind = 'i' // hash
@@ -25,6 +25,10 @@ const (
 	batchKind      = 'q' // job's serial, id
 	crateKind      = 'f' // job's id, id
 	requestKind    = 'e' // log index
+
+	// What follows from those records: see index.go.
+	censusKind = 'C'
+	indexKind  = 'X'
 
 	// What commands write, and only the leader's search reads.
 	archiveKind = 'h' // job's serial, part

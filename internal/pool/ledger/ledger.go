@@ -110,8 +110,6 @@ type Ledger struct {
 	voteCounter
 	voteBook
 
-	// stored is where evicted pages are. A ledger that was not loaded has none, and evicts nothing.
-	stored     Reader
 	unreadable error
 }
 
@@ -125,6 +123,18 @@ type clerk struct {
 	aside func(work func())
 	// lastAudit is not stored, so no rule may read it.
 	lastAudit AuditMark
+
+	// stored has what is not in memory. A ledger that was not loaded has no store, and keeps everything.
+	stored Reader
+	// indexed says that checkpoints keep the index up, which index.go explains.
+	indexed bool
+	census  *schema.Census
+	// storedTotals are the index's, and only checkpoints use them. absent has the shares of the jobs and sets that are not in memory.
+	storedTotals, absent totals
+	// checkpoints counts those since the ledger was loaded. It is the caches' clock.
+	checkpoints uint64
+	// onChange is [jobBook.noteChange].
+	onChange func(*Job)
 
 	// The command being applied.
 	index   uint64
@@ -140,6 +150,8 @@ func New(rules Rules) *Ledger {
 	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}, aside: func(work func()) { work() }}
 	c.totals = room.NewTotals()
 	l := &Ledger{clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), jobBook: newJobBook(c)}
+	c.census, c.storedTotals, c.absent = &schema.Census{}, totals{}, totals{}
+	c.onChange, l.readPagesBack = l.noteChange, l.readBack
 	l.requestBook = requestBook{clerk: c, requestsByKey: map[string]*schema.Request{}}
 	l.fileBook = newFileBook(c, &l.jobBook)
 	l.valueBook = valueBook{c, &l.jobBook, &l.workerBook, &l.fileBook, map[uint64]batches{}, map[uint64][]*schema.Crate{}}
@@ -161,7 +173,15 @@ func (c *clerk) Founded() bool { return c.pool.Rules != 0 }
 // Apply carries out the command at a log index. It writes values, chunks and
 // audit entries to store at once, and all else at the next [Ledger.Checkpoint].
 // It keeps parts of the command, but never a value's or a chunk's bytes.
-func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outcome {
+// If [Ledger.Err] then returns an error, the command was cut short, and the outcome means nothing.
+func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) (outcome Outcome) {
+	if l.unreadable == nil {
+		l.GiveUp(Reading(func() { outcome = l.apply(index, command, store) }))
+	}
+	return outcome
+}
+
+func (l *Ledger) apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
 	err := l.admitSender(command.Sender)
@@ -175,6 +195,8 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outc
 	}
 	l.tidy()
 	l.settleCharges()
+	l.startIndexIfDue()
+	l.reviewChanged()
 	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}
@@ -317,8 +339,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 // announce saves a job, and tells the caller of Apply that it has changed.
 func (c *clerk) announce(j *Job) {
 	c.saveJob(j)
-	if !slices.Contains(c.outcome.Changed, j) {
-		c.outcome.Changed = append(c.outcome.Changed, j)
+	if !j.announced {
+		j.announced, c.outcome.Changed = true, append(c.outcome.Changed, j)
 	}
 }
 

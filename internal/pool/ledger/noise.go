@@ -108,7 +108,7 @@ func (book *voteBook) noteQuarrel(b *block) {
 // turnNoisy reopens what rests on fewer than three votes, and ends the probation of those who were caught only once.
 func (book *voteBook) turnNoisy() {
 	book.pool.PairsFrom = math.MaxUint64
-	for _, j := range book.remembered {
+	for _, j := range book.allWithVotes() {
 		book.recountSince(j, 0)
 	}
 	for _, w := range book.convicts {

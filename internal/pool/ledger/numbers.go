@@ -27,17 +27,26 @@ func (w *Worker) PublicKey() []byte { return w.record.PublicKey }
 
 // WorkerByNumber returns the worker with a number, or nil.
 func (book *workerBook) WorkerByNumber(number uint32) *Worker {
-	if w := book.Worker(cmp.Or(book.keyedNumbers[number], WorkerID(number))); w != nil && w.Number() == number {
+	if w := book.Worker(cmp.Or(book.withKeyedNumber(number), WorkerID(number))); w != nil && w.Number() == number {
 		return w
 	}
 	return nil
+}
+
+// withKeyedNumber returns zero if no worker has the number from its key.
+func (book *workerBook) withKeyedNumber(number uint32) WorkerID {
+	if id := book.keyedNumbers[number]; id != 0 || number < firstKeyedNumber {
+		return id
+	}
+	id, _ := book.findNumber(withNumbers(listKey(numberList), uint64(number)))
+	return WorkerID(id)
 }
 
 // numberFor returns the number of a machine that joins, or zero if that is its id.
 func (book *workerBook) numberFor(key []byte) uint32 {
 	for hash := contract.HashOf(key); book.pool.ForgotWorkers; hash = contract.HashOf(hash[:]) {
 		number := firstKeyedNumber + uint32(binary.BigEndian.Uint64(hash[:])%(math.MaxUint32-firstKeyedNumber))
-		if book.keyedNumbers[number] == 0 {
+		if book.withKeyedNumber(number) == 0 {
 			return number
 		}
 	}
@@ -52,7 +61,7 @@ const recentRestoreSeconds = 24 * 3600
 func (l *Ledger) migrateNumbers() {
 	l.pool.ForgotWorkers = slices.ContainsFunc(l.Accounts(), func(a *schema.Account) bool { return uint64(max(a.Created, 1)) < l.pool.Epoch })
 	restored := int64(l.pool.Epoch)
-	for _, w := range l.workers {
+	for _, w := range l.Workers() {
 		if l.pool.ForgotWorkers && w.Joined() >= restored && l.time-restored < recentRestoreSeconds {
 			w.record.Number = l.numberFor(w.PublicKey())
 			l.keyedNumbers[w.record.Number] = w.id

@@ -38,19 +38,19 @@ func (book *workerBook) OwnerPenalty(w *Worker) int64 {
 
 func (book *workerBook) chargeOwner(w *Worker) {
 	w.owner.Catches++
-	book.saveOwner(w.Owner())
+	book.saveOwner(w)
 	if book.RulesVersion() >= 2 {
 		book.pool.Catches++
 		book.addDebt(w, catchDebt)
 	}
 	if book.OwnerPenalty(w) > 0 {
-		w.owner.LastCatch = book.index
+		w.owner.LastCatch, w.owner.Ranks = book.index, nil
 	}
 }
 
 func (book *workerBook) refundOwner(w *Worker) {
 	w.owner.Catches--
-	book.saveOwner(w.Owner())
+	book.saveOwner(w)
 	if book.RulesVersion() >= 2 {
 		book.pool.Catches -= min(book.pool.Catches, 1)
 		book.addDebt(w, -catchDebt)
@@ -73,21 +73,21 @@ func (book *workerBook) addDebt(w *Worker, amount int64) {
 	mostCredit := creditPerWorker * (int64(w.owner.Workers) - 1)
 	if debt := max(-mostCredit, min(w.owner.Debt+amount, maxOwnerPenalty*catchDebt)); debt != w.owner.Debt {
 		w.owner.Debt = debt
-		book.saveOwner(w.Owner())
+		book.saveOwner(w)
 	}
 }
 
 // OwnerIsTrusted reports whether the worker's owner has a trusted worker, or had one that left since its last unpaid catch.
 func (book *workerBook) OwnerIsTrusted(w *Worker) bool {
-	return book.Standing(w) == Trusted || w.owner.LeftTrustedAt > w.owner.LastCatch ||
-		slices.ContainsFunc(book.workers, func(other *Worker) bool { return other.owner == w.owner && book.Standing(other) == Trusted })
+	return book.Standing(w) == Trusted || w.owner.LeftTrustedAt > w.owner.LastCatch || w.owner.Trusted > 0 ||
+		!book.indexed && slices.ContainsFunc(book.inMemory, func(other *Worker) bool { return other.owner == w.owner && book.Standing(other) == Trusted })
 }
 
 // keepOwnersTrust is for a worker that is about to leave.
 func (book *workerBook) keepOwnersTrust(w *Worker) {
 	if book.Standing(w) == Trusted {
 		w.owner.LeftTrustedAt = book.index
-		book.saveOwner(w.Owner())
+		book.saveOwner(w)
 	}
 }
 
@@ -99,50 +99,59 @@ func (book *workerBook) ownerKey(name string) string {
 	return strings.ToLower(strings.Join(strings.Fields(name), " "))
 }
 
-// ownerID adds the owner if it is new.
-func (book *workerBook) ownerID(name string) uint32 {
+// ownerNamed adds the owner if it is new. The caller then gives it a worker.
+func (book *workerBook) ownerNamed(name string) (uint32, *schema.Owner) {
 	key := book.ownerKey(name)
-	if _, known := book.ownerIDs[key]; !known {
-		book.indexOwner(&schema.Owner{Name: name})
-		book.saveOwner(book.ownerIDs[key])
+	if id, known := book.ownerIDs[key]; known {
+		return id, book.owner(id)
 	}
-	return book.ownerIDs[key]
+	if id, known := book.findNumber(listKey(ownerNameList, key)); known {
+		return uint32(id), book.owner(uint32(id))
+	}
+	id, owner := book.census.Owners, &schema.Owner{Name: name}
+	book.indexOwner(owner)
+	book.save(numberKey(ownerKind, id), owner)
+	return uint32(id), owner
 }
 
 // indexOwner leaves a name with its first owner, to whom any later one has been merged.
 func (book *workerBook) indexOwner(owner *schema.Owner) {
-	key := book.ownerKey(owner.Name)
+	key, id := book.ownerKey(owner.Name), uint32(book.census.Owners)
 	if _, taken := book.ownerIDs[key]; !taken {
-		book.ownerIDs[key] = uint32(len(book.owners))
+		book.ownerIDs[key] = id
 	}
-	book.owners = append(book.owners, owner)
+	book.census.Owners++
+	book.ownersInUse.Of(id, owner)
+	if !book.consultsStore() {
+		book.allOwners = append(book.allOwners, owner)
+	}
 }
 
-func (book *workerBook) saveOwner(id uint32) {
-	book.save(numberKey(ownerKind, uint64(id)), book.owners[id])
+func (book *workerBook) saveOwner(w *Worker) {
+	book.save(numberKey(ownerKind, uint64(w.Owner())), w.owner)
 }
 
 // migrateOwners merges owners whose names differ only in spelling, and opens their accounts.
 // Blocks on which such owners confirmed each other get more votes.
 func (l *Ledger) migrateOwners() {
-	owners := l.owners
-	l.owners, l.ownerIDs = nil, map[string]uint32{}
+	owners := l.allOwners
+	l.allOwners, l.census.Owners, l.ownerIDs = nil, 0, map[string]uint32{}
 	for _, owner := range owners {
 		l.indexOwner(owner)
 	}
-	for _, w := range l.workers {
-		if id := l.ownerID(w.owner.Name); id != w.Owner() {
+	for _, w := range l.Workers() {
+		if id, owner := l.ownerNamed(w.owner.Name); id != w.Owner() {
 			catches := uint32(len(w.Verdicts()))
 			w.owner.Catches -= catches
-			l.saveOwner(w.Owner())
-			w.record.Owner, w.owner = id, l.owners[id]
+			l.saveOwner(w)
+			w.record.Owner, w.owner = id, owner
 			w.owner.Catches += catches
 			l.saveWorker(w)
 			l.reviewVotesOf(w)
 		}
 		w.owner.Workers++
 		w.owner.Debt = catchDebt * int64(min(w.owner.Catches, maxOwnerPenalty))
-		l.saveOwner(w.Owner())
+		l.saveOwner(w)
 	}
 }
 

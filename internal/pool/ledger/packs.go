@@ -246,5 +246,10 @@ func (book *fileBook) listedPacks() map[uint64]bool {
 			}
 		}
 	}
+	for packs := range book.absent[packsTotal] {
+		for _, id := range packsIn(packs) {
+			listed[id] = true
+		}
+	}
 	return listed
 }

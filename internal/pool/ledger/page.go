@@ -151,24 +151,30 @@ func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
 // noteVote lists the page under the vote's worker, so that a catch need not search all pages.
 func (book *voteBook) noteVote(p *page, v vote) {
 	p.lastVote = max(p.lastVote, v.Index)
-	w, ref := book.voter(v), refOf(p)
 	if p.job.small() {
-		p.job.noteVoter(w.id, p.number)
+		p.job.noteVoter(WorkerID(v.Worker), p.number)
 	}
-	if book.evictable(p.job) || len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
+	if book.evictable(p.job) {
+		return
+	}
+	w, ref := book.voter(v), refOf(p)
+	if len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
 		return
 	}
 	if len(w.votedIn) == cap(w.votedIn) {
 		slices.Sort(w.votedIn)
 		// The page's own job is not listed yet while it takes over from one that is stopped.
-		forgotten := func(r pageRef) bool {
-			j := book.rememberedJob(r.serial())
-			return r.serial() != ref.serial() && (j == nil || book.evictable(j))
-		}
+		forgotten := func(r pageRef) bool { return r.serial() != ref.serial() && !book.isUnderItsVoters(r) }
 		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), forgotten)
 		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
 	}
 	w.votedIn, w.votedInOrder = append(w.votedIn, ref), false
+}
+
+// isUnderItsVoters reports whether a catch still finds a page by their lists.
+func (book *jobBook) isUnderItsVoters(r pageRef) bool {
+	j := book.rememberedJob(r.serial())
+	return j != nil && !book.evictable(j)
 }
 
 const minVotedIn = 8

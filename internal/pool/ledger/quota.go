@@ -140,6 +140,9 @@ func (book *fileBook) saveBlob(blob *schema.Blob) {
 
 // loadCharges comes once all records are loaded.
 func (book *fileBook) loadCharges() {
+	for analyst, bytes := range book.storedTotals[bytesTotal] { // of the jobs that rest
+		book.totals.Change(analyst, room.Charge{}, room.Charge{Use: room.Use{Stored: bytes}})
+	}
 	for _, j := range book.jobs {
 		book.touch(j)
 	}
@@ -151,7 +154,7 @@ func (book *fileBook) loadCharges() {
 
 func (book *fileBook) checkCharges() error {
 	totals := room.NewTotals()
-	for _, j := range book.jobs {
+	for _, j := range book.Jobs() {
 		totals.Change(j.record.Order.Analyst, room.Charge{}, j.charge())
 	}
 	if !totals.Equal(book.totals) {

@@ -64,7 +64,7 @@ func (book *jobBook) lacksSeal(order *schema.Order, source *Job) string {
 
 // noteEnded is for a job that has ended, or can no longer be made to run again.
 func (book *jobBook) noteEnded(j *Job) {
-	if book.RulesVersion() >= 5 && len(book.readers[j.ID()]) > 0 && !slices.Contains(book.endedSources, j) {
+	if book.RulesVersion() >= 5 && book.hasReaders(j) && !slices.Contains(book.endedSources, j) {
 		book.endedSources = append(book.endedSources, j)
 	}
 }
@@ -81,7 +81,7 @@ func (book *valueBook) failMisled() {
 				}
 			}
 		}
-		for _, reader := range book.readers[source.ID()] {
+		for _, reader := range book.readersOf(source) {
 			if !misreads(reader.record.Order, source) {
 				continue
 			}

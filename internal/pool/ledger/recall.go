@@ -1,23 +1,24 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// One step of a search looks at about searchBudget blocks or jobs, which is about a millisecond. A read costs as much as readCost.
-const searchBudget, readCost = 8192, 256
+// One step of a search looks at about searchBudget blocks, which is about a millisecond. To read a part costs as much as readCost, and a job jobCost.
+const searchBudget, readCost, jobCost = 8192, 256, 64
 
 // An ArchiveSearch is how far a leader has come through the archives. The zero value has yet to begin.
 // It changes nothing but by the commands that it yields, so another leader may begin afresh.
 type ArchiveSearch struct {
 	// through is the last catch or ban that this round looks for.
 	through uint64
-	// The round has yet to finish the jobs that are ahead. It then goes back to those that had no room.
-	ahead, postponed []*Job
+	// The round has yet to finish the jobs whose serials are ahead, and to list those from the serial
+	// unlisted on, unless that is zero. It then goes back to those that had no room.
+	ahead, postponed []uint64
+	unlisted         uint64
 	// part is the next of the first job ahead, and found says that some of its blocks have been recalled.
 	part  uint32
 	found bool
@@ -30,20 +31,22 @@ type ArchiveSearch struct {
 func (s ArchiveSearch) Postponed() int { return len(s.postponed) }
 
 func (s ArchiveSearch) nextJob() ArchiveSearch {
-	return ArchiveSearch{through: s.through, ahead: s.ahead[1:], postponed: s.postponed}
+	return ArchiveSearch{through: s.through, ahead: s.ahead[1:], postponed: s.postponed, unlisted: s.unlisted}
 }
 
 // SearchArchives takes a search one step on. If it returns a recall, the search may go on from next only once that is applied.
 func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.Recall) {
 	switch {
 	case len(s.ahead) > 0:
+	case s.unlisted > 0:
+		s = l.listArchives(s)
 	case s.through < l.pool.LastVoid:
-		s = ArchiveSearch{through: l.pool.LastVoid, ahead: l.jobs}
+		s = l.listArchives(ArchiveSearch{through: l.pool.LastVoid})
 	case len(s.postponed) > 0:
 		s.ahead, s.postponed = s.postponed[:1], s.postponed[1:]
 	}
-	for budget := searchBudget; budget > 0 && len(s.ahead) > 0; budget-- {
-		switch j := s.ahead[0]; {
+	for budget := searchBudget; budget > 0 && len(s.ahead) > 0; budget -= jobCost {
+		switch j := l.jobAt(s.ahead[0]); {
 		case j.archiving():
 			return s, nil
 		case !j.needsSearch(s.through):
@@ -66,12 +69,22 @@ func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.
 	return s, nil
 }
 
+// listArchives gives a search its next jobs.
+func (l *Ledger) listArchives(s ArchiveSearch) ArchiveSearch {
+	const most = 1024
+	s.ahead, s.unlisted = l.placesIn(jobList{prefix: listKey(archivedList), has: (*Job).hasArchive}, s.unlisted, most), 0
+	if len(s.ahead) == most {
+		s.unlisted = s.ahead[most-1] + 1
+	}
+	return s
+}
+
 // offerRecall takes the suspects in the search's next part. It returns them once they can be recalled.
 func (l *Ledger) offerRecall(s ArchiveSearch, recall *schema.Recall) (ArchiveSearch, *schema.Recall) {
-	j := s.ahead[0]
+	j := l.jobAt(s.ahead[0])
 	// A job that is begun is finished, or its first blocks would be recalled again and again.
 	if !s.found && !l.hasRoomToRecall(j) {
-		s.postponed = append(s.postponed, j)
+		s.postponed = append(s.postponed, j.Serial())
 		return s.nextJob(), nil
 	}
 	if j.record.Order.Vouched {
@@ -107,7 +120,9 @@ func (l *Ledger) readArchive(j *Job, number uint32) (part *schema.ArchivePart) {
 		part = r
 		return nil
 	}, j.Serial(), uint64(number))(l.stored)
-	l.unreadable = cmp.Or(l.unreadable, err)
+	if err != nil {
+		panic(UnreadableError{err})
+	}
 	return part
 }
 
@@ -137,7 +152,7 @@ func (book *workerBook) suspectsIn(part *schema.ArchivePart, j *Job, through uin
 func (l *Ledger) hasRoomToRecall(j *Job) bool {
 	const spareShare = 16
 	all, alike := 0, 0
-	for _, other := range l.remembered {
+	for other := range l.sealedInMemory() {
 		if other != j && other.record.Archived && other.inDoubt() && other.Dispute() == nil {
 			all += other.recheckBlocks
 			if alike*spareShare < l.rules.RecheckBlocks && l.needsNoMore(other, j) {

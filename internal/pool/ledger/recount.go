@@ -62,9 +62,12 @@ func (book *voteBook) recountSince(j *Job, index uint64) {
 // goOnRecounting serves running jobs first, since they wait for it.
 func (book *voteBook) goOnRecounting() {
 	for book.recountBudget > 0 && book.Recounting() {
-		j := book.recounting[len(book.recounting)-1]
-		if at := slices.IndexFunc(book.open, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
-			j = book.open[at]
+		j, shorter := book.recounting[len(book.recounting)-1], book.open
+		if len(book.recounting) < len(shorter) {
+			shorter = book.recounting
+		}
+		if at := slices.IndexFunc(shorter, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
+			j = shorter[at]
 		}
 		book.saveJob(j)
 		if j.archiving() {
@@ -138,10 +141,8 @@ func (book *voteBook) reviewVotesOf(w *Worker) {
 	if book.RulesVersion() >= 4 {
 		book.pool.LastVoid = max(book.pool.LastVoid, w.voidThrough())
 	}
-	for _, j := range book.remembered {
-		if page, voted := w.firstPageIn(j); voted {
-			book.recount(j, &schema.Recount{Worker: uint32(w.id), Page: uint32(page)})
-		}
+	for _, in := range book.participationsOf(w) {
+		book.recount(in.job, &schema.Recount{Worker: uint32(w.id), Page: uint32(in.firstPage)})
 	}
 }
 

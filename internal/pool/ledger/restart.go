@@ -29,7 +29,7 @@ func (l *Ledger) forgetOldVoters() {
 	if len(l.restarted) == 0 {
 		return
 	}
-	for _, w := range l.workers {
+	for _, w := range l.inMemory {
 		w.votedIn = slices.DeleteFunc(w.votedIn, func(page pageRef) bool {
 			_, found := slices.BinarySearchFunc(l.restarted, page.serial(), compareSerial)
 			return found

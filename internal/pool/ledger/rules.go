@@ -23,6 +23,19 @@ type Rules struct {
 	RecheckBlocks int
 	// RecountBudget, if set, replaces what one command may spend on counting blocks again.
 	RecountBudget int
+	// Cache changes no answer, so coordinators may differ in it.
+	Cache Cache
+}
+
+// Cache says how much of what lives in the store is kept in memory too. The zero value keeps the least.
+type Cache struct {
+	// Jobs bounds the ended jobs.
+	Jobs int
+	// So many Workers always stay. Any more go once they have not changed for WorkerCheckpoints.
+	Workers           int
+	WorkerCheckpoints uint64
+	// A set goes once nobody has asked for it for SetCheckpoints. A pool at work takes one each second.
+	SetCheckpoints uint64
 }
 
 // DefaultRules are the rules of every real pool.
@@ -32,6 +45,7 @@ func DefaultRules() Rules {
 		SpotCheckEvery:  16,
 		ProbationShards: 500,
 		RecheckBlocks:   3_000_000,
+		Cache:           Cache{Jobs: 2048, Workers: 50_000, WorkerCheckpoints: 600, SetCheckpoints: 20},
 	}
 }
 

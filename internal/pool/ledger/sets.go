@@ -18,6 +18,11 @@ type Set struct {
 	// jobs has the members that are not deleted, in order of submission. places has the same, but for those without one.
 	jobs   []*Job
 	places map[string][]*Job
+
+	// usedAt is the count of checkpoints when it was last asked for.
+	usedAt           uint64
+	listed           listing
+	unsaved, dropped bool
 }
 
 type setKey struct {
@@ -73,9 +78,6 @@ func SetKindName(kind schema.SetKind) string {
 	return "study"
 }
 
-// Set returns the set with an id, or nil.
-func (book *jobBook) Set(id uint64) *Set { return book.setsByID[id] }
-
 // SetOf returns the set that a job is a member of, or nil.
 func (book *jobBook) SetOf(j *Job) *Set {
 	if j.Deleted() {
@@ -84,47 +86,20 @@ func (book *jobBook) SetOf(j *Job) *Set {
 	return book.Set(j.record.Order.Set)
 }
 
-// SetsByKey returns the sets of a kind that have a key, at most one of each analyst.
-func (book *jobBook) SetsByKey(kind schema.SetKind, key string) []*Set {
-	return book.setsByKey[setKey{kind, key}]
-}
-
-func (book *jobBook) setByKey(analyst string, kind schema.SetKind, key string) *Set {
-	for _, s := range book.SetsByKey(kind, key) {
-		if s.record.Analyst == analyst {
-			return s
-		}
-	}
-	return nil
-}
-
 func (book *jobBook) isFreeID(id uint64) bool {
 	return id != 0 && book.Job(id) == nil && book.Set(id) == nil
 }
 
-func (book *jobBook) indexSet(r *schema.Set) {
-	s, key := &Set{record: r, places: map[string][]*Job{}}, setKey{r.Kind, r.Key}
-	book.setsByID[r.Id], book.setsByKey[key] = s, append(book.setsByKey[key], s)
-}
-
-func (book *jobBook) saveSet(s *Set) { book.save(numberKey(setKind, s.ID()), s.record) }
-
-func (book *jobBook) dropSet(s *Set) {
-	key := setKey{s.record.Kind, s.record.Key}
-	if book.setsByKey[key] = slices.DeleteFunc(book.setsByKey[key], func(other *Set) bool { return other == s }); len(book.setsByKey[key]) == 0 {
-		delete(book.setsByKey, key)
-	}
-	delete(book.setsByID, s.ID())
-	book.save(numberKey(setKind, s.ID()), nil)
-	book.unused.blobs = append(book.unused.blobs, reportsIn(s.record.Settings)...)
-}
-
 func (book *jobBook) indexMember(j *Job) {
 	if s := book.SetOf(j); s != nil {
-		s.jobs = enlist(s.jobs, j)
-		if place := j.record.Order.Place; place != "" {
-			s.places[place] = enlist(s.places[place], j)
-		}
+		s.add(j)
+	}
+}
+
+func (s *Set) add(j *Job) {
+	s.jobs = enlist(s.jobs, j)
+	if place := j.record.Order.Place; place != "" {
+		s.places[place] = enlist(s.places[place], j)
 	}
 }
 

@@ -45,7 +45,7 @@ func reach(from []*Job, step func(j *Job, visit func(*Job))) []*Job {
 
 func (book *jobBook) indexReader(j *Job) {
 	for _, id := range j.directSources() {
-		book.readers[id] = enlist(book.readers[id], j)
+		book.readersAtHand[id] = enlist(book.readersAtHand[id], j)
 	}
 }
 
@@ -53,13 +53,14 @@ func (book *jobBook) indexReader(j *Job) {
 func (book *jobBook) linkSources(j *Job) {
 	if book.RulesVersion() >= 3 && len(j.directSources()) > 0 {
 		j.restsOn, j.takesAnyTwin = book.sourcesOf(j), book.RulesVersion() >= 4
+		book.building = enlist(book.building, j)
 	}
 }
 
 // dependantsOf returns the jobs that have a job among their sources, in order of submission.
 func (book *jobBook) dependantsOf(j *Job) []*Job {
 	dependants := reach([]*Job{j}, func(j *Job, visit func(*Job)) {
-		for _, reader := range book.readers[j.ID()] {
+		for _, reader := range book.readersOf(j) {
 			visit(reader)
 		}
 	})
@@ -102,7 +103,7 @@ func (j *Job) SourceInDoubt() *Job {
 
 // Awaited reports whether a running job has this one among its sources.
 func (book *jobBook) Awaited(source *Job) bool {
-	return slices.ContainsFunc(book.open, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })
+	return slices.ContainsFunc(book.building, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })
 }
 
 // awaitSources is for a job that starts to run. Its sources' open blocks are counted again, since they may now be closed.

@@ -106,9 +106,9 @@ func (j *Job) hasSaneCost() bool {
 // repairSpeeds is for ledgers of earlier releases, whose speeds could drift without bound. If
 // any has, all start afresh, and so do the costs that were measured by them.
 func (l *Ledger) repairSpeeds() {
-	drifted := slices.ContainsFunc(l.workers, func(w *Worker) bool { return !w.hasSaneSpeed() })
+	drifted := slices.ContainsFunc(l.inMemory, func(w *Worker) bool { return !w.hasSaneSpeed() })
 	if drifted {
-		for _, w := range l.workers {
+		for _, w := range l.inMemory {
 			w.record.LogSpeed = 0
 			l.saveWorker(w)
 		}
@@ -123,7 +123,7 @@ func (l *Ledger) repairSpeeds() {
 
 // CheckEstimates names a speed or a cost that is out of bounds. Simulators call it at every step.
 func (l *Ledger) CheckEstimates() error {
-	for _, w := range l.workers {
+	for _, w := range l.inMemory {
 		if !w.hasSaneSpeed() {
 			return fmt.Errorf("worker %d has the speed %g", w.id, w.Speed())
 		}

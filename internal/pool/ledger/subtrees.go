@@ -45,12 +45,14 @@ func (book *valueBook) indexSubtree(j *Job, s *subtree) {
 }
 
 func (book *valueBook) loadSubtree(key []byte, s *subtree) error {
-	serial := binary.BigEndian.Uint64(key[1:])
-	at, found := slices.BinarySearchFunc(book.jobs, serial, compareSerial)
-	if !found {
+	switch serial := binary.BigEndian.Uint64(key[1:]); {
+	case book.jobsBySerial[serial] != nil && !book.jobsBySerial[serial].rests:
+		book.indexSubtree(book.jobsBySerial[serial], s)
+	case book.indexed: // a job that rests reads its own
+		book.holdObject(s.Object)
+	default:
 		return fmt.Errorf("no job has serial %d", serial)
 	}
-	book.indexSubtree(book.jobs[at], s)
 	return nil
 }
 

@@ -24,7 +24,7 @@ func (book *workerBook) stands(v vote) bool {
 	return !v.Slipped && v.Index > book.voter(v).voidThrough()
 }
 
-func (book *workerBook) voter(v vote) *Worker { return book.workers[v.Worker-1] }
+func (book *workerBook) voter(v vote) *Worker { return book.Worker(WorkerID(v.Worker)) }
 
 // appendVotes adds a block's votes to a list, in the form that they are counted in.
 func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {

@@ -68,7 +68,7 @@ func (book *fileBook) useOf(pack *schema.Pack) PackUse {
 		Pack: pack.Id, Analyst: pack.Analyst, Places: slices.Collect(placesIn(pack)), Inputs: map[contract.Hash]contract.Input{},
 		InBlobs: map[contract.Hash]bool{}, Jobs: map[uint64][]contract.Hash{}, Blobs: map[contract.Hash][]contract.Hash{},
 	}
-	for _, j := range book.jobsListing(pack.Id) {
+	for _, j := range book.jobsWithPack(func(id uint64) bool { return id == pack.Id }) {
 		use.Jobs[j.ID()] = j.indexes()
 		for _, input := range j.contract.Inputs {
 			if input.Kind.HasIndex() {
@@ -86,15 +86,6 @@ func (book *fileBook) useOf(pack *schema.Pack) PackUse {
 		}
 	}
 	return use
-}
-
-func (book *fileBook) jobsListing(pack uint64) (jobs []*Job) {
-	for _, j := range book.jobs {
-		if j.mayHaveResult() && slices.Contains(j.record.Order.Packs, pack) {
-			jobs = append(jobs, j)
-		}
-	}
-	return jobs
 }
 
 func (book *fileBook) loosen(id uint64) {

@@ -14,7 +14,7 @@ const maxTwins = 8
 func (book *jobBook) indexTwin(j *Job) {
 	if isHash(j.Result().GetHash()) {
 		hash := contract.Hash(j.Result().Hash)
-		book.twins[hash] = enlist(book.twins[hash], j)
+		book.twinsAtHand[hash] = enlist(book.twinsAtHand[hash], j)
 	}
 }
 
@@ -25,7 +25,7 @@ func (book *jobBook) indexTwin(j *Job) {
 // then, and if they can see none, must it have been a stranger's. A result that was sealed elsewhere has no source.
 func (book *jobBook) SourcesFor(analyst string, hash contract.Hash, sealedAs string) []uint64 {
 	var twins, strangers []*Job
-	for _, j := range slices.Backward(book.twins[hash]) {
+	for _, j := range slices.Backward(book.twinsOf(hash)) {
 		switch {
 		case JobName(j.ID()) == sealedAs:
 			twins = slices.Insert(twins, 0, j)
@@ -113,7 +113,7 @@ func (l *Ledger) migrateTwins() {
 
 func (l *Ledger) relink(j *Job, sources []uint64) {
 	for _, id := range j.directSources() {
-		l.readers[id] = unlist(l.readers[id], j)
+		l.readersAtHand[id] = unlist(l.readersAtHand[id], j)
 	}
 	j.record.Order.RestsOn = sources
 	l.indexReader(j)

@@ -7,19 +7,27 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/resident"
 )
 
 // A workerBook has the workers, their owners, and the track records of both.
 type workerBook struct {
 	*clerk
-	owners    []*schema.Owner
-	ownerIDs  map[string]uint32
-	workers   []*Worker
-	workerIDs map[string]WorkerID // by public key
-	convicts  []*Worker           // those that have had a verdict, by id
-	vouched   []*Worker           // in no order
-	// keyedNumbers has the workers whose numbers are not their ids.
+	// workers has a place for each id, and inMemory a queue of those that are there: see workercache.go.
+	workers  resident.Slots[Worker]
+	inMemory []*Worker
+	departed resident.Identities[WorkerID, Worker]
+	// ownersInUse has the owners that are in memory. allOwners holds them all while none can be read from the store.
+	ownersInUse resident.Identities[uint32, schema.Owner]
+	allOwners   []*schema.Owner
+	// These three have at least what the index lacks. keyedNumbers has the workers whose numbers are not their ids.
+	ownerIDs     map[string]uint32
+	workerIDs    map[string]WorkerID // by public key
 	keyedNumbers map[uint32]WorkerID
+
+	notable  []*Worker // those that are or were [Worker.isNotable], in no order
+	convicts []*Worker // those that have had a verdict, by id
+	vouched  []*Worker // in no order
 }
 
 func newWorkerBook(c *clerk) workerBook {
@@ -39,32 +47,34 @@ type Worker struct {
 	// votedInOrder says that votedIn is sorted, and has no page twice.
 	votedInOrder bool
 	unsaved      bool
+	// keyed and listedNotable say that it is in [workerBook.workerIDs] and [workerBook.notable].
+	keyed, listedNotable bool
+	rank                 rank
+	// usedAt is the count of checkpoints when it was last changed, or came into memory.
+	usedAt   uint64
+	listedAs workerStatus
 }
+
+// OwnersWorkers returns how many workers its owner has ever enrolled.
+func (w *Worker) OwnersWorkers() int { return int(w.owner.Workers) }
 
 // OwnerName returns the name of whoever answers for the worker.
 func (w *Worker) OwnerName() string { return w.owner.Name }
 
-// Worker returns the worker with an id, or nil.
-func (book *workerBook) Worker(id WorkerID) *Worker {
-	if id == 0 || int(id) > len(book.workers) {
-		return nil
-	}
-	return book.workers[id-1]
-}
-
 // WorkerByKey returns the worker with a public key, or nil.
 func (book *workerBook) WorkerByKey(key []byte) *Worker {
-	return book.Worker(book.workerIDs[string(key)])
+	if id, known := book.workerIDs[string(key)]; known {
+		return book.Worker(id)
+	}
+	id, _ := book.findNumber(listKey(workerKeyList, string(key)))
+	return book.Worker(WorkerID(id))
 }
-
-// Workers returns all workers, by id.
-func (book *workerBook) Workers() []*Worker { return book.workers }
 
 // VouchedWorkers returns those that the operator vouches for, in no order.
 func (book *workerBook) VouchedWorkers() []*Worker { return book.vouched }
 
 // Owners returns how many owners have ever had a worker.
-func (book *workerBook) Owners() int { return len(book.owners) }
+func (book *workerBook) Owners() int { return int(book.census.Owners) }
 
 // Prime gives a worker the record that so many confirmed blocks at a speed would have left.
 // It goes round the log, so it is only for simulators and tests, to which it saves a first job.
@@ -101,17 +111,17 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 
 	owner, number := invitation.Owner, l.numberFor(enrol.PublicKey)
 	if invitation.OwnerEach {
-		owner = fmt.Sprintf("%s#%d", owner, cmp.Or(number, uint32(len(l.workers)+1)))
+		owner = fmt.Sprintf("%s#%d", owner, cmp.Or(number, uint32(l.WorkerCount()+1)))
 	}
-	l.indexWorker(&schema.Worker{
-		PublicKey: enrol.PublicKey, Owner: l.ownerID(owner), Name: enrol.Name, Group: invitation.Group, Joined: l.time,
+	ownerID, ownerRecord := l.ownerNamed(owner)
+	w := l.indexWorker(&schema.Worker{
+		PublicKey: enrol.PublicKey, Owner: ownerID, Name: enrol.Name, Group: invitation.Group, Joined: l.time,
 		Vouched: invitation.Vouched, Number: number, Banned: l.KeyBanned(enrol.PublicKey),
-	})
+	}, ownerRecord)
 	l.forgetKeyBan(enrol.PublicKey)
-	w := l.workers[len(l.workers)-1]
 	if l.RulesVersion() >= 2 {
 		w.owner.Workers++
-		l.saveOwner(w.Owner())
+		l.saveOwner(w)
 	}
 	l.saveWorker(w)
 	l.outcome.Worker = w.id
@@ -145,18 +155,33 @@ func (l *Ledger) joinGroup(w *Worker, invitation *schema.Invitation) error {
 	return nil
 }
 
-func (book *workerBook) indexWorker(r *schema.Worker) {
-	w := &Worker{record: r, id: WorkerID(len(book.workers) + 1), owner: book.owners[r.Owner]}
-	book.workers = append(book.workers, w)
-	book.workerIDs[string(r.PublicKey)] = w.id
+// indexWorker adds a worker that the census does not have.
+func (book *workerBook) indexWorker(r *schema.Worker, owner *schema.Owner) *Worker {
+	book.workers.Grow(1)
+	book.census.Workers++
+	w := &Worker{record: r, id: WorkerID(book.workers.Len()), owner: owner}
+	book.holdWorker(w)
 	if r.Number != 0 {
 		book.keyedNumbers[r.Number] = w.id
 	}
-	if len(r.Verdicts) > 0 {
+	book.listWorker(w)
+	return w
+}
+
+// listWorker is for one that is new, or that a start has read.
+func (book *workerBook) listWorker(w *Worker) {
+	book.listIfNotable(w)
+	if len(w.Verdicts()) > 0 {
 		book.listConvict(w)
 	}
-	if r.Vouched {
+	if w.Vouched() {
 		book.vouched = append(book.vouched, w)
+	}
+}
+
+func (book *workerBook) listIfNotable(w *Worker) {
+	if !w.listedNotable && w.isNotable() {
+		w.listedNotable, book.notable = true, append(book.notable, w)
 	}
 }
 
@@ -169,10 +194,10 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	lifted := w.record.Banned && !ban.Banned && l.RulesVersion() >= 4
 	l.stopAwaiting(w)
 	w.record.Banned = ban.Banned
-	l.saveWorker(w)
 	if ban.Banned {
 		w.record.BannedAt, w.record.Streak = l.index, 0
 	}
+	l.saveWorker(w)
 	if ban.Banned || lifted {
 		l.reviewVotesOf(w)
 	}
@@ -182,7 +207,7 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 
 // migratePardons has the void votes counted again that version 4 lets their workers cast anew.
 func (l *Ledger) migratePardons() {
-	for _, w := range l.workers {
+	for _, w := range l.Workers() {
 		if w.MayVote() && (w.record.BannedAt > 0 || w.Vouched() && len(w.record.Verdicts) > 0) {
 			l.reviewVotesOf(w)
 		}
@@ -284,4 +309,4 @@ func (w *Worker) TimedBlocks() uint32 { return w.record.TimedBlocks }
 func (w *Worker) Vouched() bool { return w.record.Vouched }
 
 // WorkerCount returns how many workers have ever joined.
-func (book *workerBook) WorkerCount() int { return len(book.workers) }
+func (book *workerBook) WorkerCount() int { return book.workers.Len() }

@@ -328,6 +328,8 @@ type Pool struct {
 	EngineFaults []*EngineFault `protobuf:"bytes,230,rep,name=engine_faults,json=engineFaults,proto3" json:"engine_faults,omitempty"`
 	// The operator has said that idle machines are not to check sealed jobs.
 	ChecksOff bool `protobuf:"varint,220,opt,name=checks_off,json=checksOff,proto3" json:"checks_off,omitempty"`
+	// The sum of the owners' trusted workers.
+	TrustedWorkers uint32 `protobuf:"varint,340,opt,name=trusted_workers,json=trustedWorkers,proto3" json:"trusted_workers,omitempty"`
 	// Without a table, the pool is one cell.
 	Cells         *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -537,6 +539,13 @@ func (x *Pool) GetChecksOff() bool {
 		return x.ChecksOff
 	}
 	return false
+}
+
+func (x *Pool) GetTrustedWorkers() uint32 {
+	if x != nil {
+		return x.TrustedWorkers
+	}
+	return 0
 }
 
 func (x *Pool) GetCells() *Cells {
@@ -1247,6 +1256,9 @@ type Owner struct {
 	Workers uint32 `protobuf:"varint,26,opt,name=workers,proto3" json:"workers,omitempty"`
 	// The log index at which a trusted worker of its last left.
 	LeftTrustedAt uint64 `protobuf:"varint,27,opt,name=left_trusted_at,json=leftTrustedAt,proto3" json:"left_trusted_at,omitempty"`
+	// From version 5 on: how many of its workers have each length of streak, and how many are trusted. See ledger/standings.go.
+	Ranks         []uint32 `protobuf:"varint,340,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	Trusted       uint32   `protobuf:"varint,341,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1335,107 @@ func (x *Owner) GetLeftTrustedAt() uint64 {
 	return 0
 }
 
+func (x *Owner) GetRanks() []uint32 {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *Owner) GetTrusted() uint32 {
+	if x != nil {
+		return x.Trusted
+	}
+	return 0
+}
+
+// How many records of some kinds there are, so that a start need not read them all. A store with a census has an index.
+type Census struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Jobs    uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	Sets    uint64                 `protobuf:"varint,2,opt,name=sets,proto3" json:"sets,omitempty"`
+	Workers uint64                 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
+	Owners  uint64                 `protobuf:"varint,4,opt,name=owners,proto3" json:"owners,omitempty"`
+	// The newest job's serial.
+	LastSerial uint64 `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	// The first serial of each run of jobs that one digest takes.
+	RunStarts     []uint64 `protobuf:"varint,6,rep,packed,name=run_starts,json=runStarts,proto3" json:"run_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Census) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *Census) GetSets() uint64 {
+	if x != nil {
+		return x.Sets
+	}
+	return 0
+}
+
+func (x *Census) GetWorkers() uint64 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Census) GetOwners() uint64 {
+	if x != nil {
+		return x.Owners
+	}
+	return 0
+}
+
+func (x *Census) GetLastSerial() uint64 {
+	if x != nil {
+		return x.LastSerial
+	}
+	return 0
+}
+
+func (x *Census) GetRunStarts() []uint64 {
+	if x != nil {
+		return x.RunStarts
+	}
+	return nil
+}
+
 type Worker struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -1362,7 +1475,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1487,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1500,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1563,7 +1676,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1688,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1701,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1621,7 +1734,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1746,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1759,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1714,7 +1827,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1839,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1852,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -1817,7 +1930,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1942,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1955,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -1899,7 +2012,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2024,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2037,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -1962,7 +2075,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2087,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2100,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2030,7 +2143,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2155,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2168,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2090,7 +2203,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2215,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2228,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2167,7 +2280,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2292,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2305,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2234,7 +2347,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2359,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2372,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2331,7 +2444,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2456,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2469,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2525,7 +2638,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2650,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2663,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2596,7 +2709,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2721,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2734,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Set) GetId() uint64 {
@@ -2728,7 +2841,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2853,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2866,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settings) GetName() string {
@@ -2823,7 +2936,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2948,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2961,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2962,7 +3075,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3087,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3100,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3359,7 +3472,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3484,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3497,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3429,7 +3542,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3554,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3567,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -3513,7 +3626,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3638,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3651,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -3583,7 +3696,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3708,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3721,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -3665,7 +3778,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3790,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3803,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -3720,7 +3833,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3845,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3858,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -3780,7 +3893,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3905,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3918,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -3838,7 +3951,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3963,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3976,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Page) GetFolded() bool {
@@ -3921,7 +4034,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4046,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4059,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4068,7 +4181,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4193,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4206,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4132,7 +4245,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4257,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4270,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4215,7 +4328,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4340,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4353,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4287,7 +4400,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4412,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4425,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4374,7 +4487,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4499,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4512,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -4502,7 +4615,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4627,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4640,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -4674,7 +4787,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4799,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4812,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -4727,7 +4840,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xa6\a\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xd0\a\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -4760,7 +4873,8 @@ const file_record_proto_rawDesc = "" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
-	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12-\n" +
+	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12(\n" +
+	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12-\n" +
 	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\"\x92\x01\n" +
 	"\x05Cells\x12+\n" +
 	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
@@ -4820,7 +4934,7 @@ const file_record_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
 	"\acreated\x18\t \x01(\x03R\acreated\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\"\xaa\x01\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"\xdc\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acatches\x18\x02 \x01(\rR\acatches\x12\x1d\n" +
@@ -4828,7 +4942,18 @@ const file_record_proto_rawDesc = "" +
 	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
 	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
 	"\aworkers\x18\x1a \x01(\rR\aworkers\x12&\n" +
-	"\x0fleft_trusted_at\x18\x1b \x01(\x04R\rleftTrustedAt\"\xca\x05\n" +
+	"\x0fleft_trusted_at\x18\x1b \x01(\x04R\rleftTrustedAt\x12\x15\n" +
+	"\x05ranks\x18\xd4\x02 \x03(\rR\x05ranks\x12\x19\n" +
+	"\atrusted\x18\xd5\x02 \x01(\rR\atrusted\"\xa2\x01\n" +
+	"\x06Census\x12\x12\n" +
+	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x12\n" +
+	"\x04sets\x18\x02 \x01(\x04R\x04sets\x12\x18\n" +
+	"\aworkers\x18\x03 \x01(\x04R\aworkers\x12\x16\n" +
+	"\x06owners\x18\x04 \x01(\x04R\x06owners\x12\x1f\n" +
+	"\vlast_serial\x18\x05 \x01(\x04R\n" +
+	"lastSerial\x12\x1d\n" +
+	"\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xca\x05\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -5187,7 +5312,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -5204,39 +5329,40 @@ var file_record_proto_goTypes = []any{
 	(*Request)(nil),       // 12: tidepool.schema.Request
 	(*Invitation)(nil),    // 13: tidepool.schema.Invitation
 	(*Owner)(nil),         // 14: tidepool.schema.Owner
-	(*Worker)(nil),        // 15: tidepool.schema.Worker
-	(*Doubt)(nil),         // 16: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 17: tidepool.schema.Verdict
-	(*Blob)(nil),          // 18: tidepool.schema.Blob
-	(*Pack)(nil),          // 19: tidepool.schema.Pack
-	(*Extent)(nil),        // 20: tidepool.schema.Extent
-	(*Object)(nil),        // 21: tidepool.schema.Object
-	(*Batch)(nil),         // 22: tidepool.schema.Batch
-	(*Crate)(nil),         // 23: tidepool.schema.Crate
-	(*Subtree)(nil),       // 24: tidepool.schema.Subtree
-	(*Upload)(nil),        // 25: tidepool.schema.Upload
-	(*Order)(nil),         // 26: tidepool.schema.Order
-	(*Reading)(nil),       // 27: tidepool.schema.Reading
-	(*Set)(nil),           // 28: tidepool.schema.Set
-	(*Settings)(nil),      // 29: tidepool.schema.Settings
-	(*Columns)(nil),       // 30: tidepool.schema.Columns
-	(*Job)(nil),           // 31: tidepool.schema.Job
-	(*EngineSample)(nil),  // 32: tidepool.schema.EngineSample
-	(*Recount)(nil),       // 33: tidepool.schema.Recount
-	(*Checks)(nil),        // 34: tidepool.schema.Checks
-	(*ArchivePart)(nil),   // 35: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 36: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 37: tidepool.schema.Result
-	(*Failure)(nil),       // 38: tidepool.schema.Failure
-	(*Page)(nil),          // 39: tidepool.schema.Page
-	(*PageBlock)(nil),     // 40: tidepool.schema.PageBlock
-	(*Trial)(nil),         // 41: tidepool.schema.Trial
-	(*TrialRun)(nil),      // 42: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),  // 43: tidepool.schema.TrialClosing
-	(*Closing)(nil),       // 44: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 45: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 46: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 47: tidepool.schema.AuditEntry
+	(*Census)(nil),        // 15: tidepool.schema.Census
+	(*Worker)(nil),        // 16: tidepool.schema.Worker
+	(*Doubt)(nil),         // 17: tidepool.schema.Doubt
+	(*Verdict)(nil),       // 18: tidepool.schema.Verdict
+	(*Blob)(nil),          // 19: tidepool.schema.Blob
+	(*Pack)(nil),          // 20: tidepool.schema.Pack
+	(*Extent)(nil),        // 21: tidepool.schema.Extent
+	(*Object)(nil),        // 22: tidepool.schema.Object
+	(*Batch)(nil),         // 23: tidepool.schema.Batch
+	(*Crate)(nil),         // 24: tidepool.schema.Crate
+	(*Subtree)(nil),       // 25: tidepool.schema.Subtree
+	(*Upload)(nil),        // 26: tidepool.schema.Upload
+	(*Order)(nil),         // 27: tidepool.schema.Order
+	(*Reading)(nil),       // 28: tidepool.schema.Reading
+	(*Set)(nil),           // 29: tidepool.schema.Set
+	(*Settings)(nil),      // 30: tidepool.schema.Settings
+	(*Columns)(nil),       // 31: tidepool.schema.Columns
+	(*Job)(nil),           // 32: tidepool.schema.Job
+	(*EngineSample)(nil),  // 33: tidepool.schema.EngineSample
+	(*Recount)(nil),       // 34: tidepool.schema.Recount
+	(*Checks)(nil),        // 35: tidepool.schema.Checks
+	(*ArchivePart)(nil),   // 36: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 37: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 38: tidepool.schema.Result
+	(*Failure)(nil),       // 39: tidepool.schema.Failure
+	(*Page)(nil),          // 40: tidepool.schema.Page
+	(*PageBlock)(nil),     // 41: tidepool.schema.PageBlock
+	(*Trial)(nil),         // 42: tidepool.schema.Trial
+	(*TrialRun)(nil),      // 43: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),  // 44: tidepool.schema.TrialClosing
+	(*Closing)(nil),       // 45: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 46: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 47: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 48: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5245,39 +5371,39 @@ var file_record_proto_depIdxs = []int32{
 	6,  // 3: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
 	7,  // 4: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
 	0,  // 5: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	17, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	16, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	20, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	21, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	21, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	21, // 11: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	21, // 12: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	18, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	17, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	21, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	22, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	22, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	22, // 11: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	22, // 12: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
 	1,  // 13: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	27, // 14: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	28, // 14: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
 	3,  // 15: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	29, // 16: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	30, // 16: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
 	1,  // 17: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	30, // 18: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	26, // 19: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	29, // 20: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	31, // 18: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	27, // 19: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	30, // 20: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 21: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	37, // 22: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	38, // 23: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	17, // 24: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	33, // 25: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	32, // 26: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	34, // 27: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	38, // 22: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	39, // 23: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	18, // 24: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	34, // 25: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	33, // 26: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	35, // 27: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
 	4,  // 28: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	40, // 29: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	45, // 30: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	46, // 31: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	44, // 32: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	36, // 33: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	41, // 34: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	42, // 35: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	43, // 36: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	38, // 37: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	21, // 38: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	41, // 29: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	46, // 30: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	47, // 31: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	45, // 32: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	37, // 33: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	42, // 34: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	43, // 35: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	44, // 36: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	39, // 37: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	22, // 38: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
 	39, // [39:39] is the sub-list for method output_type
 	39, // [39:39] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
@@ -5290,15 +5416,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[26].OneofWrappers = []any{}
-	file_record_proto_msgTypes[33].OneofWrappers = []any{}
+	file_record_proto_msgTypes[27].OneofWrappers = []any{}
+	file_record_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
