@@ -14,12 +14,14 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
 const maxOpenJobs = 1000
 
-var errNoFilesYet = invalid(`this pool cannot keep files: run a job with reduce = "files" on your own machine`)
+// filesRules is the version of the rules from which a job may keep files, or read them.
+const filesRules = 5
 
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
 func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
@@ -31,7 +33,9 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 		return nil, err
 	}
 	if terms.KeepsFiles() {
-		return nil, errNoFilesYet
+		if order.FileBytes, err = c.number("file_bytes", sandbox.MaxOutBytes); err != nil {
+			return nil, err
+		}
 	}
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
@@ -147,6 +151,9 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 			return nil, refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
 		}
 		return nil, nil
+	}
+	if (terms.KeepsFiles() || terms.ReadsKeptFiles()) && l.RulesVersion() < filesRules {
+		return nil, refuse(http.StatusConflict, "the pool cannot keep files yet: an operator must finish upgrading the coordinators")
 	}
 	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
 		return nil, err

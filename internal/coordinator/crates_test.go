@@ -225,3 +225,26 @@ func TestFilesThatComeOutOtherwiseTheSecondTimeAreNotTaken(t *testing.T) {
 		t.Errorf("the job's dispute is %v", dispute)
 	}
 }
+
+func TestAJobWhoseFilesFindNoRoomWaitsAndSaysSo(t *testing.T) {
+	const room = 1 << 20
+	for _, lack := range []string{"quota", "disks"} {
+		f := newFilesRig(t, 1, 1, 2, 3)
+		allow := func(bytes uint64) {
+			if lack == "disks" {
+				f.diskBytes, bytes = bytes, 0
+			}
+			f.do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", QuotaBytes: bytes, TokenHash: make([]byte, 32)}}})
+		}
+		allow(room)
+		f.fileBytes = 10_000
+		j := f.submit(1000, &schema.Order{MaxBlock: 1})
+		if f.pass(time.Minute); j.StoredBytes() < room/2 || j.StoredBytes() > room*5/4 || !strings.Contains(f.health.Hindrances[j.ID()], lack) {
+			t.Fatalf("it stores %d bytes, and says %q", j.StoredBytes(), f.health.Hindrances[j.ID()])
+		}
+		allow(10 * room)
+		if f.wantEndedWithItsFiles(j); f.uploads != 1000 {
+			t.Errorf("it took %d uploads", f.uploads)
+		}
+	}
+}
