@@ -103,7 +103,7 @@ func TestRoomIsKeptForTheRowsThatTheSubmitterExpects(t *testing.T) {
 // No contract shows how many rows a concat gets. Unless the submitter says, only running the jobs shows that the third does not fit.
 func TestJobsThatWriteMoreThanTheyDeclaredKeepToTheQuota(t *testing.T) {
 	tier.Long(t)
-	const quota = 20_000_000
+	const quota = 17_000_000
 	p := startPool(t, smallPool(3))
 	p.operator.run("account", "quota", "analyst", fmt.Sprint(quota))
 	path, ids := writeRows(t, 1), make([]string, 3)

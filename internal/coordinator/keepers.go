@@ -19,6 +19,8 @@ const (
 	// A keeper is asked last for silentPause after it has given no outcome, and for faultPause after a wrong one.
 	silentPause = 15 * time.Second
 	faultPause  = 10 * time.Minute
+	// A coordinator lags for lagPause after it has taken a whole review to log an entry.
+	lagPause = 15 * time.Second
 	// bytesPerCoreSecond is a quarter of the large values that a core can take in, with all their sums, merges and copies.
 	// A job ends on confirmations, so its values then come twice as fast, and a block may be half of the size that is asked for.
 	bytesPerCoreSecond = 30e6
@@ -38,11 +40,15 @@ type keepers struct {
 	tasks        map[string]int // under way
 	shunnedUntil map[string]time.Duration
 	nextFault    map[string]time.Duration
+	lagsUntil    map[string]time.Duration
 	turn, cores  int
+	// committed is as of the last review.
+	committed uint64
 }
 
 func newKeepers() keepers {
-	return keepers{tasks: map[string]int{}, shunnedUntil: map[string]time.Duration{}, nextFault: map[string]time.Duration{}}
+	type times = map[string]time.Duration
+	return keepers{tasks: map[string]int{}, shunnedUntil: times{}, nextFault: times{}, lagsUntil: times{}}
 }
 
 // book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.
@@ -95,6 +101,7 @@ func (a *addedKeepers) up(now time.Time) map[string]keeper.Greeting {
 
 // reviewKeepers has blocks cut large enough for the keepers to keep up. It takes all coordinators to be like this one.
 func (r *keeperPool) reviewKeepers() {
+	r.noteWhoLags()
 	cores := r.config.Cores * len(r.members)
 	for _, greeting := range r.added.up(r.config.Date()) {
 		cores += greeting.Cores
@@ -105,7 +112,18 @@ func (r *keeperPool) reviewKeepers() {
 	}
 }
 
-// panel returns the keepers that are up and can do a task, the idlest first.
+// noteWhoLags finds the coordinators whose disks or links are slow. The log shows that without making any job wait for them.
+func (r *keeperPool) noteWhoLags() {
+	status, k := r.log.Status(), &r.keepers
+	for _, m := range status.Members {
+		if m.Voter && m.Reachable && m.Name != status.Name && m.Logged > 0 && m.Logged < k.committed {
+			k.lagsUntil[m.Name] = r.config.Uptime() + lagPause
+		}
+	}
+	k.committed = status.Committed
+}
+
+// panel returns the keepers that are up and can do a task, those that will answer soonest first.
 func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	status, k, now := r.log.Status(), &r.keepers, r.config.Uptime()
 	names, voters := []string{status.Name}, 1
@@ -131,8 +149,14 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 		}
 		return k.tasks[name]
 	}
+	lag := func(name string) time.Duration {
+		if task.Applied == 0 { // it need not wait for the log
+			return 0
+		}
+		return max(k.lagsUntil[name], now)
+	}
 	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(cmp.Compare(max(k.shunnedUntil[a], now), max(k.shunnedUntil[b], now)), cmp.Compare(load(a), load(b)))
+		return cmp.Or(cmp.Compare(max(k.shunnedUntil[a], now), max(k.shunnedUntil[b], now)), cmp.Compare(lag(a), lag(b)), cmp.Compare(load(a), load(b)))
 	})
 	panel := keeper.Panel{Names: names, Twice: voters == 1}
 	if r.rooms.InBucket {
@@ -141,8 +165,8 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	return panel
 }
 
-// coordinatorToSpare returns one that is down, which then has less to fetch when it is back. Otherwise the leader is spared
-// all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
+// coordinatorToSpare returns one that is down, which then has less to fetch when it is back, or else one that lags. Otherwise the leader
+// is spared all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
 func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
 	// No learner, since its vote may count on a copy that a smaller majority did without.
@@ -150,9 +174,14 @@ func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	if len(voters) == 0 {
 		return ""
 	}
-	if down := slices.IndexFunc(voters, func(m replica.Member) bool { return !m.Reachable }); down >= 0 {
+	lagsUntil := r.keepers.lagsUntil
+	slowest := slices.MaxFunc(voters, func(a, b replica.Member) int { return cmp.Compare(lagsUntil[a.Name], lagsUntil[b.Name]) })
+	switch down := slices.IndexFunc(voters, func(m replica.Member) bool { return !m.Reachable }); {
+	case down >= 0:
 		return voters[down].Name
-	} else if product == keeper.Batch {
+	case lagsUntil[slowest.Name] > r.config.Uptime():
+		return slowest.Name
+	case product == keeper.Batch:
 		return status.Name
 	}
 	return voters[r.keepers.turn%len(voters)].Name

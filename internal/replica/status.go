@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A Role is what a member does now.
@@ -29,6 +30,8 @@ type Member struct {
 	Reachable bool `json:"reachable"`
 	// Behind is what it says of itself, as in [Status].
 	Behind bool `json:"behind,omitempty"`
+	// Logged is the last entry that is on its disk. Only a leader knows that.
+	Logged uint64 `json:"-"`
 	// Version is the newest of the machine's rules that it supports, or zero while it is not heard.
 	Version uint32 `json:"version,omitempty"`
 	// Differences counts the times since its start that its state was not the majority's.
@@ -93,6 +96,11 @@ func (n *Node) Status() Status {
 	case n.leads():
 		s.Role, s.Leader, s.LeaderAddress = Leader, n.cfg.Name, n.cfg.Address
 		s.Idle = !n.office.serving
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if at := slices.IndexFunc(s.Members, func(m Member) bool { return m.ID == id }); at >= 0 {
+				s.Members[at].Logged = progress.Match
+			}
+		})
 	case n.raft == nil:
 		s.Why = n.whyOutside(leader)
 	case leader == nil:
