@@ -32,6 +32,9 @@ type Submission struct {
 	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
 	// InputKinds names the inputs whose hash is that of an index.
 	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
+	// Table describes the input [contract.TableInput], and Templates names the inputs that it fills in.
+	Table     *contract.Table `json:"table,omitempty"`
+	Templates []string        `json:"templates,omitempty"`
 	// KeptInputs are further inputs: the files that earlier jobs have kept.
 	KeptInputs map[string]KeptInput `json:"kept_inputs,omitempty"`
 	Limits     Limits               `json:"limits,omitzero"`
@@ -178,13 +181,16 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, KeptInputs: map[string]KeptInput{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
-		SubmitOptions: options,
+		Table: terms.Table, SubmitOptions: options,
 	}
 	s.RestsOn, s.Sources = nil, slices.Concat(file.Sources, options.Sources)
 	for _, input := range terms.Inputs {
 		result, named := file.InputResults[input.Name]
 		if named && result.Job == "" {
 			s.RestsOn, sealedAs = append(s.RestsOn, result.Hash), append(sealedAs, file.SealedAs[input.Name])
+		}
+		if input.Template {
+			s.Templates = append(s.Templates, input.Name)
 		}
 		if input.Kind == contract.Kept {
 			s.KeptInputs[input.Name] = KeptInput{cmp.Or(result.Job, file.SealedAs[input.Name]), result.Hash, input.Source.Output}

@@ -12,15 +12,17 @@ import (
 const (
 	maxBytesClause = "max-bytes" // of an output
 	sourceClause   = "source"    // of an input
+	templateClause = "template"  // of an input
+	tableClause    = "table"
 )
 
 // clauses returns the bytes of each, by its key. It allocates nothing for a contract without any.
 func (c *Contract) clauses() (all map[string]Encoder) {
-	add := func(kind, subject string, e Encoder) {
+	add := func(key string, e Encoder) {
 		if all == nil {
 			all = map[string]Encoder{}
 		}
-		all[kind+"/"+subject] = e
+		all[key] = e
 	}
 	for _, input := range c.Inputs {
 		if input.Source != (Source{}) {
@@ -28,15 +30,27 @@ func (c *Contract) clauses() (all map[string]Encoder) {
 			e.Hash(input.Source.Contract)
 			e.Text(input.Source.Output)
 			e.Number(input.Source.Shards)
-			add(sourceClause, input.Name, e)
+			add(sourceClause+"/"+input.Name, e)
+		}
+		if input.Template {
+			add(templateClause+"/"+input.Name, nil)
 		}
 	}
 	for _, output := range c.Outputs {
 		if output.MaxBytes != 0 {
 			var e Encoder
 			e.Number(output.MaxBytes)
-			add(maxBytesClause, output.Name, e)
+			add(maxBytesClause+"/"+output.Name, e)
 		}
+	}
+	if c.Table != nil {
+		var e Encoder
+		e.Number(c.Table.Rows)
+		e.Number(uint64(len(c.Table.Columns)))
+		for _, column := range c.Table.Columns {
+			e.Text(column)
+		}
+		add(tableClause, e)
 	}
 	return all
 }
@@ -52,7 +66,7 @@ func (e *Encoder) clauses(all map[string]Encoder) {
 // readClauses leaves it to [Decode] to notice one that is repeated, out of order or of the wrong size.
 func (c *Contract) readClauses(d *Decoder) error {
 	count := d.Number()
-	if count > MaxInputs+MaxOutputs {
+	if count > 2*(MaxInputs+MaxOutputs) {
 		return fmt.Errorf("the contract claims %d clauses", count)
 	}
 	for ; count > 0; count-- {
@@ -65,17 +79,22 @@ func (c *Contract) readClauses(d *Decoder) error {
 }
 
 func (c *Contract) readClause(key string, d *Decoder) (known bool) {
-	switch kind, subject, _ := strings.Cut(key, "/"); kind {
-	case sourceClause:
-		i := slices.IndexFunc(c.Inputs, func(input Input) bool { return input.Name == subject })
-		if known = i >= 0; known {
-			c.Inputs[i].Source = Source{Contract: d.Hash(), Output: d.Text(), Shards: d.Number()}
+	kind, subject, _ := strings.Cut(key, "/")
+	input, output := slices.IndexFunc(c.Inputs, func(input Input) bool { return input.Name == subject }), c.OutputIndex(subject)
+	switch {
+	case kind == sourceClause && input >= 0:
+		c.Inputs[input].Source = Source{Contract: d.Hash(), Output: d.Text(), Shards: d.Number()}
+	case kind == templateClause && input >= 0:
+		c.Inputs[input].Template = true
+	case kind == maxBytesClause && output >= 0:
+		c.Outputs[output].MaxBytes = d.Number()
+	case key == tableClause:
+		c.Table = &Table{Rows: d.Number()}
+		for n := d.Number(); n > 0 && !d.Short; n-- {
+			c.Table.Columns = append(c.Table.Columns, d.Text())
 		}
-	case maxBytesClause:
-		i := c.OutputIndex(subject)
-		if known = i >= 0; known {
-			c.Outputs[i].MaxBytes = d.Number()
-		}
+	default:
+		return false
 	}
-	return known
+	return true
 }

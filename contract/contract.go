@@ -22,6 +22,8 @@ type Contract struct {
 	// Inputs and Outputs are each sorted by name.
 	Inputs  []Input  `json:"inputs,omitempty"`
 	Outputs []Output `json:"outputs"`
+	// Table is nil unless each shard has a row of its own.
+	Table *Table `json:"table,omitempty"`
 }
 
 // Input is a file or a folder that every shard can read as /in/NAME.
@@ -34,6 +36,8 @@ type Input struct {
 	Kind Kind   `json:"kind,omitempty"`
 	// Source is zero unless the input is [Kept].
 	Source Source `json:"source,omitzero"`
+	// Template has each shard see the file as its row of the [Table] fills it in.
+	Template bool `json:"template,omitempty"`
 }
 
 // Digest returns that of all the files of a [Kept] input.

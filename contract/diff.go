@@ -43,6 +43,9 @@ func (c *Contract) Fields() map[string]string {
 		if input.Kind != Whole {
 			fields["inputs."+input.Name] += " " + string(input.Kind)
 		}
+		if input.Template {
+			fields["inputs."+input.Name] += " template"
+		}
 		if from := input.Source; input.Kind == Kept {
 			fields["inputs."+input.Name] += fmt.Sprintf(" as %s by %d shards of %v", from.Output, from.Shards, from.Contract)
 		}
@@ -57,6 +60,9 @@ func (c *Contract) Fields() map[string]string {
 			reducer = fmt.Sprintf("top %d", o.Keep)
 		}
 		fields["outputs."+o.Name] = fmt.Sprintf("%s of rows of %d %s", reducer, o.Length, o.Type)
+	}
+	if c.Table != nil {
+		fields["table"] = fmt.Sprintf("%d rows of %q", c.Table.Rows, c.Table.Columns)
 	}
 	return fields
 }

@@ -18,7 +18,7 @@ func (c *Contract) Validate() error {
 	case c.MemoryBytes < PageBytes || c.MemoryBytes > MaxMemoryBytes || c.MemoryBytes%PageBytes != 0:
 		return fmt.Errorf("memory is %d bytes, but must be whole 64 KiB pages, at least one and below 4 GiB", c.MemoryBytes)
 	}
-	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs} {
+	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs, c.validateTable} {
 		if err := validate(); err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func (c *Contract) validateInputs() error {
 	}
 	previous, room, wholeRoom := "", uint64(MaxInputBytes), uint64(MaxWholeInputBytes)
 	for _, input := range c.Inputs {
-		if err := validateName(input.Name, previous); err != nil {
+		if err := validateName(input.Name, previous); err != nil && (input.Name != TableInput || previous != "") {
 			return fmt.Errorf("input %.220q: %w", input.Name, err)
 		}
 		if previous = input.Name; input.Kind == Kept {

@@ -50,7 +50,8 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 		if contents[i], err = j.content(spec, input.Name); err != nil {
 			return fmt.Errorf("input %q: %w", input.Name, err)
 		}
-		j.Contract.Inputs[i] = contents[i].Outline(input.Name, spec.WholeInputs)
+		j.Contract.Inputs[i] = contents[i].Outline(input.Name, spec.WholeInputs || input.Template)
+		j.Contract.Inputs[i].Template = input.Template
 	}
 	if err := j.Contract.Validate(); err != nil {
 		return err
@@ -61,6 +62,8 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 
 func (j *Job) content(s Spec, input string) (*inputs.Content, error) {
 	if data, ok := s.Inputs[input]; ok {
+		return inputs.FromBytes(data), nil
+	} else if data, ok := s.Templates[input]; ok {
 		return inputs.FromBytes(data), nil
 	} else if result, ok := s.InputResults[input]; ok {
 		return j.resultContent(input, result, s)

@@ -47,6 +47,10 @@ type Spec struct {
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
 	InputResults map[string]Result
+	// Table is the text of a CSV file. Shard i gets row i, whose cells take the place of each {COLUMN} in Args and
+	// in Templates, which are further inputs. Shards is then by default the number of rows.
+	Table     []byte
+	Templates map[string][]byte
 	// Fetch is needed for results that are named by their jobs.
 	Fetch Fetch
 	// FetchKept is needed only to read such a job's files on this machine.
@@ -87,6 +91,10 @@ type Job struct {
 
 // New checks a spec, hashes its inputs and admits its kernel.
 func New(spec Spec) (*Job, error) {
+	spec, table, err := spec.withTable()
+	if err != nil {
+		return nil, fmt.Errorf("table: %w", err)
+	}
 	job := &Job{
 		Name:         spec.Name,
 		Assurance:    cmp.Or(spec.Assurance, DefaultAssurance),
@@ -100,6 +108,7 @@ func New(spec Spec) (*Job, error) {
 		SealedAs:     map[string]string{},
 		Contract:     spec.Outline(),
 	}
+	job.Contract.Table = table
 	// The outline is checked first, since hashing and admission can take seconds.
 	describeInputs := func() error { return job.describeInputs(spec) }
 	checkColumns := func() error { return CheckColumns(job.Contract, job.Columns) }
@@ -121,7 +130,7 @@ func (j *Job) Runner(engine sandbox.Engine) (*compute.Runner, error) {
 	return runner, nil
 }
 
-// Outline returns the contract without its hashes and sizes.
+// Outline returns the contract without its hashes, sizes and table.
 func (s Spec) Outline() *contract.Contract {
 	memory := cmp.Or(s.MemoryBytes, contract.DefaultMemoryBytes)
 	if memory > contract.PageBytes {
@@ -136,9 +145,11 @@ func (s Spec) Outline() *contract.Contract {
 	}
 	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Inputs)), maps.Keys(s.InputPaths))
 	names = slices.AppendSeq(names, maps.Keys(s.InputResults))
+	names = slices.AppendSeq(names, maps.Keys(s.Templates))
 	slices.Sort(names)
 	for _, name := range names {
-		c.Inputs = append(c.Inputs, contract.Input{Name: name})
+		_, isTemplate := s.Templates[name]
+		c.Inputs = append(c.Inputs, contract.Input{Name: name, Template: isTemplate})
 	}
 	return c
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -58,8 +60,10 @@ func (l Loader) load(text []byte, path string) (*Job, error) {
 // A file is a job file as it was written. Its kernel's and inputs' paths may still be relative.
 type file struct {
 	Spec
-	kernelPath string
-	sweep      []map[string]string
+	kernelPath    string
+	tablePath     string
+	templatePaths map[string]string
+	sweep         []map[string]string
 }
 
 func (f file) job(dir string) (job *Job, err error) {
@@ -69,7 +73,36 @@ func (f file) job(dir string) (job *Job, err error) {
 	for name, path := range f.InputPaths {
 		f.InputPaths[name] = resolve(dir, path)
 	}
+	if err := f.readTable(dir); err != nil {
+		return nil, err
+	}
 	return New(f.Spec)
+}
+
+// readTable reads the templates too.
+func (f *file) readTable(dir string) (err error) {
+	f.Templates = map[string][]byte{}
+	for _, name := range slices.Sorted(maps.Keys(f.templatePaths)) {
+		if f.Templates[name], err = readFile(resolve(dir, f.templatePaths[name]), contract.MaxTemplateBytes); err != nil {
+			return fmt.Errorf("input %q: %w", name, err)
+		}
+	}
+	if f.tablePath == "" {
+		return nil
+	}
+	if f.Table, err = readFile(resolve(dir, f.tablePath), maxTableBytes); err != nil {
+		return fmt.Errorf("table: %w", err)
+	}
+	if len(f.sweep) == 0 {
+		return nil
+	}
+	sheet, unreadable := openSheet(f.Table) // which [New] reports
+	for _, name := range slices.Sorted(maps.Keys(f.sweep[0])) {
+		if unreadable == nil && sheet.find(name) != nil {
+			return fmt.Errorf("sweep.%s is also a column of the table: rename one", name)
+		}
+	}
+	return nil
 }
 
 // parseFile reads no other file.
@@ -79,8 +112,13 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "sweep")
-	top.require("kernel", "seed", "shards", "outputs")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "sweep")
+	top.require("kernel", "seed")
+	if f.tablePath = top.text("table"); f.tablePath == "" {
+		top.refuse("table", "the path of a CSV file")
+		top.require("shards")
+	}
+	top.require("outputs")
 	limits := top.table("limits")
 	limits.allow("memory")
 	f.Spec = Spec{
@@ -96,7 +134,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		WholeInputs: top.flag("whole_inputs"),
 	}
 	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
-	f.InputPaths, f.InputResults = readInputs(top.table("inputs"), filepath.Dir(path))
+	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), filepath.Dir(path))
 	f.kernelPath, f.sweep = top.text("kernel"), readSweep(top)
 	return f, err
 }
@@ -183,19 +221,24 @@ func readFileSize(t table) uint64 {
 	return size
 }
 
-func readInputs(t table, dir string) (paths map[string]string, results map[string]Result) {
-	paths, results = map[string]string{}, map[string]Result{}
+func readInputs(t table, dir string) (paths, templates map[string]string, results map[string]Result) {
+	paths, templates, results = map[string]string{}, map[string]string{}, map[string]Result{}
 	for _, name := range t.keys() {
 		keys, isTable := t.values[name].(map[string]any)
-		if keys["result"] != nil || keys["export"] != nil || keys["job"] != nil || keys["output"] != nil && keys["files"] != nil {
+		switch {
+		case keys["template"] != nil:
+			t.table(name).allow("template")
+			templates[name] = t.table(name).text("template")
+			continue
+		case keys["result"] != nil || keys["export"] != nil || keys["job"] != nil || keys["output"] != nil && keys["files"] != nil:
 			results[name] = readResult(t.table(name), dir)
 			continue
-		} else if isTable {
+		case isTable:
 			t.refuse(name, `a path (put a name with a dot in quotes: "terrain.asc" = …)`)
 		}
 		paths[name] = t.text(name)
 	}
-	return paths, results
+	return paths, templates, results
 }
 
 func readOutputs(t table) (outputs []contract.Output, columns map[string][]string) {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
 )
 
@@ -50,7 +51,7 @@ func (l Loader) LoadSweep(path string) ([]Variant, error) {
 }
 
 func (f file) variants(dir string) (variants []Variant, err error) {
-	texts := slices.Concat(f.Args, slices.Collect(maps.Values(f.InputPaths)), []string{f.kernelPath})
+	texts := slices.Concat(f.Args, slices.Collect(maps.Values(f.InputPaths)), slices.Collect(maps.Values(f.templatePaths)), []string{f.kernelPath, f.tablePath})
 	for _, name := range slices.Sorted(maps.Keys(f.sweep[0])) {
 		if !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, "{"+name+"}") }) {
 			return nil, fmt.Errorf("sweep.%s changes nothing: put {%[1]s} in args, in an input's path or in the kernel's", name)
@@ -84,12 +85,20 @@ func (f file) filled(parameters map[string]string) file {
 	for name, path := range f.InputPaths {
 		f.InputPaths[name] = fill(path)
 	}
+	f.tablePath, f.templatePaths = fill(f.tablePath), maps.Clone(f.templatePaths)
+	for name, path := range f.templatePaths {
+		f.templatePaths[name] = fill(path)
+	}
 	return f
 }
 
 // jobSharing reads and hashes files once for all the variants that differ only in their arguments.
 func (f file) jobSharing(byFiles map[string]*Job, dir string) (job *Job, err error) {
-	files := fmt.Sprintf("%q %q", f.kernelPath, f.InputPaths)
+	var columns []string // which the arguments choose
+	if f.tablePath != "" {
+		contract.EachPlaceholder([]byte(strings.Join(f.Args, " ")), func(name []byte, _, _ int) { columns = append(columns, string(name)) })
+	}
+	files := fmt.Sprintf("%q %q %q %q %q", f.kernelPath, f.InputPaths, f.tablePath, f.templatePaths, columns)
 	if byFiles[files] == nil {
 		byFiles[files], err = f.job(dir)
 		return byFiles[files], err

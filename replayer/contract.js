@@ -3,10 +3,11 @@ import { Reader, demand, sha256, u64 } from "./bytes.js";
 
 /**
  * @typedef {{contract: string, output: string, shards: number}} Source
- * @typedef {{name: string, hash: string, size: number, kind?: string, source?: Source}} Input A whole one has no kind.
+ * @typedef {{name: string, hash: string, size: number, kind?: string, source?: Source, template?: true}} Input
+ *   A whole one has no kind.
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
- *   args: string[], inputs: Input[], outputs: Output[]}} Contract
+ *   args: string[], inputs: Input[], outputs: Output[], table?: {rows: number, columns: string[]}}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
  */
 
@@ -16,6 +17,7 @@ export const MAX_VALUES = 2 ** 23;
 /** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
 const MAX_EQUAL_SUBTREES = 4066;
 const MAGICS = ["tidepool/1/contract/", "tidepool/2/contract/", "tidepool/3/contract/"];
+export const [TABLE, MAX_TEMPLATE_BYTES] = [".table", 2 ** 24];
 const MAX_FILE_BYTES = 2 ** 26;
 
 /** @param {Buffer} bytes @returns {Contract} */
@@ -38,6 +40,7 @@ export function decodeContract(bytes) {
   r.end();
   demand(version !== 2 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
   validate(contract);
+  validateTable(contract);
   return contract;
 }
 
@@ -58,7 +61,12 @@ function readClauses(r, contract, exactSizes) {
     demand(i === 0 || clauses[i - 1].key < key, "a clause is repeated or out of order");
     const input = contract.inputs.find(({ name }) => key === `source/${name}`);
     const output = contract.outputs.find(({ name }) => key === `max-bytes/${name}`);
-    if (input) {
+    const template = contract.inputs.find(({ name }) => key === `template/${name}`);
+    if (template) {
+      template.template = true;
+    } else if (key === "table") {
+      contract.table = { rows: body.u64(), columns: list(body, () => body.text()) };
+    } else if (input) {
       input.source = { contract: body.hash(), output: body.text(), shards: body.u64() };
       demand((exactSizes.get(input.name) ?? 0) <= input.source.shards * MAX_FILE_BYTES, `${input.name} is too large`);
     } else {
@@ -89,7 +97,7 @@ function validate({ seed, shards, memoryBytes, args, inputs, outputs }) {
   demand(total(inputs, ({ size, kind }) => (kind ? 0 : size)) <= 2 ** 32, "the whole inputs are too large");
   demand(outputs.length >= 1 && outputs.length <= 64, "the number of outputs is out of range");
   demand(width(outputs) <= MAX_VALUES, "the outputs are too wide");
-  validateNames(inputs);
+  validateNames(inputs.slice(inputs[0]?.name === TABLE ? 1 : 0));
   validateNames(outputs);
   for (const { name, kind, source } of inputs) {
     demand((kind === "kept") === (source !== undefined), `${name} must have a source if it is kept, and only then`);
@@ -110,6 +118,23 @@ function validate({ seed, shards, memoryBytes, args, inputs, outputs }) {
     demand(["sum", "min", "max", "top", "concat"].includes(reduce), `${name} has an unknown reducer`);
     demand(reduce === "top" ? keep >= 1 : keep === 0, `${name} has a wrong keep`);
   }
+}
+
+/** @param {Contract} contract */
+function validateTable({ table, inputs, shards }) {
+  const templates = inputs.filter(({ template }) => template);
+  demand(Boolean(table) === (inputs[0]?.name === TABLE), "it has only one of a table and its rows");
+  demand(table || templates.length === 0, "it has a template, but no table");
+  if (!table) return;
+  demand([undefined, "chunked"].includes(inputs[0].kind) && !inputs[0].template, "its table is not a plain file");
+  demand(!templates.some(({ kind }) => kind), "a template is not whole");
+  demand(total(templates, ({ size }) => size) <= MAX_TEMPLATE_BYTES, "the templates are too large");
+  demand(shards <= table.rows && table.rows <= 2 ** 30, "the number of rows is out of range");
+  demand(table.columns.length >= 1 && table.columns.length <= 1024, "the number of columns is out of range");
+  table.columns.forEach((name, i) => {
+    demand(Buffer.byteLength(name) <= 200 && !/[{}]/.test(name), "a column has a wrong name");
+    demand(Buffer.from(table.columns[i - 1] ?? "").compare(Buffer.from(name)) < 0, "a column is empty or out of order");
+  });
 }
 
 /** @param {{name: string}[]} items */

@@ -1,11 +1,13 @@
 // spec-sandbox.md: the state and the limits of "Nodes and descriptors".
+import { TABLE } from "./contract.js";
 import { BADF, need } from "./memory.js";
 import { Failure } from "./tree.js";
 
 /**
  * @typedef {{read?: boolean, write?: boolean, append?: boolean, preopened?: string}} Flags
  * @typedef {Flags & {node: Node, position: bigint}} Descriptor
- * @typedef {{root: Node, nextInode: number}} Inputs The folder /in, which never changes.
+ * @typedef {{root: Node, nextInode: number, read: (input: number, buffer: Buffer, at: number) => void}} Inputs
+ *   The folder /in, in which only the templates differ from shard to shard.
  */
 
 export const [CONSOLE, FOLDER, FILE] = [2, 3, 4];
@@ -67,9 +69,11 @@ export function layOutInputs(inputs, indexes, read) {
     (folder.sorted ??= []).push([name, node]);
     return node;
   };
-  inputs.forEach(({ name, kind, source }, i) => {
+  inputs.forEach(({ name, kind, source, template }, i) => {
+    if (name === TABLE) return;
     const top = entry(root, name, kind === "folder" || source ? FOLDER : FILE);
     nextInode += source?.shards ?? 0;
+    if (template) return;
     for (const { path, start, size } of indexes[i].files) {
       const names = path ? Buffer.from(path).toString("latin1").split("/") : [];
       const file = names.reduce((folder, part, n) => entry(folder, part, n < names.length - 1 ? FOLDER : FILE), top);
@@ -77,7 +81,7 @@ export function layOutInputs(inputs, indexes, read) {
       file.read = (buffer, at) => read(i, buffer, start + at);
     }
   });
-  return { root, nextInode };
+  return { root, nextInode, read };
 }
 
 /** One shard's nodes and descriptors. */

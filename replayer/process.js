@@ -17,8 +17,11 @@ const END_OF_TIME = 2n ** 63n - 1n;
 const MAX_CLOCK_ID = 3;
 const MAX_SUBSCRIPTIONS = 1024;
 
-/** @param {Memory} memory @param {import("./contract.js").Contract} contract @param {number} shard @returns {Calls} */
-export function processCalls(memory, { args, seed }, shard) {
+/**
+ * @param {Memory} memory @param {Buffer[]} args @param {import("./contract.js").Contract} contract @param {number} shard
+ * @returns {Calls}
+ */
+export function processCalls(memory, args, { seed }, shard) {
   const ownSeed = shardSeed(seed, shard);
   const environment = [
     `TIDEPOOL_SHARD=${shard}`,
@@ -45,9 +48,9 @@ function* randomStream(seed) {
   for (let n = 0; ; n++) yield* sha256("tidepool/1/random/", seed, u64(n));
 }
 
-/** @param {Memory} memory @param {string} prefix @param {string[]} texts @returns {Calls} */
+/** @param {Memory} memory @param {string} prefix @param {(string | Buffer)[]} texts @returns {Calls} */
 function stringCalls(memory, prefix, texts) {
-  const strings = texts.map((text) => Buffer.from(`${text}\0`));
+  const strings = texts.map((text) => Buffer.concat([Buffer.from(text), Buffer.alloc(1)]));
   return {
     [`${prefix}_sizes_get`](n, size) {
       memory.setU32(n, strings.length);

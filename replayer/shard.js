@@ -6,6 +6,7 @@ import { folderCalls } from "./folders.js";
 import { Errno, Memory, NOTSUP, OK } from "./memory.js";
 import { FileSystem } from "./nodes.js";
 import { Exit, processCalls, timeCalls } from "./process.js";
+import { fillIn } from "./table.js";
 import { Failure } from "./tree.js";
 
 /**
@@ -54,7 +55,7 @@ export function runShard({ contract, module, inputs }, shard) {
   const memory = new Memory(() => /** @type {Exports} */ (kernel).memory.buffer);
   const fs = new FileSystem(inputs);
   const calls = {
-    ...processCalls(memory, contract, shard),
+    ...processCalls(memory, fillIn(contract, inputs, shard), contract, shard),
     ...timeCalls(memory),
     ...descriptorCalls(memory, fs),
     ...transferCalls(memory, fs),

@@ -92,6 +92,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 		save(name, broken[name].entries.Pack(t, zip.Store), exportVector{Expect: "refuse", Part: broken[name].part})
 	}
 	keptExportVectors(t, save)
+	tableExportVectors(t, save)
 	return vectors
 }
 

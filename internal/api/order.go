@@ -45,6 +45,14 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 			return nil, invalid("input_kinds has %.220q, but inputs does not", name)
 		}
 	}
+	for _, name := range submission.Templates {
+		i := slices.IndexFunc(terms.Inputs, func(input contract.Input) bool { return input.Name == name })
+		if i < 0 {
+			return nil, invalid("templates has %.220q, but inputs does not", name)
+		}
+		terms.Inputs[i].Template = true
+	}
+	terms.Table = submission.Table
 	return terms, invalidIf(terms.Validate())
 }
 

@@ -34,7 +34,8 @@ type node struct {
 	entries  []*node // of a folder, sorted by name
 	holders  int     // of a writable file: its name and its descriptors
 	// keptFiles counts those of a kept input's folder, which has no entries.
-	keptFiles uint64
+	keptFiles  uint64
+	isTemplate bool
 }
 
 // console is standard input, output and error.
@@ -73,11 +74,15 @@ func (s *System) resize(file *node, size uint64) {
 		file.data.shrink(size)
 		return
 	}
-	if s.outBytes > s.roomBytes && s.Room != nil {
-		s.roomBytes = (s.outBytes + RoomStepBytes - 1) / RoomStepBytes * RoomStepBytes
-		abandonIf(s.Room(s.roomBytes))
-	}
+	s.askForRoom()
 	abandonIf(file.data.grow(size))
+}
+
+func (s *System) askForRoom() {
+	if held := s.outBytes + s.filledBytes; held > s.roomBytes && s.Room != nil {
+		s.roomBytes = (held + RoomStepBytes - 1) / RoomStepBytes * RoomStepBytes
+		abandonIf(s.Room(min(s.roomBytes, MaxOutBytes)))
+	}
 }
 
 func (s *System) create(name string) (file *node) {
@@ -137,7 +142,7 @@ func (s *System) resolve(folder *node, pointer, size uint32) (found *node, name 
 		return nil, "", errNoEntry
 	}
 	if index, ok := folder.find(name); ok {
-		found = folder.entries[index]
+		found = s.asSeen(folder.entries[index])
 	} else if folder.keptFiles > 0 {
 		found = s.keptFile(folder, name)
 	}

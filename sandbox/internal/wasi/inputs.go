@@ -11,24 +11,29 @@ import (
 type In struct {
 	root      *node
 	lastInode uint64
+	templates []*node
 }
 
 // NewIn lays out c's inputs. set lists the folders among them, and may be nil if there is none.
 func NewIn(c *contract.Contract, set *inputs.Set) *In {
 	in := &In{root: &node{name: "/in", kind: directory, inode: inInode}, lastInode: outInode}
 	for i, input := range c.Inputs {
-		if input.Kind == contract.Kept {
+		switch {
+		case input.Name == contract.TableInput:
+		case input.Kind == contract.Kept:
 			in.add(in.root, node{name: input.Name, kind: directory, extent: extent{input: i}, keptFiles: input.Source.Shards})
 			in.lastInode += input.Source.Shards
-			continue
-		} else if input.Kind != contract.Folder {
-			in.add(in.root, node{name: input.Name, kind: regularFile, extent: extent{i, 0, input.Size}})
-			continue
-		}
-		folder, offset := in.add(in.root, node{name: input.Name, kind: directory}), uint64(0)
-		for _, file := range set.Indexes[i].Files {
-			in.addFile(folder, file.Path, extent{i, offset, file.Size})
-			offset += file.Size
+		case input.Kind != contract.Folder:
+			file := in.add(in.root, node{name: input.Name, kind: regularFile, extent: extent{i, 0, input.Size}, isTemplate: input.Template})
+			if input.Template {
+				in.templates = append(in.templates, file)
+			}
+		default:
+			folder, offset := in.add(in.root, node{name: input.Name, kind: directory}), uint64(0)
+			for _, file := range set.Indexes[i].Files {
+				in.addFile(folder, file.Path, extent{i, offset, file.Size})
+				offset += file.Size
+			}
 		}
 	}
 	return in
@@ -68,7 +73,7 @@ type ReadFunc func(input int, p []byte, offset uint64) error
 // readAt copies as much as the node has from position on.
 func (s *System) readAt(n *node, buffer []byte, position uint64) int {
 	position = min(position, n.size())
-	if n.writable {
+	if n.length == 0 {
 		return n.data.readAt(buffer, position)
 	}
 	buffer = buffer[:min(uint64(len(buffer)), n.size()-position)]

@@ -57,6 +57,9 @@ type System struct {
 // shardState is all that a kernel can change besides its files, so that one assignment resets it.
 type shardState struct {
 	memory      []byte // during a call
+	shard       uint64
+	filled      map[int]*node // the templates, by input; nil until the first call
+	filledBytes uint64
 	seed        [32]byte
 	now         uint64 // nanoseconds
 	randomBytes uint64 // drawn so far
@@ -92,6 +95,7 @@ func (s *System) Start(shard uint64, reuse ...[]byte) {
 	s.environ[0] = strconv.AppendUint(append(s.environ[0][:0], "TIDEPOOL_SHARD="...), shard, 10)
 	s.environ[2] = hex.AppendEncode(append(s.environ[2][:0], "TIDEPOOL_SEED="...), seed[:])
 	s.shardState = shardState{
+		shard:     shard,
 		seed:      seed,
 		roomBytes: RoomStepBytes,
 		inodes:    s.in.lastInode,
@@ -149,7 +153,9 @@ func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn b
 			panic(r)
 		}
 	}()
-	s.memory = memory
+	if s.memory = memory; s.contract.Table != nil && s.filled == nil {
+		s.fillIn()
+	}
 	return Calls[index].run(s, args), true
 }
 
