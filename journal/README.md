@@ -98,6 +98,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
 | | [keepers](keepers.md) | How is one server's flipped bit kept out of a seal, and the work on values spread? |
+| | [keeping-files](keeping-files.md) | How does a pool keep millions of files without millions of objects? |
 | | [held-values](held-values.md) | How does the leader keep track of 30,000 maps without going round them? |
 | | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
