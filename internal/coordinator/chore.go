@@ -27,10 +27,7 @@ func (c *Core) Chores() []*Chore {
 		return nil
 	}
 	chores := append(r.batchingChores(), r.storingChores()...)
-	for _, s := range r.sealers {
-		chores = append(chores, r.sealingChores(s)...)
-	}
-	return chores
+	return append(chores, r.dueSealingChores()...)
 }
 
 func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	healthInterval = 250 * time.Millisecond
+	// A review of the pool's health looks at each job that has begun, so with thousands it comes more seldom.
+	healthInterval, healthPausePerJob = 250 * time.Millisecond, 500 * time.Microsecond
 	// logPatience is how long the log may commit none of the entries that it has.
 	logPatience = 10 * time.Second
 	// A pool is stalled when no job has moved for stallPatience, and for stallShards of its
@@ -69,7 +70,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 	if now < r.watch.due || r.config.OnHealth == nil {
 		return
 	}
-	r.watch.due = now + healthInterval
+	r.watch.due = now + healthInterval + healthPausePerJob*time.Duration(len(r.sealers))
 	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {

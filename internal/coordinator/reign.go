@@ -117,6 +117,7 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 			}
 		}
 	}
+	r.pressSealers(outcome)
 	r.followValues(command, outcome)
 	if outcome.Err == nil {
 		r.applyToSessions(command, outcome)

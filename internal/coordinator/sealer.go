@@ -30,8 +30,9 @@ const (
 // sealing has a sealer for each running job, but for those that only wait.
 type sealing struct {
 	keeperPool
-	sealers  []*sealer
-	sealerOf map[uint64]*sealer
+	sealers     []*sealer
+	sealerOf    map[uint64]*sealer
+	sealerTurns sealerTurns
 	// regrouped says that some job's groups have changed since its parked values were last reviewed.
 	regrouped bool
 	// rootBytes is the sum of the sealers'.
@@ -45,6 +46,9 @@ type sealer struct {
 	// underWay counts the step's chores and proposals.
 	underWay                     int
 	nextFold, nextTrial, retryAt time.Duration
+	// isPressing says that each tick looks at it, as it does at least until watchUntil.
+	isPressing bool
+	watchUntil time.Duration
 	// busyAt is when the job last lacked votes.
 	busyAt time.Duration
 	// merging has the spans of the merges among them.
