@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -308,5 +309,43 @@ func TestRoundsInARowFindADifferenceInAStoredRecord(t *testing.T) {
 	}
 	if round := r.ledger.RoundWith(r.ledger.Job(1025)); round != 1 {
 		t.Errorf("job 1025 is in round %d", round)
+	}
+}
+
+func TestAPoolsPastAddsNoReadsToARestartANewLeaderATickOrASubmission(t *testing.T) {
+	readsBeside := func(past int) (reads [4]int) {
+		r := sealedRig(t, past, 2)
+		for i := range past {
+			r.enrolAlone(i)
+		}
+		r.must(&schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: true}})
+		r.evict()
+		store := r.loadWatched()
+		for i, step := range []func(){
+			func() {},
+			func() { r.lead(); r.dispatcher.Start(r.now) },
+			func() { r.wait(time.Second) },
+			func() { r.orderAs(math.MaxUint32) },
+		} {
+			step()
+			reads[i], store.reads = store.reads, 0
+		}
+		return reads
+	}
+	if few, many := readsBeside(300), readsBeside(600); few != many {
+		t.Errorf("they read %v beside 300 stored jobs and departed workers, and %v beside 600", few, many)
+	}
+}
+
+func TestANewLeaderChecksEveryStoredJob(t *testing.T) {
+	r := sealedRig(t, 150, 1)
+	r.enrol("cy", "", true)
+	r.reload()
+	r.leadWithAll()
+	for range 1200 {
+		r.answerRightlyForATick()
+	}
+	if left := r.ledger.JobsToCheck(math.MaxUint64, 150); len(left) > 0 {
+		t.Errorf("%d jobs are left", len(left))
 	}
 }

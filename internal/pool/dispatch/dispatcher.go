@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -105,10 +106,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
 	}
-	d.checking.hasTurn = map[turnKey]bool{}
-	for _, j := range l.Jobs() {
-		d.followChecks(j)
-	}
+	d.checking = checking{hasTurn: map[turnKey]bool{}, unlisted: math.MaxUint64}
 	d.moveUpStirred()
 	return d
 }

@@ -39,6 +39,8 @@ type checking struct {
 	rounds       []*round
 	// hasTurn is set for all of those.
 	hasTurn map[turnKey]bool
+	// The jobs before the serial unlisted may have been sealed under earlier leaders. They get their turns once no other is due.
+	unlisted uint64
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
 	// paused says that no check should start. calmFrom is when that ends, even if jobs still run.
@@ -51,16 +53,16 @@ type turnKey struct {
 	kind schema.CheckKind
 }
 
-// A turn is a job's claim to a round.
+// A turn is a job's claim to a round. It does not keep the job in memory.
 type turn struct {
 	turnKey
-	job       *ledger.Job
 	rests     int
 	restUntil float64
 }
 
 type round struct {
 	turn
+	job   *ledger.Job
 	trust *trust.Job
 	heavy bool
 	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
@@ -98,7 +100,7 @@ func (d *Dispatcher) followChecks(j *ledger.Job) {
 		key := turnKey{j.ID(), kind}
 		switch wanted := d.wantsChecks(j, kind); {
 		case wanted && !d.checking.hasTurn[key]:
-			d.checking.hasTurn[key], d.checking.due = true, append(d.checking.due, turn{turnKey: key, job: j})
+			d.checking.hasTurn[key], d.checking.due = true, append(d.checking.due, turn{turnKey: key})
 		case !wanted && d.checking.hasTurn[key]:
 			d.endRound(d.roundOf(key))
 		}
@@ -149,7 +151,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	if d.total.running > 0 && isBusy() {
 		s.calmFrom = d.now + calmSeconds
 	}
-	if len(s.rounds)+len(s.due) == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
+	if len(s.rounds)+len(s.due) == 0 && s.unlisted == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
 		return
 	}
 	for _, r := range slices.Clone(s.rounds) {
@@ -210,16 +212,30 @@ func (d *Dispatcher) openChecks(most int) {
 	}
 }
 
+func (d *Dispatcher) listOlderTurns() {
+	jobs := d.ledger.JobsToCheck(d.checking.unlisted, mostRounds)
+	if d.checking.unlisted = 0; len(jobs) == mostRounds {
+		d.checking.unlisted = jobs[mostRounds-1].Serial()
+	}
+	for _, j := range slices.Backward(jobs) {
+		d.followChecks(j)
+	}
+}
+
 func (d *Dispatcher) beginRound() {
 	s := &d.checking
+	if len(s.due) == 0 && s.unlisted > 0 {
+		d.listOlderTurns()
+	}
 	for len(s.due) > 0 {
 		t := s.due[len(s.due)-1]
-		if s.due = s.due[:len(s.due)-1]; !d.wantsChecks(t.job, t.kind) {
+		j := d.ledger.Job(t.id)
+		if s.due = s.due[:len(s.due)-1]; !d.wantsChecks(j, t.kind) {
 			delete(s.hasTurn, t.turnKey)
 			continue
 		}
-		r := &round{turn: t, heavy: isHeavy(t.job.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
-		r.trust = d.referee.NewJob(t.job, r.heavy)
+		r := &round{turn: t, job: j, heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
+		r.trust = d.referee.NewJob(j, r.heavy)
 		if r.heavy {
 			d.growCrew(r)
 		}

@@ -85,7 +85,25 @@ func (j *Job) mayReturn(w *ledger.Worker) bool {
 
 // awaitsAnAbsentee reports whether a worker who is away or on probation may yet vote on the block. A recheck has time for that.
 func (b *Block) awaitsAnAbsentee() bool {
-	return slices.ContainsFunc(b.job.referee.ledger.Workers(), func(w *ledger.Worker) bool { return !b.hasHeardWorker(w) && b.job.mayReturn(w) })
+	return b.job.remembersSome(b.lacksOwner, func(w *ledger.Worker) bool { return !b.hasVoided(w.ID()) && b.job.mayReturn(w) })
+}
+
+func (b *Block) lacksOwner(owner uint32) bool { return !b.HasHeard(owner) }
+
+// hasUnheard reports whether a worker of the job's pool passes a test, and has yet to have its say on the block.
+func (b *Block) hasUnheard(test func(*ledger.Worker) bool) bool {
+	j := b.job
+	return j.referee.ledger.HasWorker(j.group, b.lacksOwner, func(w *ledger.Worker) bool { return j.counts(w) && !b.hasVoided(w.ID()) && test(w) })
+}
+
+// remembersSome is [ledger.Ledger.HasWorker] for the workers of the job's pool that this leader has not forgotten.
+func (j *Job) remembersSome(wanted func(owner uint32) bool, test func(*ledger.Worker) bool) bool {
+	r := j.referee
+	passes := func(w *ledger.Worker) bool { return j.counts(w) && r.remembers(w) && test(w) }
+	if r.remembersAll() {
+		return r.ledger.HasWorker(j.group, wanted, passes)
+	}
+	return slices.ContainsFunc(r.machines, func(m *Machine) bool { return m != nil && wanted(m.Owner()) && passes(m.Worker) })
 }
 
 // otherClassesAreOutvoted reports whether every machine of another class has voted on the block, and they
@@ -108,15 +126,12 @@ func (b *Block) hasHeardWorker(w *ledger.Worker) bool {
 	return b.HasHeard(w.Owner()) || b.hasVoided(w.ID())
 }
 
-func (b *Block) heardEveryWorker() bool {
-	unheard := func(w *ledger.Worker) bool { return w.MayVote() && b.job.counts(w) && !b.hasHeardWorker(w) }
-	return !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
-}
+func (b *Block) heardEveryWorker() bool { return !b.hasUnheard((*ledger.Worker).MayVote) }
 
 // IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
 func (b *Block) IsDeadlocked() bool {
-	unheard := func(w *ledger.Worker) bool { return b.job.counts(w) && !b.hasHeardWorker(w) }
-	return b.engine == quorum.NoEngine && b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+	anybody := func(*ledger.Worker) bool { return true }
+	return b.engine == quorum.NoEngine && b.closable == 0 && len(b.voters) >= quorum.Full && !b.needsRerun() && !b.hasUnheard(anybody)
 }
 
 // twoWillDo reports whether two backers may close the block.
@@ -131,7 +146,10 @@ func (b *Block) twoWillDo() bool {
 		return b.job.shows(w) && wasOutvoted(w) && !b.has(w.Owner(), quorum.Counted)
 	}
 	isStranger := func(v voter) bool { return v.hasSpoken() && !r.ledger.OwnerIsTrusted(r.ledger.Worker(v.id)) }
-	return b.job.isSmall(wasOutvoted, b.voters) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isStranger))
+	hasThird := func() bool {
+		return slices.ContainsFunc(r.ledger.NotableWorkers(), isThird) || slices.ContainsFunc(b.voters, func(v voter) bool { return isThird(r.ledger.Worker(v.id)) })
+	}
+	return b.job.isSmall(wasOutvoted, b.voters) && (b.contested || hasThird() || !slices.ContainsFunc(b.voters, isStranger))
 }
 
 // isSmall reports whether the job's pool has at most [draw.FewOwners], but for the workers that are left out.
@@ -146,23 +164,24 @@ func (j *Job) isSmall(leftOut func(*ledger.Worker) bool, voters []voter) bool {
 			owners[v.owner] = true
 		}
 	}
-	for _, w := range j.referee.ledger.Workers() {
-		if j.counts(w) && !leftOut(w) && j.referee.remembers(w) {
+	isOneTooMany := func(w *ledger.Worker) bool {
+		if !leftOut(w) {
 			owners[w.Owner()] = true
 		}
-		if len(owners) > draw.FewOwners {
-			return false
-		}
+		return len(owners) > draw.FewOwners
 	}
-	return true
+	return len(owners) <= draw.FewOwners && !j.remembersSome(func(owner uint32) bool { return !owners[owner] }, isOneTooMany)
 }
 
 // counts reports whether the worker is one of the job's pool.
 func (j *Job) counts(w *ledger.Worker) bool { return j.shows(w) && !w.Banned() && !w.Left() }
 
+// remembersAll is true of a leader that is too new to know who has been away for days.
+func (r *Referee) remembersAll() bool { return r.clock() < r.startedAt+forgottenAfter*day }
+
 func (r *Referee) remembers(w *ledger.Worker) bool {
 	m := r.machine(w.ID())
-	return r.clock() < r.startedAt+forgottenAfter*day || m != nil && r.offeredWithin(m, forgottenAfter*day)
+	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day)
 }
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.
