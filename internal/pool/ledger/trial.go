@@ -118,7 +118,9 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 		return
 	}
 	for place, v := range b.Votes {
-		if v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
+		// Later votes stand, or those who have won a trial by lying would leave the block no answer but theirs.
+		wasTried := slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return r.Index >= v.Index })
+		if wasTried && v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
 			b.Votes[place].Slipped = true
 		}
 	}
