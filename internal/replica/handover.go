@@ -24,6 +24,11 @@ func (n *Node) holdsGroupBack() (why string) {
 			o.storingTicks++
 		}
 	}
+	// A busy machine may take long over one batch, but it is not hung while entries get through.
+	progressed := n.hasApplied.Swap(false)
+	if progressed {
+		o.stalledTicks = 0
+	}
 	switch {
 	case n.differences > 0:
 		return "this coordinator's state has differed from the others'"

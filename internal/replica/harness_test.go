@@ -26,6 +26,8 @@ import (
 type ledger struct {
 	count   atomic.Uint64
 	leading atomic.Bool
+	// applyTakes is a [time.Duration].
+	applyTakes atomic.Int64
 }
 
 var countKey = []byte("count")
@@ -44,6 +46,7 @@ func (l *ledger) Load(r Reader) error {
 }
 
 func (l *ledger) Apply(_ uint64, entry []byte, w Writer) any {
+	time.Sleep(time.Duration(l.applyTakes.Load()))
 	if len(entry) == 1 {
 		w.DeletePrefix(entryKey(entry))
 	} else {

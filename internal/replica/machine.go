@@ -89,6 +89,7 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		}
 		r.at.noteReign(e)
 		r.at.Applied = at
+		r.n.hasApplied.Store(true)
 		r.appliedBytes += len(e.GetData())
 		if len(proposals) > 0 && proposals[0].index == at.Index {
 			if r.sound {

@@ -49,8 +49,9 @@ type Node struct {
 	served atomic.Pointer[sharedStore]
 	// applying is held until an entry's writes are committed, so that the machine's
 	// memory is never ahead of what readers find.
-	applying sync.RWMutex
-	storing  atomic.Bool // the machine lane waits for the store
+	applying   sync.RWMutex
+	storing    atomic.Bool // the machine lane waits for the store
+	hasApplied atomic.Bool // an entry, since a leader last looked
 	// machineAt is the last entry that the machine holds.
 	machineAt atomic.Uint64
 	runner    runner // belongs to the machine lane
