@@ -40,7 +40,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			s.checkHalt(l), checkCoordinators(coordinators, status), checkGateways(l, gateways), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs,
-			checkEngines(l), checkResults(l, d.PostponedRechecks()),
+			checkEngines(l), checkResults(l, d.PostponedRechecks()), checkLimit(d.Load(), health),
 		}}, nil
 	})
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// A review of the pool's health looks at each job that has begun, so with thousands it comes more seldom.
 	healthInterval, healthPausePerJob = 250 * time.Millisecond, 500 * time.Microsecond
+	// Values come in waves, so keepers that were full count as behind for this long.
+	lately = 3 * time.Second
 	// logPatience is how long the log may commit none of the entries that it has.
 	logPatience = 10 * time.Second
 	// A pool is stalled when no job has moved for stallPatience, and for stallShards of its
@@ -33,6 +35,8 @@ type Health struct {
 	Overruled int
 	// Disagreement says that a job waits because no two keepers agree.
 	Disagreement bool
+	// KeepersBehind says that large values have lately had to wait for a keeper.
+	KeepersBehind bool
 	// LoggedBytes is the size of all that this coordinator has proposed since it started.
 	LoggedBytes uint64
 }
@@ -61,9 +65,10 @@ func (m *mark) stillFor(now time.Duration, count uint64, shouldMove bool) time.D
 
 // watch is what a leader needs to notice a stall.
 type watch struct {
-	due, busyUntil time.Duration
-	busy           bool
-	log            mark
+	due, busyUntil     time.Duration
+	busy               bool
+	log                mark
+	keepersBehindUntil time.Duration
 }
 
 func (r *reign) reviewHealth(now time.Duration) {
@@ -72,6 +77,10 @@ func (r *reign) reviewHealth(now time.Duration) {
 	}
 	r.watch.due = now + healthInterval + healthPausePerJob*time.Duration(len(r.sealers))
 	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
+	if r.keepersAreFull() && len(r.fetching.arrived) > 0 {
+		r.watch.keepersBehindUntil = now + lately
+	}
+	health.KeepersBehind = now < r.watch.keepersBehindUntil
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)

@@ -26,11 +26,10 @@ const (
 
 func (r *valueFetcher) storingChores() (chores []*Chore) {
 	f, now := &r.fetching, r.config.Uptime()
-	most := gatherBytes * uint64(max(r.keepers.cores, leastAtOnce))
 	f.arrived = slices.DeleteFunc(f.arrived, func(g *gathering) bool {
 		switch first := g.values[0]; {
 		case first.gathering != g || !first.job.Open(): // it has been split, or the next review ends it
-		case f.storingBytes >= most || now < g.retryAt || slices.ContainsFunc(g.values, r.lostParcels):
+		case r.keepersAreFull() || now < g.retryAt || slices.ContainsFunc(g.values, r.lostParcels):
 			return false
 		case first.job.KeepsFiles():
 			chores = append(chores, r.addToLoad(now, g)...)
@@ -40,6 +39,10 @@ func (r *valueFetcher) storingChores() (chores []*Chore) {
 		return true
 	})
 	return append(chores, r.cratingChores()...)
+}
+
+func (r *valueFetcher) keepersAreFull() bool {
+	return r.fetching.storingBytes >= gatherBytes*uint64(max(r.keepers.cores, leastAtOnce))
 }
 
 func (r *valueFetcher) storingChore(g *gathering) *Chore {
