@@ -32,6 +32,7 @@ type Submission struct {
 	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
 	// InputKinds names the inputs whose hash is that of an index.
 	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
+	Workdir    bool                     `json:"workdir,omitempty"`
 	// Table describes the input [contract.TableInput], and Templates names the inputs that it fills in.
 	Table     *contract.Table `json:"table,omitempty"`
 	Templates []string        `json:"templates,omitempty"`
@@ -53,6 +54,8 @@ type KeptInput struct {
 type Limits struct {
 	// Memory is a size such as "256MiB", or a number of bytes.
 	Memory Scalar `json:"memory,omitempty"`
+	// Scratch is one too. It needs a working folder.
+	Scratch Scalar `json:"scratch,omitempty"`
 }
 
 // Output declares one of a submission's outputs, as [contract.Output] does.
@@ -182,6 +185,9 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, KeptInputs: map[string]KeptInput{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		Table: terms.Table, SubmitOptions: options,
+	}
+	if s.Workdir = terms.HasWorkdir(); s.Workdir {
+		s.Limits.Scratch = Scalar(fmt.Sprint(terms.ScratchBytes))
 	}
 	s.RestsOn, s.Sources = nil, slices.Concat(file.Sources, options.Sources)
 	for _, input := range terms.Inputs {

@@ -14,6 +14,7 @@ const (
 	sourceClause   = "source"    // of an input
 	templateClause = "template"  // of an input
 	tableClause    = "table"
+	workdirClause  = "workdir"
 )
 
 // clauses returns the bytes of each, by its key. It allocates nothing for a contract without any.
@@ -52,6 +53,11 @@ func (c *Contract) clauses() (all map[string]Encoder) {
 		}
 		add(tableClause, e)
 	}
+	if c.HasWorkdir() {
+		var e Encoder
+		e.Number(c.ScratchBytes)
+		add(workdirClause, e)
+	}
 	return all
 }
 
@@ -88,6 +94,8 @@ func (c *Contract) readClause(key string, d *Decoder) (known bool) {
 		c.Inputs[input].Template = true
 	case kind == maxBytesClause && output >= 0:
 		c.Outputs[output].MaxBytes = d.Number()
+	case key == workdirClause:
+		c.ScratchBytes = d.Number()
 	case key == tableClause:
 		c.Table = &Table{Rows: d.Number()}
 		for n := d.Number(); n > 0 && !d.Short; n-- {

@@ -7,6 +7,7 @@
 package contract
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -19,6 +20,8 @@ type Contract struct {
 	Seed        string   `json:"seed"`
 	Shards      uint64   `json:"shards"`
 	MemoryBytes uint64   `json:"memory_bytes"`
+	// ScratchBytes is zero unless a shard has a working folder, and then bounds the files that it writes.
+	ScratchBytes uint64 `json:"scratch_bytes,omitempty"`
 	// Inputs and Outputs are each sorted by name.
 	Inputs  []Input  `json:"inputs,omitempty"`
 	Outputs []Output `json:"outputs"`
@@ -85,6 +88,12 @@ func (o Output) Width() uint64 {
 	}
 	return uint64(o.Length) * uint64(max(o.Keep, 1))
 }
+
+// HasWorkdir reports whether a shard starts in a writable folder that shows its inputs.
+func (c *Contract) HasWorkdir() bool { return c.ScratchBytes > 0 }
+
+// WritableBytes bounds all the files that a shard has written, which are kept in memory.
+func (c *Contract) WritableBytes() uint64 { return cmp.Or(c.ScratchBytes, MaxOutBytes) }
 
 // OutputIndex returns the place of an output in Outputs, or -1.
 func (c *Contract) OutputIndex(name string) int {

@@ -123,6 +123,8 @@ func chained() *contract.Contract {
 	c := sample()
 	c.Inputs[1] = contract.Input{Name: "b", Size: 1 << 40, Kind: contract.Kept, Source: contract.Source{Output: "wet", Shards: 2_000_000}}
 	c.Outputs[1] = contract.Output{Name: "worst", Reduce: contract.Files, MaxBytes: 100}
+	c.Inputs = []contract.Input{{Name: contract.TableInput}, c.Inputs[1], {Name: "c", Template: true}}
+	c.Table, c.ScratchBytes = &contract.Table{Rows: 9, Columns: []string{"rain"}}, 1
 	return c
 }
 
@@ -132,6 +134,10 @@ func TestEveryClauseChangesTheHashAndShowsInTheDiff(t *testing.T) {
 		func(c *contract.Contract) { c.Inputs[1].Source.Output = "dry" },
 		func(c *contract.Contract) { c.Inputs[1].Source.Shards++ },
 		func(c *contract.Contract) { c.Outputs[1].MaxBytes++ },
+		func(c *contract.Contract) { c.Inputs[2].Template = false },
+		func(c *contract.Contract) { c.Table.Rows++ },
+		func(c *contract.Contract) { c.Table.Columns[0] = "snow" },
+		func(c *contract.Contract) { c.ScratchBytes++ },
 	} {
 		changed := chained()
 		change(changed)

@@ -61,6 +61,9 @@ func (c *Contract) Fields() map[string]string {
 		}
 		fields["outputs."+o.Name] = fmt.Sprintf("%s of rows of %d %s", reducer, o.Length, o.Type)
 	}
+	if c.HasWorkdir() {
+		fields["workdir"] = fmt.Sprintf("with %d bytes of scratch", c.ScratchBytes)
+	}
 	if c.Table != nil {
 		fields["table"] = fmt.Sprintf("%d rows of %q", c.Table.Rows, c.Table.Columns)
 	}

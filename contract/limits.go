@@ -18,6 +18,11 @@ const (
 	// MaxMemoryBytes stays below 4 GiB, where engines disagree.
 	MaxMemoryBytes = 4<<30 - PageBytes
 
+	// MaxOutBytes bounds one shard's outputs together. Unless a job says otherwise, it bounds its scratch files too.
+	MaxOutBytes = 256 << 20
+	// MaxScratchBytes is as much memory as many volunteers lend.
+	MaxScratchBytes = 2 << 30
+
 	// MaxKernelBytes is many times a large Go program, and bounds compile time.
 	MaxKernelBytes = 64 << 20
 	// MaxWholeInputBytes bounds the whole inputs together, which an agent may have to fetch.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -18,9 +19,21 @@ func (c *Contract) Validate() error {
 	case c.MemoryBytes < PageBytes || c.MemoryBytes > MaxMemoryBytes || c.MemoryBytes%PageBytes != 0:
 		return fmt.Errorf("memory is %d bytes, but must be whole 64 KiB pages, at least one and below 4 GiB", c.MemoryBytes)
 	}
-	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs, c.validateTable} {
+	for _, validate := range []func() error{c.validateArgs, c.validateInputs, c.validateOutputs, c.validateTable, c.validateWorkdir} {
 		if err := validate(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func (c *Contract) validateWorkdir() error {
+	if c.ScratchBytes > MaxScratchBytes {
+		return fmt.Errorf("scratch is %d bytes, but may be %d GiB", c.ScratchBytes, MaxScratchBytes>>30)
+	}
+	for _, input := range c.Inputs {
+		if c.HasWorkdir() && slices.Contains([]string{"dev", "in", "out", "tmp"}, input.Name) {
+			return fmt.Errorf("input %q needs another name, since the working folder has dev, in, out and tmp of its own", input.Name)
 		}
 	}
 	return nil

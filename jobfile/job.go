@@ -5,6 +5,7 @@ package jobfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,9 @@ type Spec struct {
 	Seed        string
 	Shards      uint64
 	MemoryBytes uint64
+	// Workdir starts each shard in a writable folder that shows its inputs, and ScratchBytes then bounds what it writes.
+	Workdir      bool
+	ScratchBytes uint64
 	// Each input is either in memory, or a file or folder at a path, or an earlier result.
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
@@ -89,8 +93,14 @@ type Job struct {
 	Sources  []Source
 }
 
+// ErrScratchNeedsWorkdir refuses a limit that would have no effect.
+var ErrScratchNeedsWorkdir = errors.New("limits.scratch needs workdir = true")
+
 // New checks a spec, hashes its inputs and admits its kernel.
 func New(spec Spec) (*Job, error) {
+	if spec.ScratchBytes > 0 && !spec.Workdir {
+		return nil, ErrScratchNeedsWorkdir
+	}
 	spec, table, err := spec.withTable()
 	if err != nil {
 		return nil, fmt.Errorf("table: %w", err)
@@ -137,6 +147,9 @@ func (s Spec) Outline() *contract.Contract {
 		memory -= memory % contract.PageBytes
 	}
 	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory}
+	if s.Workdir {
+		c.ScratchBytes = cmp.Or(s.ScratchBytes, contract.MaxOutBytes)
+	}
 	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
 	for i, output := range c.Outputs {
 		if output.Reduce == contract.Files {

@@ -112,7 +112,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "sweep")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "workdir", "sweep")
 	top.require("kernel", "seed")
 	if f.tablePath = top.text("table"); f.tablePath == "" {
 		top.refuse("table", "the path of a CSV file")
@@ -120,18 +120,20 @@ func parseFile(text []byte, path string) (f file, err error) {
 	}
 	top.require("outputs")
 	limits := top.table("limits")
-	limits.allow("memory")
+	limits.allow("memory", "scratch")
 	f.Spec = Spec{
-		Name:        cmp.Or(top.text("name"), strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))),
-		Assurance:   top.text("assurance"),
-		Timeout:     readTimeout(top),
-		Group:       top.text("group"),
-		Vouched:     top.flag("vouched"),
-		Args:        top.texts("args"),
-		Seed:        readSeed(top),
-		Shards:      top.count("shards", contract.MaxShards),
-		MemoryBytes: readMemory(limits),
-		WholeInputs: top.flag("whole_inputs"),
+		Name:         cmp.Or(top.text("name"), strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))),
+		Assurance:    top.text("assurance"),
+		Timeout:      readTimeout(top),
+		Group:        top.text("group"),
+		Vouched:      top.flag("vouched"),
+		Args:         top.texts("args"),
+		Seed:         readSeed(top),
+		Shards:       top.count("shards", contract.MaxShards),
+		MemoryBytes:  readSize(limits, "memory", ParseMemory, MemoryForm),
+		Workdir:      top.flag("workdir"),
+		ScratchBytes: readSize(limits, "scratch", ParseScratch, ScratchForm),
+		WholeInputs:  top.flag("whole_inputs"),
 	}
 	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
 	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), filepath.Dir(path))
@@ -164,11 +166,12 @@ func readSeed(t table) string {
 	return ""
 }
 
-// What [ParseTimeout], [ParseMemory] and [ParseFileSize] want, for messages.
+// What [ParseTimeout], [ParseMemory], [ParseFileSize] and [ParseScratch] want, for messages.
 const (
 	TimeoutForm  = `a time such as "90s", "20m" or "1h"`
 	MemoryForm   = `a size such as "256MiB", at least 64KiB and below 4GiB`
 	FileSizeForm = `a size such as "16MiB", of at most 64MiB`
+	ScratchForm  = `a size such as "1GiB", of at most 2GiB`
 )
 
 // ParseTimeout reads a job's timeout.
@@ -185,6 +188,11 @@ func ParseMemory(text string) (size uint64, ok bool) {
 // ParseFileSize reads the bound on a kept file.
 func ParseFileSize(text string) (size uint64, ok bool) {
 	return parseSize(text, 1, contract.MaxFileBytes)
+}
+
+// ParseScratch reads a job's limit on scratch space.
+func ParseScratch(text string) (size uint64, ok bool) {
+	return parseSize(text, 1, contract.MaxScratchBytes)
 }
 
 func parseSize(text string, least, most uint64) (size uint64, ok bool) {
@@ -205,18 +213,10 @@ func readTimeout(t table) time.Duration {
 	return timeout
 }
 
-func readMemory(t table) uint64 {
-	size, ok := ParseMemory(fmt.Sprint(t.values["memory"]))
+func readSize(t table, key string, parse func(string) (uint64, bool), form string) uint64 {
+	size, ok := parse(fmt.Sprint(t.values[key]))
 	if !ok {
-		t.refuse("memory", MemoryForm)
-	}
-	return size
-}
-
-func readFileSize(t table) uint64 {
-	size, ok := ParseFileSize(fmt.Sprint(t.values["max_size"]))
-	if !ok {
-		t.refuse("max_size", FileSizeForm)
+		t.refuse(key, form)
 	}
 	return size
 }
@@ -258,7 +258,7 @@ func readOutputs(t table) (outputs []contract.Output, columns map[string][]strin
 			Length:   uint32(o.count("length", contract.MaxOutputValues)),
 			Reduce:   contract.Reducer(o.text("reduce")),
 			Keep:     uint32(o.count("keep", contract.MaxOutputValues)),
-			MaxBytes: readFileSize(o),
+			MaxBytes: readSize(o, "max_size", ParseFileSize, FileSizeForm),
 		})
 	}
 	return outputs, columns

@@ -7,7 +7,8 @@ import { Reader, demand, sha256, u64 } from "./bytes.js";
  *   A whole one has no kind.
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
- *   args: string[], inputs: Input[], outputs: Output[], table?: {rows: number, columns: string[]}}} Contract
+ *   args: string[], inputs: Input[], outputs: Output[], scratchBytes?: number,
+ *   table?: {rows: number, columns: string[]}}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
  */
 
@@ -66,6 +67,10 @@ function readClauses(r, contract, exactSizes) {
       template.template = true;
     } else if (key === "table") {
       contract.table = { rows: body.u64(), columns: list(body, () => body.text()) };
+    } else if (key === "workdir") {
+      contract.scratchBytes = body.u64();
+      demand(contract.scratchBytes >= 1 && contract.scratchBytes <= 2 ** 31, "the scratch limit is out of range");
+      demand(!contract.inputs.some(({ name }) => /^(dev|in|out|tmp)$/.test(name)), "an input has a name of the root's");
     } else if (input) {
       input.source = { contract: body.hash(), output: body.text(), shards: body.u64() };
       demand((exactSizes.get(input.name) ?? 0) <= input.source.shards * MAX_FILE_BYTES, `${input.name} is too large`);

@@ -1,6 +1,6 @@
 // spec-sandbox.md: the calls of "Nodes and descriptors" and "Reading and writing".
-import { BADF, INVAL, ISDIR, SPIPE, need } from "./memory.js";
-import { CONSOLE, FILE, FOLDER } from "./nodes.js";
+import { BADF, INVAL, ISDIR, NAMETOOLONG, need } from "./memory.js";
+import { CONSOLE, FOLDER } from "./nodes.js";
 
 /**
  * @typedef {import("./memory.js").Memory} Memory
@@ -11,6 +11,7 @@ import { CONSOLE, FILE, FOLDER } from "./nodes.js";
 
 export const [RIGHT_READ, RIGHT_SEEK, RIGHT_TELL, RIGHT_WRITE] = [2, 4, 32, 64];
 const ALL_RIGHTS = 2 ** 30 - 1;
+const FILE_ONLY_RIGHTS = RIGHT_SEEK + RIGHT_TELL + RIGHT_WRITE + 2 ** 8 + 2 ** 22;
 const MAX_BUFFERS = 1024;
 
 /** @param {Memory} memory @param {FileSystem} fs @returns {Calls} */
@@ -28,21 +29,24 @@ export function descriptorCalls(memory, fs) {
     fd_close: (fd) => fs.close(fd),
     fd_fdstat_get(fd, p) {
       const descriptor = fs.get(fd);
-      memory.setU64(p, descriptor.node.type + (descriptor.append ? 1 << 16 : 0), rights(descriptor), ALL_RIGHTS);
+      memory.setU64(p, descriptor.node.type + (descriptor.append ? 1 << 16 : 0), rights(descriptor, fs), ALL_RIGHTS);
     },
     fd_fdstat_set_flags(fd, flags) {
       fs.get(fd).append = (flags & 1) !== 0;
     },
     fd_filestat_get: (fd, p) => storeFilestat(memory, p, fs.get(fd).node),
     fd_prestat_get: (fd, p) => memory.setU64(p, preopenedName(fd).length * 2 ** 32),
-    fd_prestat_dir_name: (fd, buf, size) => preopenedName(fd).copy(memory.range(buf, size)),
+    fd_prestat_dir_name(fd, buf, size) {
+      need(preopenedName(fd).length <= size || !fs.hasWorkdir, NAMETOOLONG);
+      preopenedName(fd).copy(memory.range(buf, size));
+    },
   };
 }
 
-/** @param {Descriptor} descriptor */
-function rights({ node, read, write }) {
-  if (node.type === FOLDER) return ALL_RIGHTS;
-  const positioning = node.type === CONSOLE ? RIGHT_SEEK + RIGHT_TELL : 0;
+/** @param {Descriptor} descriptor @param {FileSystem} fs */
+function rights({ node, read, write }, { hasWorkdir }) {
+  if (node.type === FOLDER) return ALL_RIGHTS - (hasWorkdir ? FILE_ONLY_RIGHTS : 0);
+  const positioning = node.inode === 0 ? RIGHT_SEEK + RIGHT_TELL : 0;
   return ALL_RIGHTS - (read ? 0 : RIGHT_READ) - (write ? 0 : RIGHT_WRITE) - positioning;
 }
 
@@ -54,11 +58,7 @@ export function storeFilestat(memory, p, { inode, type, size }) {
 /** @param {Memory} memory @param {FileSystem} fs @returns {Calls} */
 export function transferCalls(memory, fs) {
   /** @param {number} fd */
-  const file = (fd) => {
-    const descriptor = fs.get(fd);
-    need(descriptor.node.type === FILE, SPIPE);
-    return descriptor;
-  };
+  const file = (fd) => fs.getFile(fd);
   /** @type {(descriptor: Descriptor, iovs: number, n: number, p: number) => void} */
   const read = (descriptor, iovs, n, p) => {
     need(descriptor.node.type !== FOLDER, ISDIR);

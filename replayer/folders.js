@@ -9,7 +9,7 @@ import { FOLDER } from "./nodes.js";
  * @typedef {{folder: Node, name: string, node: Node | undefined}} Resolved `node` is undefined if the name is absent.
  */
 
-const [CREAT, DIRECTORY, EXCL, TRUNC] = [1, 2, 4, 8];
+export const [CREAT, DIRECTORY, EXCL, TRUNC] = [1, 2, 4, 8];
 const MAX_PATH_BYTES = 255;
 
 /** @param {import("./memory.js").Memory} memory @param {FileSystem} fs @returns {import("./process.js").Calls} */
@@ -73,18 +73,23 @@ function resolve(folder, path) {
 /** Joins a folder's records from the first on, until they have `size` bytes. @param {Node} folder @param {number} first @param {number} size */
 function listing(folder, first, size) {
   const records = [];
-  for (const [name, { inode, type }] of folder.entries(first)) {
+  for (const [name, entry] of folder.entries(first)) {
     if (size <= 0) break;
-    const record = Buffer.alloc(24 + name.length);
-    record.writeBigUInt64LE(BigInt(first + records.length + 1), 0);
-    record.writeBigUInt64LE(BigInt(inode), 8);
-    record.writeUInt32LE(name.length, 16);
-    record.writeUInt32LE(type, 20);
-    record.write(name, 24, "latin1");
-    records.push(record);
-    size -= record.length;
+    records.push(record(first + records.length + 1, name, entry));
+    size -= records[records.length - 1].length;
   }
   return Buffer.concat(records);
+}
+
+/** @param {number} next the cookie after it @param {string} name @param {{inode: number, type: number}} entry */
+export function record(next, name, { inode, type }) {
+  const bytes = Buffer.alloc(24 + name.length);
+  bytes.writeBigUInt64LE(BigInt(next), 0);
+  bytes.writeBigUInt64LE(BigInt(inode), 8);
+  bytes.writeUInt32LE(name.length, 16);
+  bytes.writeUInt32LE(type, 20);
+  bytes.write(name, 24, "latin1");
+  return bytes;
 }
 
 /**

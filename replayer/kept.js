@@ -43,6 +43,7 @@ export function fillKeptFolder(folder, digests, make) {
   /** @type {Map<number, Node>} */
   const recent = new Map();
   let recentBytes = 0;
+  folder.kept = true;
   folder.find = (name) => {
     const file = Number(name);
     if (!/^(0|[1-9]\d*)$/.test(name) || file >= count) return undefined;

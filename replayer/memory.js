@@ -4,6 +4,7 @@ import { Failure } from "./tree.js";
 export const [OK, BADF, EXIST, INVAL, ISDIR, NAMETOOLONG, NOENT, NOTDIR, NOTSUP, ROFS, SPIPE] = [
   0, 8, 20, 28, 31, 37, 44, 54, 58, 69, 70,
 ];
+export const [BUSY, NOTEMPTY] = [10, 55];
 
 /** A call's error. It is no `Error`, since it is an ordinary answer and needs no stack trace. */
 export class Errno {

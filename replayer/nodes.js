@@ -1,11 +1,11 @@
 // spec-sandbox.md: the state and the limits of "Nodes and descriptors".
 import { TABLE } from "./contract.js";
-import { BADF, need } from "./memory.js";
+import { BADF, ISDIR, SPIPE, need } from "./memory.js";
 import { Failure } from "./tree.js";
 
 /**
  * @typedef {{read?: boolean, write?: boolean, append?: boolean, preopened?: string}} Flags
- * @typedef {Flags & {node: Node, position: bigint}} Descriptor
+ * @typedef {Flags & {node: Node, position: bigint, mark?: {cookie: number, name: string}}} Descriptor
  * @typedef {{root: Node, nextInode: number, read: (input: number, buffer: Buffer, at: number) => void}} Inputs
  *   The folder /in, in which only the templates differ from shard to shard.
  */
@@ -14,7 +14,7 @@ export const [CONSOLE, FOLDER, FILE] = [2, 3, 4];
 
 const MAX_DESCRIPTORS = 1024;
 const MAX_NAMES = 1024;
-const MAX_CREATED_BYTES = 2 ** 28;
+export const MAX_OUT_BYTES = 2 ** 28;
 
 export class Node {
   /** A folder's entries. A name has one character for each byte. @type {Map<string, Node>} */
@@ -23,6 +23,12 @@ export class Node {
   sorted;
   /** How many names and descriptors a file has. */
   holders = 0;
+  /** Whether the shard has written a file, so that its bytes count. */
+  written = false;
+  /** Whether a folder is a kept input. */
+  kept = false;
+  /** The input whose bytes a file in a working folder still has. @type {Node | undefined} */
+  lender;
 
   /** @param {number} type @param {number} inode @param {Buffer} storage the bytes, and room for more */
   constructor(type, inode, storage = Buffer.alloc(0)) {
@@ -49,7 +55,8 @@ export class Node {
 
   /** Fills a buffer from bytes that the file has. @param {Buffer} buffer @param {number} at */
   read(buffer, at) {
-    this.storage.copy(buffer, 0, at);
+    if (this.lender) this.lender.read(buffer, at);
+    else this.storage.copy(buffer, 0, at);
   }
 }
 
@@ -90,12 +97,13 @@ export class FileSystem {
   /** @type {(Descriptor | undefined)[]} */
   #descriptors = [];
   #nextInode;
-  #firstCreated;
-  #createdBytes = 0;
+  #room;
 
-  /** @param {Inputs} inputs */
-  constructor({ root, nextInode }) {
-    this.#nextInode = this.#firstCreated = nextInode;
+  /** @param {Inputs} inputs @param {number} [scratchBytes] */
+  constructor({ root, nextInode }, scratchBytes) {
+    this.#nextInode = nextInode;
+    this.#room = scratchBytes ?? MAX_OUT_BYTES;
+    this.hasWorkdir = scratchBytes !== undefined;
     const terminal = new Node(CONSOLE, 0);
     this.open(terminal, { read: true });
     this.open(terminal, { write: true });
@@ -116,6 +124,13 @@ export class FileSystem {
     return descriptor;
   }
 
+  /** @param {number} fd */
+  getFile(fd) {
+    const { type } = this.get(fd).node;
+    need(type === FILE, type === FOLDER && this.hasWorkdir ? ISDIR : SPIPE);
+    return this.get(fd);
+  }
+
   /** @param {Node} node @param {Flags} flags */
   open(node, flags) {
     let fd = 0;
@@ -132,10 +147,22 @@ export class FileSystem {
     this.#descriptors[fd] = undefined;
   }
 
+  /** @param {number} from @param {number} to */
+  renumber(from, to) {
+    const moved = this.get(from);
+    if (this.get(to) === moved) return;
+    this.close(to);
+    [this.#descriptors[to], this.#descriptors[from]] = [moved, undefined];
+  }
+
+  newInode() {
+    return this.#nextInode++;
+  }
+
   /** @param {string} name */
   create(name) {
     if (this.out.files.size >= MAX_NAMES) throw new Failure("/out has too many names");
-    return this.link(this.out, name, new Node(FILE, this.#nextInode++));
+    return this.link(this.out, name, new Node(FILE, this.newInode()));
   }
 
   /** Gives a file a name, which any other file loses. @param {Node} folder @param {string} name @param {Node} file */
@@ -155,8 +182,8 @@ export class FileSystem {
 
   /** Cuts a created file, or extends it with zeros. @param {Node} file @param {number} size */
   resize(file, size) {
-    this.#createdBytes += size - file.size;
-    if (this.#createdBytes > MAX_CREATED_BYTES) throw new Failure("/out has too many bytes");
+    file.written = true;
+    if ((this.#room -= size - file.size) < 0) throw new Failure("its files have too many bytes");
     // Doubling keeps many small writes quick. Shrinking keeps the room in step with the bytes that count.
     if (size > file.storage.length || 4 * size < file.storage.length) {
       file.storage = Buffer.concat([file.bytes], 2 * size);
@@ -167,6 +194,6 @@ export class FileSystem {
 
   /** @param {Node} node */
   #release(node) {
-    if (--node.holders === 0 && node.inode >= this.#firstCreated) this.#createdBytes -= node.size;
+    if (--node.holders === 0 && node.written) this.#room += node.size;
   }
 }

@@ -4,10 +4,11 @@ import { PAGE_BYTES } from "./contract.js";
 import { descriptorCalls, transferCalls } from "./files.js";
 import { folderCalls } from "./folders.js";
 import { Errno, Memory, NOTSUP, OK } from "./memory.js";
-import { FileSystem } from "./nodes.js";
+import { FILE, FileSystem, MAX_OUT_BYTES } from "./nodes.js";
 import { Exit, processCalls, timeCalls } from "./process.js";
 import { fillIn } from "./table.js";
 import { Failure } from "./tree.js";
+import { workdirCalls } from "./workdir.js";
 
 /**
  * @typedef {{contract: import("./contract.js").Contract, module: WebAssembly.Module,
@@ -53,13 +54,13 @@ export function runShard({ contract, module, inputs }, shard) {
   /** @type {Exports | undefined} */
   let kernel;
   const memory = new Memory(() => /** @type {Exports} */ (kernel).memory.buffer);
-  const fs = new FileSystem(inputs);
+  const fs = new FileSystem(inputs, contract.scratchBytes);
   const calls = {
     ...processCalls(memory, fillIn(contract, inputs, shard), contract, shard),
     ...timeCalls(memory),
     ...descriptorCalls(memory, fs),
     ...transferCalls(memory, fs),
-    ...folderCalls(memory, fs),
+    ...(contract.scratchBytes ? workdirCalls : folderCalls)(memory, fs),
   };
   try {
     kernel = /** @type {Exports} */ (new WebAssembly.Instance(module, { [WASI]: imports(calls) }).exports);
@@ -74,9 +75,11 @@ export function runShard({ contract, module, inputs }, shard) {
     if (error instanceof WebAssembly.RuntimeError) throw new Failure(`it trapped: ${error.message}`);
     if (!(error instanceof Exit)) throw error;
   }
+  let room = MAX_OUT_BYTES;
   return contract.outputs.map(({ name }) => {
     const file = fs.out.files.get(name);
-    if (!file) throw new Failure(`it wrote no /out/${name}`);
+    if (file?.type !== FILE) throw new Failure(`it wrote no /out/${name}`);
+    if ((room -= file.size) < 0) throw new Failure("its outputs are too large together");
     return file.bytes;
   });
 }

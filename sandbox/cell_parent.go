@@ -104,7 +104,7 @@ func (c *cell) isSound(m message) bool {
 		size := input.Size
 		return 0 < m.Length && m.Length <= size && m.Offset <= size-m.Length && (m.Kind != reportRead || m.Length <= maxReadBytes)
 	case reportRoom, reportRoomForRows:
-		return m.Length <= MaxOutBytes
+		return m.Length <= c.contract.WritableBytes()
 	case reportOutputs:
 		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
 	}

@@ -46,12 +46,13 @@ func script(body string) string {
 
 // A job is a kernel with the one output "a".
 type job struct {
-	module []byte
-	mode   rewrite.NaNMode
-	memory uint64
-	args   []string
-	input  []byte // as /in/data, unless nil
-	cache  *CodeCache
+	module  []byte
+	mode    rewrite.NaNMode
+	memory  uint64
+	scratch uint64
+	args    []string
+	input   []byte // as /in/data, unless nil
+	cache   *CodeCache
 }
 
 func (j job) load(t testing.TB, e Engine) *Program {
@@ -61,7 +62,7 @@ func (j job) load(t testing.TB, e Engine) *Program {
 		t.Fatal(err)
 	}
 	c := selfTestContract(admitted)
-	c.Args, c.MemoryBytes = j.args, contract.DefaultMemoryBytes
+	c.Args, c.MemoryBytes, c.ScratchBytes = j.args, contract.DefaultMemoryBytes, j.scratch
 	if j.memory != 0 {
 		c.MemoryBytes = j.memory
 	}

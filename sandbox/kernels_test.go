@@ -57,6 +57,18 @@ func TestACKernelsLogSurvivesATrap(t *testing.T) {
 	}
 }
 
+func TestOrdinaryProgramsRunInAWorkingFolder(t *testing.T) {
+	tier.Long(t)
+	for want, module := range map[string][]byte{
+		"high water\n. .. data dev in out output tmp ": compileC(t, "testdata/ordinary.c"),
+		"high water[dev in input out output tmp]":      compileGo(t, "./testdata/ordinary"),
+	} {
+		if got := output(t, job{module: module, input: []byte("high water"), scratch: 100}.load(t, DefaultEngine), 0); string(got) != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func BenchmarkAdmitAGoKernel(b *testing.B) {
 	module := compileGo(b, "./testdata/gokernel")
 	b.SetBytes(int64(len(module)))

@@ -22,7 +22,7 @@ const minSlots = 4
 // to suspend. With fewer slots, the one that it wants to go on could wait behind suspended ones, which keep theirs.
 const cellSlots = 256
 
-// MaxOutBytes bounds one shard's files in /out, which are kept in memory.
+// MaxOutBytes bounds one shard's files in /out, which are kept in memory, unless its job has a limit of its own.
 const MaxOutBytes = wasi.MaxOutBytes
 
 var errClosed = errors.New("the program is closed")
@@ -188,6 +188,8 @@ func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr er
 		reason = string(trap)
 	case runErr != nil && !ended:
 		return Result{}, hostError(runErr)
+	case reason == "" && p.contract.HasWorkdir() && system.OutputBytes() > MaxOutBytes:
+		reason = fmt.Sprintf("has outputs of over %d MiB together", MaxOutBytes>>20)
 	}
 	if rows := system.RowBytes(); reason == "" && rows > freeRowBytes && opts.RoomForRows != nil {
 		if err := opts.RoomForRows(rows); err != nil {

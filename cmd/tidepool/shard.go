@@ -63,6 +63,9 @@ func keepFile(folder *os.Root, name string, data []byte) error {
 	if _, err := filepath.Localize(name); err != nil || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("the shard's file %q is not kept, since no file should have that name here", name)
 	}
+	if err := folder.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
 	return folder.WriteFile(name, data, 0o666)
 }
 

@@ -93,6 +93,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	}
 	keptExportVectors(t, save)
 	tableExportVectors(t, save)
+	workdirExportVectors(t, save)
 	return vectors
 }
 

@@ -60,6 +60,9 @@ func runSpec(t *testing.T, spec jobfile.Spec) exporttest.Job {
 		Inputs: map[string][]byte{}, Indexes: map[string]*inputs.Index{}, Values: keptValues(t, runner),
 	}
 	for i, input := range job.Contract.Inputs {
+		if input.Kind == contract.Kept {
+			continue
+		}
 		made.Inputs[input.Name], made.Indexes[input.Name] = must(job.Chunk(i, inputs.Chunk{Size: input.Size})), job.Local.Indexes[i]
 	}
 	return made

@@ -96,7 +96,7 @@ func contractVectors() (vectors []contractVector) {
 	refuse("version 2 with no input", bytes.Replace(plainContract(1, contract.I64, 1, contract.Sum).Encode(), []byte("/1/"), []byte("/2/"), 1))
 	spoil("an unknown kind", func(c *contract.Contract) { c.Inputs[0].Kind = "link" })
 	spoil("too many bytes in folders", func(c *contract.Contract) { c.Inputs[1].Kind, c.Inputs[1].Size = contract.Folder, 1<<38 })
-	return slices.Concat(vectors, clauseVectors(), tableVectors())
+	return slices.Concat(vectors, clauseVectors(), tableVectors(), workdirVectors())
 }
 
 func raw[T int64 | float64](values ...T) hexBytes {

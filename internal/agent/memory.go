@@ -47,7 +47,7 @@ func (a *Agent) compute(ctx context.Context, r *run, shard Shard) (sandbox.Resul
 		}
 		now := make(chan struct{})
 		close(now)
-		a.standAside(r, now, sandbox.MaxOutBytes)
+		a.standAside(r, now, shard.Job.Contract.WritableBytes())
 	}
 }
 

@@ -24,7 +24,12 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 	if !ok && submission.Limits.Memory != "" {
 		return nil, invalid("limits.memory must be %s", jobfile.MemoryForm)
 	}
-	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory}
+	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory, Workdir: submission.Workdir}
+	if spec.ScratchBytes, ok = jobfile.ParseScratch(string(submission.Limits.Scratch)); !ok && submission.Limits.Scratch != "" {
+		return nil, invalid("limits.scratch must be %s", jobfile.ScratchForm)
+	} else if ok && !spec.Workdir {
+		return nil, invalidIf(jobfile.ErrScratchNeedsWorkdir)
+	}
 	for name, o := range submission.Outputs {
 		maxBytes, ok := jobfile.ParseFileSize(string(o.MaxSize))
 		if !ok && o.MaxSize != "" {

@@ -18,6 +18,8 @@ func TestAPoolRunsTheFirstRowsOfALongTableWithoutFetchingTheRest(t *testing.T) {
 	}
 	text := fmt.Sprintf("kernel = %q\n", must(filepath.Abs("../../docs/vectors/kernel/relay.wasm"))) + `seed = 1
 shards = 40
+workdir = true
+limits.scratch = "1MiB"
 table = "rows.csv"
 args = ["{rain}"]
 inputs.salt = { template = "salt" }

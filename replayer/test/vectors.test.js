@@ -27,7 +27,7 @@ const checks = {
   },
   contracts(v) {
     if (v.refuse) return assert.throws(() => decodeContract(unhex(v.contract)), Invalid);
-    const { memory_bytes: memoryBytes, outputs, ...fields } = v.fields;
+    const { memory_bytes: memoryBytes, scratch_bytes: scratchBytes, outputs, ...fields } = v.fields;
     const withKeep = outputs.map((/** @type {any} */ { max_bytes: maxBytes, ...output }) =>
       maxBytes ? { type: "", length: 0, keep: 0, maxBytes, ...output } : { keep: 0, ...output },
     );
@@ -35,6 +35,7 @@ const checks = {
       args: [],
       inputs: [],
       ...fields,
+      ...(scratchBytes && { scratchBytes }),
       memoryBytes,
       outputs: withKeep,
     });

@@ -61,21 +61,21 @@ var Calls = []Call{
 	{"fd_tell", "ii", onFile((*System).fdTell)},
 	{"fd_filestat_set_size", "il", onFile((*System).fdFilestatSetSize)},
 
-	{"fd_readdir", "iiili", onFolder((*System).fdReaddir)},
-	{"path_open", "iiiiillii", onFolder((*System).pathOpen)},
-	{"path_filestat_get", "iiiii", onFolder((*System).pathFilestatGet)},
-	{"path_rename", "iiiiii", onFolder((*System).pathRename)},
-	{"path_unlink_file", "iii", onFolder((*System).pathUnlinkFile)},
+	{"fd_readdir", "iiili", either(onFolder((*System).fdReaddir), onFolder((*System).listWorkdir))},
+	{"path_open", "iiiiillii", either(onFolder((*System).pathOpen), onFolder((*System).openPath))},
+	{"path_filestat_get", "iiiii", either(onFolder((*System).pathFilestatGet), onFolder((*System).statPath))},
+	{"path_rename", "iiiiii", either(onFolder((*System).pathRename), onFolder((*System).rename))},
+	{"path_unlink_file", "iii", either(onFolder((*System).pathUnlinkFile), onFolder((*System).removeFile))},
 
-	{"fd_allocate", "ill", lacking},
+	{"fd_allocate", "ill", either(lacking, onFile((*System).fdAllocate))},
 	{"fd_fdstat_set_rights", "ill", lacking},
-	{"fd_filestat_set_times", "illi", lacking},
-	{"fd_renumber", "ii", lacking},
-	{"path_create_directory", "iii", lacking},
-	{"path_filestat_set_times", "iiiilli", lacking},
+	{"fd_filestat_set_times", "illi", either(lacking, onAny(func(_ *System, _ *descriptor, a *Args) Errno { return setTimes(a.u32(3)) }))},
+	{"fd_renumber", "ii", either(lacking, onAny((*System).fdRenumber))},
+	{"path_create_directory", "iii", either(lacking, onFolder((*System).makeFolder))},
+	{"path_filestat_set_times", "iiiilli", either(lacking, onFolder((*System).setPathTimes))},
 	{"path_link", "iiiiiii", lacking},
-	{"path_readlink", "iiiiii", lacking},
-	{"path_remove_directory", "iii", lacking},
+	{"path_readlink", "iiiiii", either(lacking, onFolder((*System).readLink))},
+	{"path_remove_directory", "iii", either(lacking, onFolder((*System).removeFolder))},
 	{"path_symlink", "iiiii", lacking},
 	{"proc_raise", "i", lacking},
 	{"sock_accept", "iii", lacking},
@@ -90,18 +90,30 @@ type Errno uint32
 const (
 	success     Errno = 0
 	errBadFD    Errno = 8
+	errBusy     Errno = 10
 	errExists   Errno = 20
 	errInvalid  Errno = 28
 	errIsDir    Errno = 31
 	errTooLong  Errno = 37
 	errNoEntry  Errno = 44
 	errNotDir   Errno = 54
+	errNotEmpty Errno = 55
 	errLacking  Errno = 58
 	errReadOnly Errno = 69
 	errNoSeek   Errno = 70
 )
 
 func lacking(*System, *Args) Errno { return errLacking }
+
+// either chooses by whether the job has a working folder.
+func either(without, with func(*System, *Args) Errno) func(*System, *Args) Errno {
+	return func(s *System, a *Args) Errno {
+		if s.root == nil {
+			return without(s, a)
+		}
+		return with(s, a)
+	}
+}
 
 func nothing(*System, *descriptor, *Args) Errno { return success }
 
@@ -128,9 +140,11 @@ func onFolder(call descriptorCall) func(*System, *Args) Errno {
 
 func onKind(want kind, otherwise Errno, call descriptorCall) func(*System, *Args) Errno {
 	return onAny(func(s *System, d *descriptor, a *Args) Errno {
-		if d.node.kind != want {
-			return otherwise
+		if d.node.kind == want {
+			return call(s, d, a)
+		} else if d.node.kind == directory && s.root != nil {
+			return errIsDir
 		}
-		return call(s, d, a)
+		return otherwise
 	})
 }

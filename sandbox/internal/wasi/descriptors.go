@@ -1,14 +1,19 @@
 package wasi
 
-import "math"
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
 
 // A descriptor is an open file, folder or standard stream. A closed one has no node.
 type descriptor struct {
 	node               *node
 	readable, writable bool
 	appends            bool
-	preopened          bool
+	preopened          string // its name, if it is
 	position           uint64
+	lastListed         string // of a folder, whose position is then the cookie after that
 }
 
 // Flags and rights, as WASI numbers them.
@@ -19,7 +24,9 @@ const (
 	rightSeek  = 1 << 2
 	rightTell  = 1 << 5
 	rightWrite = 1 << 6
-	allRights  = 1<<30 - 1
+	// fileOnlyRights also has those to allocate, and to set a size.
+	fileOnlyRights = rightSeek | rightTell | rightWrite | 1<<8 | 1<<22
+	allRights      = 1<<30 - 1
 )
 
 func (s *System) descriptor(fd uint32) *descriptor {
@@ -63,6 +70,9 @@ func (s *System) fdFdstatGet(d *descriptor, a *Args) Errno {
 	if d.node.kind != directory && !d.writable {
 		rights &^= rightWrite
 	}
+	if d.node.kind == directory && s.root != nil {
+		rights &^= fileOnlyRights // so that it can be opened again with its own
+	}
 	if d.node == console {
 		// This makes it a terminal to C, which then flushes each line, so that
 		// a log is whole even after a trap.
@@ -84,17 +94,20 @@ func (s *System) putFilestat(pointer uint32, n *node) Errno {
 }
 
 func (s *System) fdPrestatGet(d *descriptor, a *Args) Errno {
-	if !d.preopened {
+	if d.preopened == "" {
 		return errBadFD
 	}
-	return s.put64(a.u32(1), uint64(len(d.node.name))<<32)
+	return s.put64(a.u32(1), uint64(len(d.preopened))<<32)
 }
 
 func (s *System) fdPrestatDirName(d *descriptor, a *Args) Errno {
-	if !d.preopened {
+	if d.preopened == "" {
 		return errBadFD
 	}
-	copy(s.at(a.u32(1), a.u32(2)), d.node.name)
+	if a.u32(2) < uint32(len(d.preopened)) && s.root != nil {
+		return errTooLong
+	}
+	copy(s.at(a.u32(1), a.u32(2)), d.preopened)
 	return success
 }
 
@@ -150,6 +163,8 @@ func (s *System) fdWrite(d *descriptor, a *Args) Errno {
 	return s.transfer(d.writable, a, a.u32(3), func(buffer []byte) int {
 		if d.node == console {
 			s.appendLog(buffer)
+		}
+		if d.node.kind == characterDevice {
 			return len(buffer)
 		}
 		if d.appends {
@@ -166,7 +181,7 @@ func (s *System) fdPwrite(d *descriptor, a *Args) Errno {
 
 func (s *System) write(file *node, position *uint64, buffer []byte) int {
 	// The min keeps the sum from wrapping, and resize refuses it all the same.
-	end := min(*position, MaxOutBytes) + uint64(len(buffer))
+	end := min(*position, contract.MaxScratchBytes) + uint64(len(buffer))
 	s.resize(file, max(end, file.size()))
 	file.data.writeAt(buffer, *position)
 	*position = end

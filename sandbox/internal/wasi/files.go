@@ -23,7 +23,7 @@ const inInode, outInode = 1, 2
 // maxPathBytes is what real file systems allow for a name.
 const maxPathBytes = 255
 
-// A node is a file or a folder. Only /in has folders inside it.
+// A node is a file or a folder. Only /in and a working folder have folders inside them.
 type node struct {
 	name     string
 	kind     kind
@@ -36,6 +36,11 @@ type node struct {
 	// keptFiles counts those of a kept input's folder, which has no entries.
 	keptFiles  uint64
 	isTemplate bool
+
+	// These are for a working folder. A node with no parent is still the one of /in that all shards share.
+	parent              *node
+	isBorrowed          bool // it is a copy that still has its input's bytes
+	isFixed, isDetached bool
 }
 
 // console is standard input, output and error.
@@ -58,7 +63,7 @@ func (n *node) hold() {
 // release frees a file's bytes once it has neither a name nor a descriptor.
 func (s *System) release(n *node) {
 	if n.writable {
-		if n.holders--; n.holders == 0 {
+		if n.holders--; n.holders == 0 && !n.isBorrowed {
 			s.resize(n, 0)
 		}
 	}
@@ -66,7 +71,10 @@ func (s *System) release(n *node) {
 
 func (s *System) resize(file *node, size uint64) {
 	old := file.data.size()
-	if size > MaxOutBytes-(s.outBytes-old) {
+	if limit := s.contract.WritableBytes(); size > limit-(s.outBytes-old) {
+		if s.root != nil {
+			fail("passed the limit of %d bytes of scratch space", limit)
+		}
 		fail("passed the limit of %d MiB in /out", MaxOutBytes>>20)
 	}
 	s.outBytes += size - old
@@ -81,18 +89,22 @@ func (s *System) resize(file *node, size uint64) {
 func (s *System) askForRoom() {
 	if held := s.outBytes + s.filledBytes; held > s.roomBytes && s.Room != nil {
 		s.roomBytes = (held + RoomStepBytes - 1) / RoomStepBytes * RoomStepBytes
-		abandonIf(s.Room(min(s.roomBytes, MaxOutBytes)))
+		abandonIf(s.Room(min(s.roomBytes, s.contract.WritableBytes())))
 	}
 }
 
-func (s *System) create(name string) (file *node) {
-	i := slices.IndexFunc(s.contract.Outputs, func(o contract.Output) bool { return o.Name == name })
-	if i >= 0 && s.outputs[i].inode == 0 {
-		file = &s.outputs[i]
-		file.data.headBytes = 8 * uint64(s.contract.Outputs[i].Length) * max(1, uint64(s.contract.Outputs[i].Keep))
-	} else {
-		file = new(node)
+// nodeFor returns an unused node for a new file of /out.
+func (s *System) nodeFor(name string) *node {
+	i := s.contract.OutputIndex(name)
+	if i < 0 || s.outputs[i].inode != 0 {
+		return new(node)
 	}
+	s.outputs[i].data.headBytes = contract.ValueBytes * s.contract.Outputs[i].Width()
+	return &s.outputs[i]
+}
+
+func (s *System) create(name string) *node {
+	file := s.nodeFor(name)
 	s.inodes++
 	file.kind, file.inode, file.writable = regularFile, s.inodes, true
 	s.link(file, name)
@@ -158,33 +170,40 @@ func (s *System) existing(folder *node, pointer, size uint32) (*node, Errno) {
 	return found, errno
 }
 
+// The flags of path_open.
+const openCreate, openFolder, openExclusive, openTruncate = 1, 2, 4, 8
+
 func (s *System) pathOpen(folder *descriptor, a *Args) Errno {
-	const create, mustBeFolder, exclusive, truncate = 1, 2, 4, 8
 	flags, rights := a.u32(4), a[5]
 	n, name, errno := s.resolve(folder.node, a.u32(2), a.u32(3))
 	isFolder := n != nil && n.kind == directory
-	changes := rights&rightWrite != 0 || flags&truncate != 0
+	changes := rights&rightWrite != 0 || flags&openTruncate != 0
 	switch {
 	case errno != success:
 		return errno
-	case n == nil && (flags&create == 0 || flags&mustBeFolder != 0):
+	case n == nil && (flags&openCreate == 0 || flags&openFolder != 0):
 		return errNoEntry
-	case n != nil && flags&create != 0 && flags&exclusive != 0:
+	case n != nil && flags&openCreate != 0 && flags&openExclusive != 0:
 		return errExists
-	case isFolder && changes && flags&mustBeFolder == 0:
+	case isFolder && changes && flags&openFolder == 0:
 		return errIsDir
 	case isFolder:
 		return s.put32(a.u32(8), s.open(descriptor{node: n}))
-	case flags&mustBeFolder != 0:
+	case flags&openFolder != 0:
 		return errNotDir
 	case !folder.node.writable && (n == nil || changes):
 		return errReadOnly
 	case n == nil:
 		n = s.create(name)
-	case flags&truncate != 0:
+	case flags&openTruncate != 0:
 		s.resize(n, 0)
 	}
-	d := descriptor{node: n, readable: rights&rightRead != 0, writable: rights&rightWrite != 0, appends: a[7]&flagAppend != 0}
+	return s.openFile(n, a)
+}
+
+// openFile ends a path_open.
+func (s *System) openFile(n *node, a *Args) Errno {
+	d := descriptor{node: n, readable: a[5]&rightRead != 0, writable: a[5]&rightWrite != 0, appends: a[7]&flagAppend != 0}
 	return s.put32(a.u32(8), s.open(d))
 }
 
@@ -251,9 +270,13 @@ func (s *System) fdReaddir(folder *descriptor, a *Args) Errno {
 		if entry == nil {
 			break
 		}
-		listing = le.AppendUint64(le.AppendUint64(listing, i+1), entry.inode)
-		listing = le.AppendUint32(le.AppendUint32(listing, uint32(len(entry.name))), uint32(entry.kind))
-		listing = append(listing, entry.name...)
+		listing = entry.appendRecord(listing, i+1)
 	}
 	return s.put32(a.u32(4), uint32(copy(buffer, listing)))
+}
+
+func (n *node) appendRecord(listing []byte, nextCookie uint64) []byte {
+	listing = le.AppendUint64(le.AppendUint64(listing, nextCookie), n.inode)
+	listing = le.AppendUint32(le.AppendUint32(listing, uint32(len(n.name))), uint32(n.kind))
+	return append(listing, n.name...)
 }

@@ -16,7 +16,7 @@ type In struct {
 
 // NewIn lays out c's inputs. set lists the folders among them, and may be nil if there is none.
 func NewIn(c *contract.Contract, set *inputs.Set) *In {
-	in := &In{root: &node{name: "/in", kind: directory, inode: inInode}, lastInode: outInode}
+	in := &In{root: &node{name: "in", kind: directory, inode: inInode}, lastInode: outInode}
 	for i, input := range c.Inputs {
 		switch {
 		case input.Name == contract.TableInput:

@@ -8,6 +8,7 @@ package wasi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -17,9 +18,8 @@ import (
 
 // Limits of one shard. Passing any but the last fails the shard.
 const (
-	// MaxOutBytes bounds all files in /out together: the largest outputs of a
-	// contract, and three times as much scratch.
-	MaxOutBytes = 256 << 20
+	// MaxOutBytes holds the largest outputs of a contract, and three times as much scratch.
+	MaxOutBytes = contract.MaxOutBytes
 	// MaxOutFiles bounds the names in /out.
 	MaxOutFiles = 1024
 	// MaxDescriptors counts the five that are open from the start.
@@ -67,6 +67,8 @@ type shardState struct {
 	outBytes    uint64
 	roomBytes   uint64
 	inodes      uint64
+	root        *node // nil without a working folder
+	newNames    int
 	log         []byte
 	ended       bool
 	failure     string
@@ -81,6 +83,9 @@ func New(c *contract.Contract, in *In, read ReadFunc) *System {
 	}
 	seed := c.JobSeed()
 	s.environ = [][]byte{nil, hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:]), nil}
+	if c.HasWorkdir() {
+		s.environ = append(s.environ, []byte("PWD="+rootAlias))
+	}
 	s.out, s.outputs = new(node), make([]node, len(c.Outputs))
 	return s
 }
@@ -103,8 +108,11 @@ func (s *System) Start(shard uint64, reuse ...[]byte) {
 			descriptor{node: console, readable: true},
 			descriptor{node: console, writable: true},
 			descriptor{node: console, writable: true},
-			descriptor{node: s.in.root, preopened: true},
-			descriptor{node: s.out, preopened: true}),
+			descriptor{node: s.in.root, preopened: "/in"},
+			descriptor{node: s.out, preopened: "/out"}),
+	}
+	if s.contract.HasWorkdir() {
+		s.startWorkdir()
 	}
 }
 
@@ -115,13 +123,11 @@ func (s *System) Finish() {
 			d.node.data.keepInBlocks(0)
 		}
 	}
-	for _, file := range s.out.entries {
-		file.data.keepInBlocks(0)
-	}
+	cmp.Or(s.root, s.out).freeBlocks()
 	clear(s.descriptors)
 	clear(s.outputs)
 	clear(s.out.entries)
-	*s.out = node{name: "/out", kind: directory, inode: outInode, writable: true, entries: s.out.entries[:0]}
+	*s.out = node{name: "out", kind: directory, inode: outInode, writable: true, entries: s.out.entries[:0]}
 	s.shardState = shardState{descriptors: s.descriptors[:0]}
 }
 
@@ -168,17 +174,35 @@ func (s *System) HostFault() error { return s.hostFault }
 // Output hands over the file /out/name.
 func (s *System) Output(name string) (data []byte, ok bool) {
 	i, ok := s.out.find(name)
-	if !ok {
+	if !ok || s.out.entries[i].kind != regularFile {
 		return nil, false
 	}
 	return s.out.entries[i].data.whole(), true
 }
 
-// ShowFiles passes each file in /out to show, in the order of their names.
-func (s *System) ShowFiles(show func(name string, data []byte)) {
-	for _, file := range s.out.entries {
-		show(file.name, file.data.whole())
+// ShowFiles passes each file in or below /out to show, in the order of their names.
+func (s *System) ShowFiles(show func(path string, data []byte)) { s.out.show("", show) }
+
+func (n *node) show(prefix string, show func(path string, data []byte)) {
+	for _, entry := range n.entries {
+		switch path := prefix + entry.name; {
+		case !entry.writable || entry.isBorrowed || len(path) > maxLongPathBytes: // the shard did not write it, or no system could save it
+		case entry.kind == directory:
+			entry.show(path+"/", show)
+		default:
+			show(path, entry.data.whole())
+		}
 	}
+}
+
+// OutputBytes returns the size of all the outputs.
+func (s *System) OutputBytes() (bytes uint64) {
+	for _, output := range s.contract.Outputs {
+		if i, ok := s.out.find(output.Name); ok {
+			bytes += s.out.entries[i].size()
+		}
+	}
+	return bytes
 }
 
 // RowBytes returns the size of the outputs that may have any number of rows. A concat past its limit fails the shard, and is left out.
