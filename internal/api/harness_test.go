@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -53,10 +54,12 @@ func (p testPool) addAccount(name string, flags ...string) user {
 }
 
 // join adds stand-in agents, each with its own owner, to a group or to none.
-func (p testPool) join(profile fleet.Profile, group string) {
+func (p testPool) join(profile fleet.Profile, group string) (stop func()) {
 	word := p.operator.run("invite", "create", "lab", "--uses", "5000", "--owner-each", "--group", group)
 	agents := must(fleet.Start(p.t.Context(), fleet.Config{Profile: profile, Invite: must(pki.ParseInvite(word)), Salt: []byte(word)}))
-	p.t.Cleanup(agents.Stop)
+	stop = sync.OnceFunc(agents.Stop)
+	p.t.Cleanup(stop)
+	return stop
 }
 
 // A user is an account, with both its config file and a Go client.

@@ -83,7 +83,7 @@ const maxWaitingTasks = 1024
 
 func needsRuns(j *ledger.Job) bool {
 	isLost := j.Dispute() != nil && j.DistrustsAnEngine() // to run all the rest again would tell nobody anything
-	return j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0 && !isLost
+	return j.Running() && !j.Settings().Paused && j.AwaitedFiles() == nil || j.Sealed() && j.Unsettled() > 0 && !isLost
 }
 
 // follow starts or stops work on a job, as its state asks.

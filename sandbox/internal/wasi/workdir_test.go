@@ -48,7 +48,7 @@ func TestFilesCanBeRemovedAsTheyAreListed(t *testing.T) {
 	for cookie := uint64(2); g.call("fd_readdir", out, buffer, 30, cookie, result) == success && g.result() > 0; cookie++ {
 		g.is(g.unlink(out, string(g.memory[buffer+24])), success)
 	}
-	g.is(len(g.System.out.entries), 0)
+	g.is(len(g.out.entries), 0)
 }
 
 func TestNewNamesAreBounded(t *testing.T) {
