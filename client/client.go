@@ -18,13 +18,20 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 // Prefix starts the path of every endpoint.
 const Prefix = "/api/v1"
 
-// idleTimeout closes a connection before a NAT forgets it.
-const idleTimeout = 30 * time.Second
+const (
+	// idleTimeout closes a connection before a NAT forgets it.
+	idleTimeout = 30 * time.Second
+	// keptConnections lets a program that makes many calls at once use its connections again. A tunnel costs three handshakes.
+	keptConnections = 256
+	// openingAtOnce is for each gateway, and more than one command needs, even for an upload.
+	openingAtOnce = 8
+)
 
 // Client talks to one pool as one account. It is safe for concurrent use.
 type Client struct {
@@ -49,7 +56,8 @@ func New(config Config) (*Client, error) {
 		transport.DisableKeepAlives = true // each of its connections becomes a tunnel, or is refused
 		transport = pki.NewTunnelTransport(transport, coordinatorPin)
 	}
-	transport.IdleConnTimeout = idleTimeout
+	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleTimeout, keptConnections
+	transport.DialTLSContext = race.InTurn(openingAtOnce, transport.DialTLSContext)
 	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin, http: &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

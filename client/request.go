@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 // maxErrorBytes holds the hashes of all a job's files.
@@ -203,7 +205,7 @@ func (c *Client) send(message *http.Request) (*http.Response, error) {
 	}
 	ctx, replies := message.Context(), make(chan reply)
 	go func() {
-		response, err := c.http.Do(message)
+		response, err := c.http.Do(message.WithContext(race.TakingTurns(ctx)))
 		select {
 		case replies <- reply{response, err}:
 		case <-ctx.Done():

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/race"
 )
 
 const (
@@ -33,15 +34,15 @@ const (
 	longestFailOver = 5 * time.Second
 	// quietPoll is how often a waiting request looks at its leader's silence.
 	quietPoll = 200 * time.Millisecond
+	// openingAtOnce keeps a crowd's handshakes from slowing the leader's answers.
+	openingAtOnce = 4
 )
 
 var errNeedsChunks = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
 
 func newUpstream(config *tls.Config) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: dialTimeout,
+		DialTLSContext:      race.InTurn(openingAtOnce, (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config}).DialContext),
 		MaxIdleConnsPerHost: 128,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
@@ -105,7 +106,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			g.refuseRequest(w, connected.Load(), reason)
 		},
 	}
-	proxy.ServeHTTP(e, r.WithContext(ctx))
+	proxy.ServeHTTP(e, r.WithContext(race.TakingTurns(ctx)))
 	if r.URL.Path == pki.TunnelPath { // nothing shows whether the requests in it were answered
 		g.doubt(ld.link)
 	}
