@@ -24,6 +24,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Maps(fleet.FieldMaps()), "Measure the maps run on the machines of the field run"))
 	cmd.AddCommand(newScenarioCommand(bench.Series(fleet.Terrain()), "Measure the offices run with a new input of 1 GB for each job"))
 	cmd.AddCommand(newScenarioCommand(bench.Files(), "Measure 100,000 shards that keep 20 GB of files, and a job that reads them"))
+	cmd.AddCommand(newScenarioCommand(bench.Day(), "Measure a working day of 60 analysts, with sweeps, a leader's death and an evening"))
 	cmd.AddCommand(newBenchBasinCommand())
 	cmd.AddCommand(newBenchPrecisionCommand())
 	cmd.AddCommand(newBenchSandboxCommand())

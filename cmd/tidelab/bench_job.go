@@ -66,6 +66,12 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 		flags.IntVar(&scenario.Job.Wet, "wet", scenario.Job.Wet, "how many of them are not zero")
 		flags.BoolVar(&scenario.Job.Scattered, "scattered", false, "put those anywhere, and not along a river")
 	}
+	if scenario.Variants > 0 {
+		flags.Lookup("shards").Usage = "shards in the largest job; each sweep has half as many"
+		flags.IntVar(&scenario.StoredJobs, "stored", scenario.StoredJobs, "jobs that the pool has run before the day")
+		flags.IntVar(&scenario.Analysts, "analysts", scenario.Analysts, "analysts, of whom ten also send a sweep")
+		flags.IntVar(&scenario.Variants, "variants", scenario.Variants, "variants in each sweep")
+	}
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Float64Var(&faster, "faster", 1, "make all the fleet's times shorter by this factor")

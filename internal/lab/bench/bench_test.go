@@ -70,6 +70,25 @@ func TestRestartedGatewaysGetTheirAgentsBack(t *testing.T) {
 	}
 }
 
+func TestSmallDayIsMeasuredAndChecked(t *testing.T) {
+	tier.Long(t)
+	scenario := Day()
+	scenario.Fleet = scenario.Fleet.SpedUp(100)
+	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Fleet.Liars = 100, 10, nil
+	scenario.Job.Shards, scenario.StoredJobs, scenario.Analysts, scenario.Variants = 12, 20, sweepers, 2
+	result, err := scenario.Run(t.Context(), programs(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	figures := map[string]float64{}
+	for _, figure := range result.Figures {
+		figures[figure.Name] = figure.Value
+	}
+	if busy := figures["busy share, all day"]; busy <= 0 || busy > 1 || figures["small jobs"] < 150 || figures["sealed jobs, all equal to a local run"] == 0 {
+		t.Errorf("%v", figures)
+	}
+}
+
 func programs(t *testing.T) Setup {
 	return Setup{Tidepool: pooltest.Program(t, "tidepool"), Tidelab: pooltest.Program(t, "tidelab")}
 }

@@ -8,6 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
@@ -67,6 +70,19 @@ func (r *Rig) compareOutputs(ctx context.Context, run *Run, progress func(uint64
 		return "equals local run", cmp.Or(gotErr, wantErr)
 	}
 	return "DIFFERS from local run", nil
+}
+
+func (r *Result) checkAll(ctx context.Context, sealed []sealedJob) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, job := range sealed {
+		group.Go(func() error { return checkHash(ctx, job.Job, job.hash) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.note("sealed jobs, all equal to a local run", float64(len(sealed)))
+	return nil
 }
 
 // checkHash returns an error if the pool sealed another result than this machine computes.

@@ -3,9 +3,10 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -143,26 +144,32 @@ func (r *Rig) complete(ctx context.Context, analyst *client.Client, job kernels.
 	if err != nil {
 		return client.Job{}, err
 	}
+	return completeFile(ctx, analyst, file, nil)
+}
+
+func completeFile(ctx context.Context, analyst *client.Client, file *jobfile.Job, onProgress func(client.Job)) (client.Job, error) {
 	submitted, err := submit(ctx, analyst, file)
 	if err != nil {
 		return client.Job{}, err
 	}
-	ended, err := analyst.Wait(ctx, submitted.ID, nil)
+	ended, err := analyst.Wait(ctx, submitted.ID, onProgress)
 	return ended, cmp.Or(err, ended.Err())
 }
 
 // submit's key keeps its retries to one job.
 func submit(ctx context.Context, analyst *client.Client, file *jobfile.Job) (client.Job, error) {
-	options := client.SubmitOptions{Key: rand.Text()}
+	options := client.SubmitOptions{Key: cryptorand.Text()}
 	return insist(func() (client.Job, error) { return analyst.Submit(ctx, file, options) })
 }
 
-// insist calls again while the pool is unavailable, as an analyst would.
+// insist calls again while the pool is unavailable, and ever less often, as an analyst would.
 func insist[T any](call func() (T, error)) (T, error) {
-	for {
+	const longestPause = 30 * time.Second
+	for pause := time.Second / 2; ; pause = min(4*pause, longestPause) {
 		if answer, err := call(); !errors.Is(err, client.ErrUnavailable) {
 			return answer, err
 		}
+		time.Sleep(rand.N(pause))
 	}
 }
 

@@ -53,7 +53,9 @@ func (r Result) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s shards on %s agents, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), r.Seed)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	defer table.Flush()
-	r.writeRuns(table)
+	if len(r.Runs) > 0 {
+		r.writeRuns(table)
+	}
 	if r.WarmStretch > 0 {
 		fmt.Fprintf(table, "warm stretch\t%.3f\n", r.WarmStretch)
 	}

@@ -114,7 +114,7 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		gateways := cmp.Or(r.setup.Gateways, max((r.Profile.Agents-1)/agentsPerGateway+1, 2)) // one may be killed
+		gateways := cmp.Or(r.setup.Gateways, gatewaysFor(r.Profile))
 		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: r.setup.Tidepool})
 		if err != nil {
 			return err
@@ -127,6 +127,9 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 	}
 	return err
 }
+
+// gatewaysFor returns at least two, since one may be killed.
+func gatewaysFor(profile fleet.Profile) int { return max((profile.Agents-1)/agentsPerGateway+1, 2) }
 
 func connect(configFile string) (*client.Client, error) {
 	config, err := client.LoadConfig(configFile)
@@ -157,6 +160,15 @@ func (r *Rig) startFleet(ctx context.Context) error {
 		}
 		time.Sleep(fleetPoll)
 	}
+}
+
+// replaceFleet returns once every agent of the new one has connected.
+func (r *Rig) replaceFleet(ctx context.Context, profile fleet.Profile) error {
+	r.StopFleet()
+	r.Profile = profile
+	err := r.startFleet(ctx)
+	r.readyAt = time.Now()
+	return err
 }
 
 func (r *Rig) spawnFleet() (err error) {

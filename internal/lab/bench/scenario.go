@@ -26,6 +26,8 @@ type Scenario struct {
 	MaxBlock   uint64
 	InputBytes int
 	Steps      []Step
+	// The pool of a [Day] has StoredJobs before it begins, and so many Analysts. Each of its sweeps has so many Variants.
+	StoredJobs, Analysts, Variants int
 
 	// study, if set, runs the scenario: one that measures more than its steps' jobs.
 	study func(context.Context, Scenario, Setup) (Result, error)

@@ -81,13 +81,7 @@ func (c *crowd) watch(ctx context.Context, result *Result) error {
 		return err
 	}
 	c.rig.StopFleet()
-	for _, job := range c.sealed {
-		if err := checkHash(ctx, job.Job, job.hash); err != nil {
-			return err
-		}
-	}
-	result.note("sealed jobs, all equal to a local run", float64(len(c.sealed)))
-	return nil
+	return result.checkAll(ctx, c.sealed)
 }
 
 func (r *Rig) newAnalyst(ctx context.Context, name string) (*client.Client, error) {
