@@ -3,14 +3,9 @@
 package pool
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // The pool cannot tell one person's machines from strangers', once its operator has said that each is an owner.
@@ -41,42 +36,6 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
 		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
-	}
-}
-
-func TestKnownBug_memory_grows_with_jobs(t *testing.T) {
-	r := newRig(t, ledger.DefaultRules())
-	each := func(jobs int64, add func()) int64 {
-		before := heapBytes()
-		for range jobs {
-			add()
-		}
-		r.ledger.Checkpoint(memory{})
-		defer runtime.KeepAlive(r)
-		return (heapBytes() - before) / jobs
-	}
-	if bytes := each(3000, func() {
-		id := r.order("ana", 1, contract.PageBytes, 0)
-		r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: id}})
-		r.must(&schema.Command{Op: &schema.Command_Delete{Delete: id}})
-	}); bytes > 100 {
-		t.Errorf("a deleted job keeps %d bytes", bytes)
-	}
-
-	const shards = 1024
-	r.job = r.order("ana", shards, contract.PageBytes, 0)
-	for _, name := range []string{"ann", "bob", "cy"} {
-		w := r.enrol(name, "", false)
-		for shard := range uint64(shards) {
-			r.count(&schema.Vote{Worker: uint32(w.ID()), Job: r.job, Start: shard, Hash: testKernel[:], Value: &schema.Tail{}, Drawn: r.ledger.Pool().Applied})
-		}
-	}
-	if err := r.finish(); err != nil {
-		t.Fatal(err)
-	}
-	r.onApply = func(command *schema.Command) { command.GetSubmit().Order.Extends = r.job }
-	if bytes := each(50, func() { r.order("ana", 2*shards, contract.PageBytes, 0) }); bytes > 16<<10 {
-		t.Errorf("an extension that waits takes %d bytes", bytes)
 	}
 }
 

@@ -139,3 +139,44 @@ func TestAWaitingJobThatIsGivenAnotherAssuranceStillRuns(t *testing.T) {
 		t.Errorf("it was leased jobs %v, and never job %d", got, first)
 	}
 }
+
+func TestAnExtensionThatWaitsCostsAFewKiBEvenAfterARecountOfAllJobs(t *testing.T) {
+	const shards, jobs, mostBytes = 1024, 400, 16 << 10
+	r := sealedRig(t, 1, shards)
+	r.onApply = func(command *schema.Command) {
+		if order := command.GetSubmit().GetOrder(); order != nil {
+			order.Extends = r.job
+		}
+	}
+	r.lead()
+	r.dispatcher.Start(r.now)
+	before := heapBytes()
+	for range jobs {
+		r.order("ana", 2*shards, contract.PageBytes, 0)
+	}
+	r.ledger.PrimeNoisy()
+	r.wait(time.Second)
+	if each := (heapBytes() - before) / jobs; each > mostBytes {
+		t.Errorf("each takes %d bytes", each)
+	}
+	r.reload()
+	r.checkBooks()
+	if j := r.ledger.Job(jobs); j.SettledPrefix() != shards || j.Unsettled() != shards || len(r.ledger.FirstPieces(j)) != shards {
+		t.Errorf("its first %d shards are settled, and %d are not", j.SettledPrefix(), j.Unsettled())
+	}
+}
+
+// Garbage counts too, since a coordinator lets hundreds of MiB gather before it collects any.
+func TestSubmittingALargeJobAllocatesAFewKiB(t *testing.T) {
+	const jobs, mostBytes = 100, 8 << 10
+	r := newRig(t, ledger.DefaultRules())
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range jobs {
+		r.order("ana", 2_000_000, contract.PageBytes, 0)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / jobs; each > mostBytes {
+		t.Errorf("each allocates %d bytes", each)
+	}
+}

@@ -61,8 +61,8 @@ func (l *Ledger) checkJob(j *Job) error {
 		return nil
 	}
 	var settled, accepted, waived uint64
-	for _, p := range j.pages {
-		if j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {
+	for p := range j.usedPages(0) {
+		if p.number < len(j.pages) && j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {
 			return fmt.Errorf("page %d is marked foldable=%v, against its blocks", p.number, j.foldable[p.number])
 		}
 		for _, b := range p.blocks() {

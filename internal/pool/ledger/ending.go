@@ -201,7 +201,7 @@ func (book *jobBook) dropVotes(j *Job) {
 		p.unsaved = false // the checkpoint then passes over it
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
-	j.readBack = nil
+	j.readBack, j.record.InheritedShards = nil, 0
 	book.forgetVoters(j)
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)

@@ -102,7 +102,7 @@ func newJob(r *schema.Job) (*Job, error) {
 		return nil, err
 	}
 	j.pageLevel = reduce.KeptLevel(j.contract, j.contract.Shards)
-	if r.Archived {
+	if j.countInherited(); r.Archived {
 		j.settled = j.contract.Shards
 	}
 	return j, nil

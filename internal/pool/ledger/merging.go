@@ -115,7 +115,7 @@ func (j *Job) prefix(done func(*block) bool) uint64 {
 			break
 		}
 	}
-	return end
+	return max(end, j.record.InheritedShards) // whose pages may not be made
 }
 
 // DecidedTo returns where the blocks end that values have won, and that follow each other from the start of a span within one page.
@@ -146,7 +146,7 @@ func (book *valueBook) FirstPieces(j *Job) []Piece {
 		return pieces
 	}
 	values := book.finderOf(j)
-	for _, p := range j.pages[len(pieces):] {
+	for p := range j.usedPages(len(pieces)) {
 		if p.folded {
 			pieces = append(pieces, j.keptPiece(p.number, p.span))
 			continue

@@ -8,18 +8,22 @@ import (
 
 // A large job's pages take over a MiB, and thousands of jobs may wait for their turn, or creep on abreast. So
 // a job has only its first pages, as far as a command or a view has asked for one. Coordinators thus differ
-// in how many they have made, and no rule may tell a page that is not made from one that is empty.
+// in how many they have made, and no rule may tell a page that is not made from one that is new.
 
-// Blank reports whether the job has yet to get its first block.
-func (j *Job) Blank() bool { return j.blocks == 0 && !j.record.VotesDropped }
+// Blank reports whether the job has yet to get a block, other than those that it inherits.
+func (j *Job) Blank() bool { return !j.record.VotesDropped && j.blocks == j.inheritedBlocks() }
 
 // Pages returns how many pages the job has, or zero once its votes are dropped.
 func (j *Job) Pages() int {
 	if j.record.VotesDropped {
 		return 0
 	}
-	// Pages are of one size, but for a smaller one at the end for each lower bit of the shards.
-	return int(j.contract.Shards>>j.pageLevel) + bits.OnesCount64(j.contract.Shards&(1<<j.pageLevel-1))
+	return countKept(j.contract.Shards, j.pageLevel)
+}
+
+// countKept counts subtrees of one level, and a smaller one at the end for each lower bit of the shards.
+func countKept(shards uint64, level uint8) int {
+	return int(shards>>level) + bits.OnesCount64(shards&(1<<level-1))
 }
 
 // peek returns a page for reading. If it is not made, it returns an empty one that the job does not keep.
@@ -36,14 +40,18 @@ func (j *Job) peek(number int) *page {
 	if j.record.Archived {
 		return &page{job: j, number: number, span: span, settled: span.Size(), folded: true}
 	}
-	return &page{job: j, number: number, span: span}
+	p := &page{job: j, number: number, span: span}
+	p.addInherited()
+	return p
 }
 
 // page makes the page with a number, and all before it.
 func (j *Job) page(number int) *page {
 	j.readBackIfEvicted()
 	for len(j.pages) <= number {
-		j.pages, j.foldable = append(j.pages, j.peek(len(j.pages))), append(j.foldable, false)
+		p := j.peek(len(j.pages))
+		j.pages, j.foldable = append(j.pages, p), append(j.foldable, false)
+		p.markFoldable()
 	}
 	return j.pages[number]
 }

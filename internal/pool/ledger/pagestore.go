@@ -33,6 +33,13 @@ func (c *clerk) saveBlock(p *page, b *block) {
 
 // checkpoint writes what has changed, and returns the page's encoding if it has made one, as it does for a page that is done.
 func (p *page) checkpoint(store Writer) (whole []byte) {
+	if p.patches == 0 && p.span.Start < p.job.record.InheritedShards { // so that its patches add up to the whole page
+		for _, b := range p.blocks() {
+			if b.Inherited {
+				p.changed = append(p.changed, pack(spanOf(b)))
+			}
+		}
+	}
 	var changed []*block
 	for _, span := range slices.Compact(slices.Sorted(slices.Values(p.changed))) {
 		b, _ := p.search(span.unpack())
@@ -121,7 +128,7 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 		}
 		if j.page(int(number)) != p {
 			finish()
-			p, blocks = j.pages[number], nil
+			p, blocks = j.pages[number], j.pages[number].takeInherited()
 		}
 		last, blocks = r, append(blocks, blocksOf(r)...)
 		if patch := binary.BigEndian.Uint64(key[17:]); patch > 0 {

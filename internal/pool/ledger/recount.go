@@ -39,6 +39,9 @@ func (book *voteBook) fullRecountBudget() int {
 
 // recount does as much of a new recount as the command can afford, and keeps the rest.
 func (book *voteBook) recount(j *Job, r *schema.Recount) {
+	if book.RulesVersion() >= 5 && j.Running() && j.Blank() {
+		return // it has no votes, and a recount would make all its pages
+	}
 	if !book.advanceRecount(j, r) {
 		j.record.Recounts = append(j.record.Recounts, r)
 		book.recounting = enlist(book.recounting, j)

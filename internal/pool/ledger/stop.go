@@ -130,6 +130,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
 	r.AcceptedBefore, r.ReferredPages = 0, nil
+	r.InheritedShards = 0 // it takes those blocks over with the others
 	for _, recount := range r.Recounts {
 		recount.Page = 0
 	}

@@ -111,8 +111,12 @@ func (l *Ledger) inherit(j, parent *Job) error {
 	case j.record.Order.Vouched && !parent.record.Order.Vouched:
 		return refuse("job %s did not ask for vouched votes, so its extension cannot", name)
 	}
-	for _, span := range reduce.Kept(parent.contract) {
-		l.inheritBlock(j, span)
+	if l.RulesVersion() >= 5 {
+		j.inheritShards(parent.contract.Shards)
+	} else {
+		for _, span := range reduce.Kept(parent.contract) {
+			l.inheritBlock(j, span)
+		}
 	}
 	l.shareCrates(parent, j, true)
 	j.record.Bulky = parent.Bulky()
@@ -123,7 +127,7 @@ func (l *Ledger) inherit(j, parent *Job) error {
 func (l *Ledger) inheritBlock(j *Job, span reduce.Block) {
 	p := j.pageOf(span.Start)
 	b := p.cut(span)
-	b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
+	b.markInherited()
 	p.count(b, +1)
 	l.saveBlock(p, b)
 	j.record.Accepted += span.Size()

@@ -3069,8 +3069,10 @@ type Job struct {
 	Holds []uint64 `protobuf:"varint,321,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
 	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 5 on, the shards that an extension has from its base. Their blocks follow from this, so its pages need not be stored.
+	InheritedShards uint64 `protobuf:"varint,340,opt,name=inherited_shards,json=inheritedShards,proto3" json:"inherited_shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -3456,6 +3458,13 @@ func (x *Job) GetHolds() []uint64 {
 func (x *Job) GetAcceptedBefore() uint64 {
 	if x != nil {
 		return x.AcceptedBefore
+	}
+	return 0
+}
+
+func (x *Job) GetInheritedShards() uint64 {
+	if x != nil {
+		return x.InheritedShards
 	}
 	return 0
 }
@@ -5097,7 +5106,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xda\x0e\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x86\x0f\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5156,7 +5165,8 @@ const file_record_proto_rawDesc = "" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
 	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
 	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12(\n" +
-	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBeforeB\t\n" +
+	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
+	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShardsB\t\n" +
 	"\a_budget\"R\n" +
 	"\fEngineSample\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +

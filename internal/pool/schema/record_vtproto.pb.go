@@ -886,6 +886,7 @@ func (m *Job) CloneVT() *Job {
 	r.FaultyEngines = m.FaultyEngines
 	r.RaisedAt = m.RaisedAt
 	r.AcceptedBefore = m.AcceptedBefore
+	r.InheritedShards = m.InheritedShards
 	if rhs := m.LostGambles; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3830,6 +3831,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.InheritedShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedShards))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Holds) > 0 {
 		var pksize2 int
 		for _, num := range m.Holds {
@@ -6737,6 +6745,9 @@ func (m *Job) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.InheritedShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedShards))
 	}
 	if m.CrateBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CrateBytes))
@@ -14810,6 +14821,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedShards", wireType)
+			}
+			m.InheritedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 360:
 			if wireType != 0 {
@@ -25742,6 +25772,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedShards", wireType)
+			}
+			m.InheritedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 360:
 			if wireType != 0 {
