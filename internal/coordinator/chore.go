@@ -22,11 +22,21 @@ type Chore struct {
 
 // Chores returns those that are due. The caller asks after each tick.
 func (c *Core) Chores() []*Chore {
-	r := c.reign
-	if r == nil || c.ledger.Pool().Halted != "" {
+	if c.ledger.Pool().Halted != "" {
 		return nil
 	}
+	var chores []*Chore
+	for r := range c.reigns() {
+		chores = append(chores, r.chores()...)
+	}
+	return chores
+}
+
+func (r *reign) chores() []*Chore {
 	chores := append(r.batchingChores(), r.storingChores()...)
+	if r.cell != ledger.FirstCell {
+		return chores
+	}
 	return append(chores, r.dueSealingChores()...)
 }
 

@@ -8,6 +8,7 @@ package coordinator
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -59,6 +60,10 @@ type CoreConfig struct {
 	// Cores is how many this coordinator has. A simulator leaves it zero, and the tuning then says what the keepers can take.
 	Cores int
 
+	// Cells is what this coordinator goes by while it leads.
+	Cells CellPolicy
+	// Relay, if set, takes a message to the leader's [Core.HearRelay], if it can. It must not call back. Without it a follower gets no cell.
+	Relay func(*schema.Relay)
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 
@@ -84,6 +89,12 @@ type Core struct {
 	// leading is set from Lead to Follow. The reign starts once the pool is founded.
 	leading bool
 	reign   *reign
+	// otherReigns are those of the other cells that it holds, by cell.
+	otherReigns [ledger.MostCells]*reign
+	// It asks for cells under its name and its run, as in [schema.Cell].
+	name    string
+	run     uint64
+	newsDue time.Duration
 	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
@@ -187,7 +198,7 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) (result any) {
 	c.guard(func() { result = c.applyUnguarded(index, command, store) })
 	if err := c.ledger.Err(); err != nil {
-		c.Follow() // the ledger may hold half of a command
+		c.giveUpCells() // the ledger may hold half of a command
 		return replica.NotUnderstood{Reason: err}
 	}
 	return result
@@ -201,7 +212,7 @@ func (c *Core) guard(step func()) {
 		if c.leading {
 			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.config.Date()), nil)
 		}
-		c.Follow()
+		c.giveUpCells()
 	}
 }
 
@@ -211,7 +222,8 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if c.ledger.Err() != nil {
 		return nil
 	}
-	if outcome.Repeated { // it did nothing, so nothing may follow from what it asked for
+	sender := command.Sender
+	if outcome.Repeated || errors.Is(outcome.Err, ledger.ErrFenced) || errors.Is(outcome.Err, ledger.ErrOutOfTurn) { // it did nothing, so nothing may follow from what it asked for
 		command = &schema.Command{Op: &schema.Command_Note{}}
 	}
 	c.followObjects(outcome)
@@ -222,13 +234,19 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)
 	}
+	for r := range c.reigns() {
+		if !r.isOutdated() && c.ledger.Pool().Epoch == epoch {
+			r.observe(command, outcome)
+			r.noteLogged(sender, outcome)
+		}
+	}
 	switch {
 	case c.leading && c.ledger.Pool().Epoch != epoch:
 		c.beginReign() // the old secret's tickets are void
-	case c.leading && c.ledger.RulesVersion() != version:
+	case c.leading && c.ledger.RulesVersion() != version, c.reign != nil && c.reign.isOutdated():
 		c.beginReign()
-	case c.reign != nil:
-		c.reign.observe(command, outcome)
+	case c.ledger.Pool().Epoch != epoch || command.GetSetCells() != nil:
+		c.followTable()
 	}
 	if c.config.OnChange != nil {
 		for _, j := range outcome.Changed {
@@ -268,7 +286,8 @@ func (c *Core) Follow() {
 func (c *Core) endReign() {
 	if c.reign != nil {
 		c.reign = nil
-		c.announceLeadership()
+		c.announceLeadership(ledger.FirstCell)
+		c.followTable()
 	}
 }
 
@@ -280,14 +299,15 @@ func (c *Core) beginReign() {
 	for c.lastTerm == c.log.Status().Term && len(c.links) > 0 {
 		c.CloseLink(c.links[0])
 	}
-	c.reign = newReign(c)
+	c.reign = newReign(c, ledger.FirstCell)
 	c.lastTerm = c.reign.term
 	c.members = memberAddresses(c.log.Status())
 	// Before any machine joins, since a later state may have given out the next ids.
 	if c.log.Status().FromCopies && !c.ledger.Pool().ForgotWorkers {
 		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
 	}
-	c.announceLeadership()
+	c.announceLeadership(ledger.FirstCell)
+	c.followTable()
 }
 
 // Tick lets time pass.
@@ -298,7 +318,7 @@ func (c *Core) Tick() {
 		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
 			c.members, c.why = members, status.Why
 			for _, l := range c.links {
-				l.frame().Leadership = c.leadership()
+				l.frame().Leadership = c.leadership(l.cell)
 			}
 		}
 		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
@@ -309,15 +329,16 @@ func (c *Core) Tick() {
 		}
 	}
 	c.tellRefusals()
-	if c.reign != nil {
-		c.reign.tick()
+	for r := range c.reigns() {
+		r.tick()
 	}
+	c.tellLeader()
 }
 
 // Spent says how long the core has really worked since the last call: in the last tick, and on all else.
 func (c *Core) Spent(inTick, besides time.Duration) {
-	if c.reign != nil {
-		c.reign.dispatcher.Spent(inTick, besides)
+	for r := range c.reigns() {
+		r.dispatcher.Spent(inTick, besides)
 	}
 }
 
@@ -354,7 +375,9 @@ func (c *Core) append(entry []byte, done func(ledger.Outcome)) {
 }
 
 // Congested reports whether the caller should hold back gateways' frames until proposals have finished.
-func (c *Core) Congested() bool { return c.reign != nil && c.uncommittedBytes > maxUncommittedBytes }
+func (c *Core) Congested() bool {
+	return (c.reign != nil || c.otherReigns != [ledger.MostCells]*reign{}) && c.uncommittedBytes > maxUncommittedBytes
+}
 
 func outcomeOf(result any, err error) ledger.Outcome {
 	if err != nil {

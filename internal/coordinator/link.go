@@ -9,10 +9,11 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// A Link is one gateway's connection. What the core has to say gathers in one
+// A Link is one gateway's connection, for one cell. What the core has to say gathers in one
 // frame until the caller takes it, so frames grow with the load.
 type Link struct {
 	core    *Core
+	cell    int
 	number  uint64
 	wake    func()
 	pending *wire.ToGateway
@@ -28,9 +29,12 @@ type Link struct {
 
 // OpenLink adds a gateway. wake is called whenever there comes to be something
 // to [Link.Take], or the link is closed. It must not call back.
-func (c *Core) OpenLink(wake func()) *Link {
+func (c *Core) OpenLink(wake func()) *Link { return c.OpenCellLink(ledger.FirstCell, wake) }
+
+// OpenCellLink is [Core.OpenLink] for any cell below [ledger.MostCells], whether or not this coordinator holds it.
+func (c *Core) OpenCellLink(cell int, wake func()) *Link {
 	c.linksOpened++
-	l := &Link{core: c, number: c.linksOpened, wake: wake}
+	l := &Link{core: c, cell: cell, number: c.linksOpened, wake: wake}
 	c.links = append(c.links, l)
 	c.greet(l)
 	return l
@@ -43,9 +47,10 @@ func (c *Core) CloseLink(l *Link) {
 	}
 	l.closed = true
 	c.links = slices.DeleteFunc(c.links, func(other *Link) bool { return other == l })
-	if c.reign != nil {
+	if r := c.reignOf(l.cell); r != nil {
+		r.links = c.linksOf(l.cell)
 		for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
-			c.reign.detach(l.sessions[id])
+			r.detach(l.sessions[id])
 		}
 	}
 	l.wake()
@@ -73,19 +78,24 @@ func (l *Link) frame() *wire.ToGateway {
 	return l.pending
 }
 
-func (c *Core) leadership() *wire.Leadership {
-	if c.reign == nil {
+func (c *Core) leadership(cell int) *wire.Leadership {
+	r := c.reignOf(cell)
+	if r == nil {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
 	line := c.ledger.Timeline()
 	return &wire.Leadership{
-		Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true,
-		Founded: line.First, Epoch: line.Epoch,
+		Leading: true, Term: r.term, Coordinators: c.members, TakesParcels: true,
+		Founded: line.First, Epoch: line.Epoch, Cells: uint32(len(c.ledger.Pool().Cells.GetCells())), Since: r.sinceOnWire(),
 	}
 }
 
-func (c *Core) announceLeadership() {
-	for _, l := range c.links {
+func (c *Core) linksOf(cell int) []*Link {
+	return slices.DeleteFunc(slices.Clone(c.links), func(l *Link) bool { return l.cell != cell })
+}
+
+func (c *Core) announceLeadership(cell int) {
+	for _, l := range c.linksOf(cell) {
 		c.greet(l)
 	}
 }
@@ -96,10 +106,11 @@ func (c *Core) greet(l *Link) {
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]*wire.Job{}
 	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.references.secret.Store(new([]byte))
-	l.frame().Leadership = c.leadership()
-	if c.reign != nil {
+	l.frame().Leadership = c.leadership(l.cell)
+	if r := c.reignOf(l.cell); r != nil {
+		r.links = c.linksOf(l.cell)
 		l.references.secret.Store(new(c.ledger.Pool().Secret))
-		for _, s := range c.reign.sealers {
+		for _, s := range r.sealers {
 			l.announce(s.job)
 		}
 	}
@@ -107,13 +118,13 @@ func (c *Core) greet(l *Link) {
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reign.dispatcher.TimeoutMs(j) {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reignOf(l.cell).dispatcher.TimeoutMs(j) {
 		l.announceAfresh(j)
 	}
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {
-	r := l.core.reign
+	r := l.core.reignOf(l.cell)
 	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(j.Order().Group)}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
@@ -140,8 +151,8 @@ func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
 
 // receive takes what [Link.check] has found in the frame.
 func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
-	r := c.reign
-	if r == nil || l.closed || frame.Term != r.term {
+	r := c.reignOf(l.cell)
+	if r == nil || l.closed || frame.Term != r.term || frame.Since != r.sinceOnWire() {
 		return
 	}
 	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {

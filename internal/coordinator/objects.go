@@ -29,6 +29,7 @@ func objectOf(name objects.Name) *schema.Object {
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {
 	c.setLedger(l)
+	c.giveUpCells()
 	c.publish()
 	if c.config.Inventory == nil {
 		return
@@ -59,7 +60,8 @@ func (c *Core) changeOf(names []ledger.ObjectName) objects.Change {
 	return change
 }
 
-// stamps keeps the ledger's floor below every object that this leader is still putting.
+// stamps keeps the ledger's floor below every object that this cell is still putting.
+// Only the first cell goes on to a new stamp, and the others follow it, so that [Core.Fence] holds for all.
 type stamps struct {
 	current uint64
 	inUse   map[uint64]int
@@ -69,9 +71,12 @@ type stamps struct {
 	due      time.Duration
 }
 
-func newStamps(l *ledger.Ledger) stamps {
+func newStamps(l *ledger.Ledger, cell int) stamps {
 	floor := l.Pool().ObjectFloor
-	s := stamps{current: floor, proposed: floor, inUse: map[uint64]int{}}
+	s := stamps{current: max(floor, l.Cell(ledger.FirstCell).GetObjectFloor()), proposed: floor, inUse: map[uint64]int{}}
+	if cell != ledger.FirstCell {
+		return s
+	}
 	for name := range l.Objects() {
 		s.current, s.used = max(s.current, name.Stamp), true
 	}
@@ -140,7 +145,9 @@ func (r *keeperPool) raiseFloor(now time.Duration) {
 		return
 	}
 	s.due = now + floorInterval
-	if s.used {
+	if r.cell != ledger.FirstCell {
+		s.current = r.ledger.Cell(ledger.FirstCell).ObjectFloor
+	} else if s.used {
 		s.current, s.used = s.current+1, false
 	}
 	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {

@@ -28,15 +28,23 @@ const (
 // A tenure is what every part of a [reign] needs. It ends with the leadership, and callbacks that come later find that it is over.
 type tenure struct {
 	*Core
-	term       uint64
+	cell  int
+	links []*Link // the core's for that cell
+	// since is as in the cell's row of the table, or zero without one.
+	term, since uint64
+	// unlogged is nil unless the table names this coordinator as the cell's holder.
+	unlogged   *unlogged
 	began      time.Duration
 	dispatcher *dispatch.Dispatcher
 	rooms      rooms
 }
 
-func (t *tenure) over() bool { return t.reign == nil || t.reign.tenure != t }
+func (t *tenure) over() bool {
+	r := t.reignOf(t.cell)
+	return r == nil || r.tenure != t
+}
 
-// A reign is what a leader knows beyond the ledger. It is made of parts, each of which uses only those that it embeds:
+// A reign is what the holder of a cell knows beyond the ledger. It is made of parts, each of which uses only those that it embeds:
 //
 //	ballotBox     turns answers into votes, and gathers those for the log
 //	valueFetcher  has large values brought from the agents that hold them
@@ -49,22 +57,28 @@ type reign struct {
 	ballotBox
 
 	lastReport time.Duration
-	started    bool
-	lastSweep  time.Duration
-	comparison comparison
-	watch      watch
+	// It adopts leases once the reports have ended, and then starts. In a new layout most agents are first reported to other cells.
+	reportsEnded, started, layoutIsNew bool
+	placing                            placing
+	lastSweep                          time.Duration
+	comparison                         comparison
+	watch                              watch
 }
 
-func newReign(c *Core) *reign {
-	t, r := &tenure{Core: c, term: c.log.Status().Term}, &reign{}
+func newReign(c *Core, cell int) *reign {
+	t, r := &tenure{Core: c, cell: cell, term: c.log.Status().Term, since: c.ledger.Cell(cell).GetSince()}, &reign{}
+	if c.ledger.Cell(cell).GetHolder() != "" {
+		t.unlogged = &unlogged{}
+	}
+	r.layoutIsNew = c.ledger.Cells() > 1 && c.ledger.Pool().Cells.Since == c.ledger.Pool().Applied
 	r.tenure, r.sessionTable = t, newSessionTable(t, r.resumeUpload)
-	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger)}, sealerOf: map[uint64]*sealer{}}
+	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger, cell)}, sealerOf: map[uint64]*sealer{}}
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
 	r.openRooms()
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())
 	}
-	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
+	r.dispatcher = dispatch.New(c.ledger, cell, c.config.Tuning, c.randomBytes(), outbox{r})
 	now := c.config.Uptime() // only now, since no gateway has yet been asked to report
 	r.began, r.lastReport, r.lastSweep = now, now, now-time.Duration(c.ticks-c.sweptAt)*TickInterval
 	return r
@@ -72,17 +86,21 @@ func newReign(c *Core) *reign {
 
 func (r *reign) tick() {
 	longest := longestReports * time.Duration(1+r.ledger.WorkerCount()/reportsOf)
-	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longest) {
+	if now := r.config.Uptime(); !r.started && (r.reportsEnded || now-r.lastReport >= reportPatience || now-r.began >= longest) {
 		r.start()
 	}
 	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
-	r.reviewHealth(now)
 	r.reviewHolders(now)
 	r.fetchDue(now)
 	r.proposeVotes()
 	r.raiseFloor(now)
+	if r.cell != ledger.FirstCell {
+		return
+	}
+	r.reviewHealth(now)
+	r.reviewCells(now)
 	if now-r.lastSweep >= sweepInterval {
 		r.lastSweep, r.stamps.used = now, r.config.Objects != nil // an earlier leader may have left some behind
 		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)
@@ -95,14 +113,16 @@ func (r *reign) noteReport(l *Link, frame *wire.FromGateway) {
 	if len(frame.Events) > 0 {
 		r.lastReport = r.config.Uptime()
 	}
-	if !r.started && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
+	if !r.started && !r.layoutIsNew && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
 		r.start()
 	}
 }
 
 func (r *reign) start() {
-	r.started = true
-	r.dispatcher.Start(r.config.Uptime())
+	r.reportsEnded = true
+	if r.started = r.dispatcher.AdoptSome(r.config.Uptime()); r.started {
+		r.dispatcher.Start(r.config.Uptime())
+	}
 }
 
 func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
@@ -117,8 +137,11 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 			}
 		}
 	}
-	r.pressSealers(outcome)
+	if r.cell == ledger.FirstCell {
+		r.pressSealers(outcome)
+	}
 	r.followValues(command, outcome)
+	r.stamps.used = r.stamps.used || len(outcome.Objects) > 0 && !r.proposed(command)
 	if outcome.Err == nil {
 		r.applyToSessions(command, outcome)
 	}

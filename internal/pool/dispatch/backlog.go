@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"container/heap"
+	"iter"
 	"math"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -58,28 +59,45 @@ func (q *backlog) startsBefore(shard uint64) bool {
 	return len(q.spans) > 0 && q.spans[0].Start < shard
 }
 
-// readLedger finds the job's uncut shards, and puts its open blocks in the backlog.
-func (w *work) readLedger() {
+// readLedger finds this cell's uncut shards of the job, and puts its open blocks in the backlog.
+func (d *Dispatcher) readLedger(w *work) {
 	w.uncut = newUncut(w.contract.Shards, w.job.Page(0).Span().Size())
-	addUncut := func(start, end uint64) {
-		if !w.job.Sealed() { // or else those blocks are in its archive
-			w.uncut.add(gap{start, end})
-		}
-	}
 	for number := range w.job.Pages() {
 		p := w.job.Page(number)
+		if d.cuts(w.job, p.Span().Start) {
+			w.takePage(p)
+		}
 		if p.Settled() {
 			continue
 		}
-		next := p.Span().Start
 		for b := range p.Blocks() {
-			addUncut(next, b.Span().Start)
-			next = b.Span().End()
-			if !b.Settled() {
+			if !b.Settled() && d.isHomeOf(b) {
 				w.backlog.add(b.Span())
 			}
 		}
-		addUncut(next, p.Span().End())
+	}
+}
+
+func (w *work) takePage(p ledger.Page) {
+	if w.dealt += p.Span().Size(); p.Settled() || w.job.Sealed() { // a sealed job's other blocks are in its archive
+		return
+	}
+	for g := range gapsIn(p) {
+		w.uncut.add(g)
+	}
+}
+
+// gapsIn yields the shards between a page's blocks. Some gaps are empty.
+func gapsIn(p ledger.Page) iter.Seq[gap] {
+	return func(yield func(gap) bool) {
+		next := p.Span().Start
+		for b := range p.Blocks() {
+			if !yield(gap{next, b.Span().Start}) {
+				return
+			}
+			next = b.Span().End()
+		}
+		yield(gap{next, p.Span().End()})
 	}
 }
 
@@ -118,7 +136,7 @@ func (d *Dispatcher) reopen(w *work, span reduce.Block) *task {
 		return nil
 	}
 	b := w.job.Block(span)
-	if !b.Exists() || b.Settled() {
+	if !b.Exists() || b.Settled() || !d.isHomeOf(b) {
 		return nil
 	}
 	t := d.addTask(w, span)

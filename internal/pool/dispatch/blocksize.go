@@ -77,7 +77,7 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	shards := runsPerSecond * max(votesPerRun/d.tuning.VotesPerSecond*math.Exp2(d.pace.doublings), sentBytes/d.tuning.KeeperBytesPerSecond)
 
 	share := max(w.outlook.capacity/census.meanCapacity, 1) // in agents
-	return min(shards, proven, float64(w.contract.Shards)/share/blocksPerAgent) * min(1, a.capacity()/census.meanCapacity)
+	return min(shards, proven, float64(w.dealt)/share/blocksPerAgent) * min(1, a.capacity()/census.meanCapacity)
 }
 
 // SetKeeperBytesPerSecond replaces the tuning's figure, as keepers come and go.

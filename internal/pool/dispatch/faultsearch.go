@@ -23,6 +23,8 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
+	// announced says that the other cells know of it as it stands.
+	announced bool
 
 	// span is the smallest range so far on which the liar answered lie.
 	span reduce.Block
@@ -90,14 +92,64 @@ func (d *Dispatcher) followCatch(c ledger.Catch) (isNewFault bool) {
 	if w == nil || !d.needsSearch(c) {
 		return false
 	}
-	lie := c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
-	isFor := func(s *faultSearch) bool { return s.catch.Span == c.Span && bytes.Equal(s.blockLie, lie) }
-	if d.tuning.SearchShare > 0 && !slices.ContainsFunc(w.searches, isFor) {
-		s := &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
-		w.searches = append(w.searches, s)
+	// The liar's cell narrows, and tells the others when to look. One that begins anew may have missed that.
+	isOwn := d.ledger.CellOf(c.Worker) == d.cell
+	if d.ledger.Spreads(c.Job) && c.Job.HeldSince(d.cell) < c.Verdict.Index {
+		return false
+	}
+	if s, isNew := d.searchFor(w, c); isNew {
+		s.announced = !isOwn
 		d.beginSearch(s)
 	}
-	return true
+	return isOwn
+}
+
+// searchFor finds or makes the search for a lie. It returns nil if searches are off.
+func (d *Dispatcher) searchFor(w *work, c ledger.Catch) (s *faultSearch, isNew bool) {
+	lie := c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
+	if at := slices.IndexFunc(w.searches, func(s *faultSearch) bool { return s.catch.Span == c.Span && bytes.Equal(s.blockLie, lie) }); at >= 0 {
+		return w.searches[at], false
+	}
+	if d.tuning.SearchShare == 0 {
+		return nil, false
+	}
+	s = &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
+	w.searches = append(w.searches, s)
+	return s, true
+}
+
+// announceSearch has the other cells widen it too.
+func (d *Dispatcher) announceSearch(s *faultSearch) {
+	if s.announced || !d.ledger.Spreads(s.work.job) {
+		return
+	}
+	s.announced = true
+	d.out.Propose(&schema.Command{Op: &schema.Command_Widen{Widen: &schema.Widening{
+		Job: s.work.id, Worker: uint32(s.catch.Worker.ID()), Verdict: s.catch.Verdict.Index,
+		Span: &schema.Span{Start: s.span.Start, Level: uint32(s.span.Level)}, Lie: s.lie, Repeated: s.repeated,
+	}}})
+}
+
+// joinSearch is for one that another cell has announced.
+func (d *Dispatcher) joinSearch(news *schema.Widening) {
+	w := d.wake(news.Job)
+	if w == nil {
+		return
+	}
+	for _, c := range d.ledger.CatchesIn(w.job) {
+		if uint32(c.Worker.ID()) != news.Worker || c.Verdict.Index != news.Verdict {
+			continue
+		}
+		switch s, isNew := d.searchFor(w, c); {
+		case isNew:
+			s.span, s.lie = reduce.Block{Start: news.Span.GetStart(), Level: uint8(news.Span.GetLevel())}, bytes.Clone(news.Lie)
+			s.repeated, s.announced = news.Repeated, true
+			d.beginSearch(s)
+		case s != nil && news.Repeated && !s.repeated:
+			s.repeated, s.announced = true, true
+			d.widen(s)
+		}
+	}
 }
 
 func (d *Dispatcher) beginSearch(s *faultSearch) {
@@ -153,6 +205,7 @@ func (d *Dispatcher) widen(s *faultSearch) {
 	}
 	if s.repeated || !d.isExposed(s.catch.Worker) {
 		s.next, s.unasked = d.random.IntN(max(len(d.agents), 1)), len(d.agents)
+		d.announceSearch(s)
 	}
 }
 
@@ -199,7 +252,7 @@ func (d *Dispatcher) suspect(s *faultSearch, a *agent) {
 	a.exposed, s.suspects = true, append(s.suspects, a)
 	s.deadline = max(s.deadline, d.probeDeadline(s, s.catch.Span, a.Speed()))
 	if !s.repeated {
-		s.repeated = true
+		s.repeated, s.announced = true, false
 		d.widen(s)
 	}
 }
@@ -255,7 +308,7 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	w, agents := s.work, s.work.roster.Size()
 	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
-	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
+	chance := max(1.0/sampleOneIn, max(leastSample*d.shareOf(w.job), affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
 	if liar != nil && a.Platform == liar.Platform && w.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
@@ -298,6 +351,9 @@ func (d *Dispatcher) Searching(job uint64) bool {
 		return slices.ContainsFunc(w.searches, d.holdsSeal)
 	}
 	j := d.ledger.Job(job)
+	if j != nil && d.ledger.Spreads(j) {
+		return j.HeldSince(d.cell) != 0
+	}
 	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(d.ledger.CatchesIn(j), d.needsSearch)
 }
 

@@ -24,6 +24,7 @@ type work struct {
 	// faultyEngines are as of when it began.
 	faultyEngines quorum.EngineSet
 
+	cellWork
 	uncut          uncut
 	began, lastCut float64
 	lostRun        float64 // the longest of its runs that gave way to another analyst
@@ -88,7 +89,7 @@ func needsRuns(j *ledger.Job) bool {
 
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
-	w, wanted := d.workByID[j.ID()], needsRuns(j)
+	w, wanted := d.workByID[j.ID()], needsRuns(j) && d.hasPartIn(j)
 	if w == nil {
 		d.queue.leave(j.ID())
 	}
@@ -111,7 +112,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.faultyEngines = j.FaultyEngines()
-	w.readLedger()
+	d.readLedger(w)
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}

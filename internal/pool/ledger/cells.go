@@ -135,9 +135,6 @@ func (book *workerBook) CellOfPromise(b Block) int {
 	return FirstCell
 }
 
-// WorkersOf returns how many an owner has enrolled.
-func (book *workerBook) WorkersOf(owner uint32) int { return int(book.owner(owner).Workers) }
-
 // PlanCells returns a table of so many cells, all the leader's, with the weights that the workers at hand give them.
 // A group is spread if it has leastSpread of those.
 func (book *workerBook) PlanCells(cells, leastSpread int) *schema.Cells {

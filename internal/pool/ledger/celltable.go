@@ -66,7 +66,7 @@ func (l *Ledger) dealAnew() {
 			j.record.ReferredPages, j.record.Holds = nil, nil
 			l.saveJob(j)
 			if held {
-				l.holdForAllBut(j, -1)
+				l.holdForAll(j)
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func (c *clerk) followReferral(j *Job, b *block) {
 }
 
 // A fault search may void votes, so no job ends while any cell has one. The leader cannot see into other cells. So a catch
-// holds the job for the liar's cell, a search that widens holds it for all the others, and each logs when it has searched.
+// holds the job for the liar's cell, a search that widens holds it for all, and each logs when it has searched.
 
 // HeldSince returns the log index of the last event that a cell has yet to finish a search for, or zero.
 func (j *Job) HeldSince(cell int) uint64 {
@@ -145,11 +145,9 @@ func (c *clerk) hold(j *Job, cell int) {
 	}
 }
 
-func (c *clerk) holdForAllBut(j *Job, searcher int) {
+func (c *clerk) holdForAll(j *Job) {
 	for cell := range c.Cells() {
-		if cell != searcher {
-			c.hold(j, cell)
-		}
+		c.hold(j, cell)
 	}
 }
 
@@ -168,7 +166,7 @@ func (l *Ledger) carryOutForCell(command *schema.Command) error {
 	switch op := command.Op.(type) {
 	case *schema.Command_Widen:
 		return l.withJob(op.Widen.Job, func(j *Job) error {
-			l.holdForAllBut(j, from)
+			l.holdForAll(j)
 			return nil
 		})
 	case *schema.Command_Searched:

@@ -48,7 +48,7 @@ func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m.id) && !gaveUp(m) }
 	rerun := b.needsRerun()
 	switch {
-	case (b.closable == 0 || b.waived) && !rerun || r.clock() < b.closeAgainAt:
+	case (b.closable == 0 || b.waived) && !rerun || r.clock() < b.closeAgainAt, b.mayBeHeardElsewhere(unable):
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 	case !rerun && b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
 	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
@@ -100,7 +100,7 @@ func (b *Block) hasUnheard(test func(*ledger.Worker) bool) bool {
 func (j *Job) remembersSome(wanted func(owner uint32) bool, test func(*ledger.Worker) bool) bool {
 	r := j.referee
 	passes := func(w *ledger.Worker) bool { return j.counts(w) && r.remembers(w) && test(w) }
-	if r.remembersAll() {
+	if r.remembersAll() || r.ledger.Spreads(j.job) {
 		return r.ledger.HasWorker(j.group, wanted, passes)
 	}
 	return slices.ContainsFunc(r.machines, func(m *Machine) bool { return m != nil && wanted(m.Owner()) && passes(m.Worker) })
@@ -181,7 +181,7 @@ func (r *Referee) remembersAll() bool { return r.clock() < r.startedAt+forgotten
 
 func (r *Referee) remembers(w *ledger.Worker) bool {
 	m := r.machine(w.ID())
-	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day)
+	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day) || r.ledger.CellOf(w) != r.cell
 }
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.

@@ -114,6 +114,8 @@ func (b *Block) closingOfTrial(unable func(*Machine) bool) *schema.Close {
 		return nil
 	case !j.canInterpret() || b.missingVouched > 0 && !slices.ContainsFunc(r.ledger.VouchedWorkers(), couldArbitrate):
 		request.Dismiss = true
+	case b.mayBeHeardElsewhere(unable):
+		return nil
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 		return nil
 	case b.SeeksRepeats() && j.odds().Owners < quorum.Full && !b.heardEveryWorker():

@@ -73,6 +73,7 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 		r.machines, r.owned = grown(r.machines, int(m.id)), grown(r.owned, int(m.owner))
 		r.machines[m.id] = m
 		r.owned[m.owner]++
+		r.countWholeOwner(w)
 	}
 	if !m.connected {
 		m.connected = true
