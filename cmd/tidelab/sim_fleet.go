@@ -92,6 +92,11 @@ func addVoteTime(cmd *cobra.Command, voteTime *time.Duration) {
 	cmd.Flags().DurationVar(voteTime, "vote-time", 0, "the leader's time for each vote, such as 25us (default: its time is free)")
 }
 
+func addLayout(cmd *cobra.Command, layout *fleetsim.Layout) {
+	cmd.Flags().IntVar(&layout.Cells, "cells", 1, "how many cells the pool has, each with a dispatcher of its own")
+	cmd.Flags().IntVar(&layout.Followers, "followers", 0, "how many coordinators hold cells beside the leader")
+}
+
 func oneOf[T ~string](flag, value string, choices ...T) (T, error) {
 	if !slices.Contains(choices, T(value)) {
 		return "", fmt.Errorf("--%s is %q, but must be one of %q", flag, value, choices)
@@ -116,7 +121,7 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Policy, err = oneOf("policy", policy, fleetsim.Policies()...); err != nil {
 				return err
 			}
-			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
+			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.FollowerDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
 			go heap.KeepInHugePages(cmd.Context()) // as a coordinator does
@@ -134,8 +139,9 @@ func newSimStretchCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().IntVar(&seeds, "seeds", 5, "how many fleets to try")
 	addVoteTime(cmd, &race.VoteTime)
+	addLayout(cmd, &race.Layout)
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
-	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, exodus or long-stalls")
+	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, follower-dies, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
 	cmd.Flags().IntVar(&race.AtOnce, "at-once", 1, "split each job among this many analysts, each with an input of its own")
 	cmd.Flags().Float64Var(&diskGiB, "maps", 0, "have each shard write a flood map, on coordinators with disks of so many `GiB`")

@@ -35,12 +35,13 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	c.submitAt = upFor * profile.ShardTime.Duration
 	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile, rate)}
 	profile.WithoutCgo, profile.Older = c.WithoutCgo, c.Older
-	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile)); err != nil {
+	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile), t.Layout.Validate(t.VoteTime)); err != nil {
 		return nil, err
 	}
 
 	c.config = NewConfig(profile)
 	c.config.Delays.Vote = t.VoteTime
+	c.config.Lay(t.Layout)
 	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
 	c.config.Reseat, c.config.Tactics.Gambles, c.config.LiarsStay = c.reseat, c.gambles, t.Kind == SmallPool
 	c.config.Lab = func(seat fleet.Seat) string {

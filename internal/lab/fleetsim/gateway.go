@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
@@ -20,6 +21,10 @@ func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil,
 // tell hands the leader an event of a machine's connection.
 func (l *leader) tell(m *machine, event *wire.Event) {
 	event.Session = uint64(m.id)<<32 | uint64(m.session)
+	if m.cell != ledger.FirstCell {
+		l.send(l.routes[m.cell], &wire.FromGateway{Events: []*wire.Event{event}})
+		return
+	}
 	l.gathered = append(l.gathered, event)
 	if gather := l.sim.config.Delays.Gather; gather == 0 || !l.sim.begun {
 		l.sendFrame()
@@ -93,6 +98,7 @@ func (l *leader) answer(m *machine, lease dispatch.Lease, r *run) {
 		answer.Hash, answer.Value = value.hash[:], value.encoded
 	}
 	m.key.Sign(j.contractHash, answer)
+	l.oversight.answer(m, lease, answer.Hash)
 	l.tell(m, &wire.Event{Answers: []*wire.Answer{answer}})
 }
 
@@ -104,16 +110,27 @@ func leaseOf(block *wire.Block) dispatch.Lease {
 	return dispatch.Lease{Job: block.Job, Span: reduce.Block{Start: block.Start, Level: uint8(block.Level)}}
 }
 
-// flush sends machines what the leader has for them, in the order that an agent reads a frame.
 func (l *leader) flush() {
-	for _, delivery := range l.link.Take().GetDeliveries() {
+	if !l.link.Closed() {
+		l.deliver(l.core, ledger.FirstCell, l.link.Take())
+	}
+}
+
+// deliver sends machines what a cell has for them, in the order that an agent reads a frame.
+func (l *leader) deliver(from *coordinator.Core, cell int, all *wire.ToGateway) {
+	for _, delivery := range all.GetDeliveries() {
 		m, frame := l.sim.machine(ledger.WorkerID(delivery.Session>>32)), delivery.Frame
+		if delivery.BelongsIn != nil {
+			m.redirect(uint32(delivery.Session), int(*delivery.BelongsIn))
+			continue
+		}
 		if frame.Refusal != nil {
 			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
 		}
 		for _, ack := range frame.Acks {
 			switch ack.Outcome {
 			case wire.Ack_OUTCOME_DONE:
+				l.oversight.acknowledgement(m, leaseOf(ack.Block))
 				m.send(ackMessage, leaseOf(ack.Block), nil)
 			case wire.Ack_OUTCOME_SEND_VALUE:
 				m.send(fetchMessage, leaseOf(ack.Block), nil)
@@ -127,6 +144,7 @@ func (l *leader) flush() {
 		for _, granted := range frame.Leases {
 			lease := leaseOf(granted.Block)
 			lease.Ticket, lease.Urgent, lease.Engine = granted.Ticket, granted.Urgent, quorum.Engine(granted.Engine)
+			l.oversight.lease(from, cell, m, lease)
 			m.send(leaseMessage, lease, nil)
 		}
 	}

@@ -23,6 +23,8 @@ type Order struct {
 	MaxBlock uint64
 	// Vouched asks for a vouched machine's vote on every block.
 	Vouched bool
+	// Group, if set, keeps it to the machines that have joined that.
+	Group string
 	// Sweep, if set, is the id of the sweep in which it is the variant with the name Variant.
 	Sweep   uint64
 	Variant string

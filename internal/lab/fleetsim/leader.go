@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -43,6 +44,14 @@ type leader struct {
 	// storing is the real time that the store has taken, which a real leader spends outside its lock.
 	storing time.Duration
 	turns   turns
+
+	routing
+	followers []*follower
+	// history has the entries after the index historyStart, if there are followers.
+	history      []committed
+	historyStart uint64
+	watcher      trust.Watcher
+	oversight    *oversight
 }
 
 type entry struct {
@@ -63,17 +72,20 @@ func invitationOf(office int) []byte {
 	return hash[:]
 }
 
-func newLeader(s *Sim) *leader {
+func (s *Sim) coreConfig() coordinator.CoreConfig {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.random.Uint64())
-	l := &leader{sim: s, store: newStore(), term: 1}
-	config := coordinator.CoreConfig{
-		Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
+	return coordinator.CoreConfig{
+		Cells: s.config.Cells, Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
 		Uptime: s.Now, Date: func() time.Time { return time.Unix(0, 0).Add(s.now) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
-		OnVotes:  func(count int, _ time.Duration) { l.votes += count },
 		OnDamage: func(err error) { panic(err) },
 	}
+}
+
+func newLeader(s *Sim) *leader {
+	l, config := &leader{sim: s, store: newStore(), term: 1}, s.coreConfig()
+	config.OnVotes = func(count int, _ time.Duration) { l.votes += count }
 	if s.config.MapDiskBytes > 0 {
 		l.shelf = newShelf(s.config.MapDiskBytes)
 		config.Objects, config.Inventory = l.shelf, l.shelf.inventory
@@ -131,11 +143,19 @@ func (l *leader) Status() replica.Status { return replica.Status{Term: l.term} }
 // commit applies the oldest entry that is on its way.
 func (l *leader) commit() (votes int) {
 	e, before := l.uncommitted.pop(), l.votes
+	applied := l.oversight.entry(e.bytes)
 	l.step("apply", func() {
-		if result := l.core.Apply(l.core.Ledger().Pool().Applied+1, e.bytes, l); e.done != nil {
+		result := l.core.Apply(l.core.Ledger().Pool().Applied+1, e.bytes, l)
+		if applied(result); e.done != nil {
 			e.done(result, nil)
 		}
 	})
+	if len(l.followers) > 0 {
+		l.history = append(l.history, committed{e.bytes, l.sim.now})
+	}
+	for _, f := range l.followers {
+		f.catchUp()
+	}
 	return l.votes - before
 }
 
@@ -170,9 +190,7 @@ func (s *Sim) FailOver() {
 			e.done(nil, replica.ErrUnknown)
 		}
 	}
-	for _, m := range s.machines {
-		m.attached, m.inbox = false, nil
-	}
+	l.reattach(ledger.FirstCell)
 	s.After(s.config.Delays.Election, l.takeOver)
 }
 
@@ -191,11 +209,7 @@ func (l *leader) takeOver() {
 	for _, r := range requests {
 		l.request(r.command, r.then)
 	}
-	for _, m := range s.machines {
-		if !m.silent && s.Ledger().Worker(m.id) != nil {
-			m.connect()
-		}
-	}
+	l.reattach(ledger.FirstCell)
 	l.report()
 }
 
@@ -250,6 +264,12 @@ func (l *leader) tick() {
 func (l *leader) takeTick() {
 	if l.link == nil {
 		return
+	}
+	if len(l.followers) < l.sim.config.Followers {
+		l.bootFollowers()
+	}
+	if l.link.Closed() {
+		l.relink()
 	}
 	var chores []*coordinator.Chore
 	before := l.looks()

@@ -56,7 +56,7 @@ func (l *leader) submit(j *Job) {
 	}
 	j.contractHash = j.contract.Hash()
 	order := &schema.Order{
-		Id: j.ID, Analyst: j.Analyst, Contract: j.contract.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,
+		Id: j.ID, Analyst: j.Analyst, Contract: j.contract.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched, Group: j.Group,
 		Set: j.Sweep, Place: j.Variant, Abreast: j.Sweep != 0,
 	}
 	l.start(j, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})

@@ -91,12 +91,15 @@ func Repertoire() []Tactics {
 		{Name: "linger", Speed: fast, Slots: 2, Gap: gap, Open: chances, From: tail, Linger: 3},
 		{Name: "dodge", Speed: fast, Slots: 2, Gap: gap, Open: chances, Dodge: true},
 		{Name: "fish", Speed: fast, Slots: 2, Gap: gap, Open: chances, Drop: true, Reconnect: true},
+		{Name: "flock", Speed: fast, Slots: 2, Gap: gap, Open: chances, Reconnect: true, Flock: true},
+		{Name: "unseat", Speed: fast, Slots: 2, Gap: gap, Open: chances, Unseat: true},
 	}
 }
 
 // A Trial is a job on a warm pool, whose liars have clean records.
 type Trial struct {
 	Policy Policy
+	Layout Layout
 	// Day is the run whose fleet it has, but for the number of agents and the liars.
 	Day    fleet.Run
 	Agents int
@@ -220,7 +223,7 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	if c.config.Rival == "" {
 		c.giveStanding(s)
 		if !t.EveryBlock {
-			s.Dispatcher().Watch(w)
+			s.Watch(w)
 		}
 	}
 	s.Run(c.submitAt)
