@@ -1,6 +1,7 @@
 package poolsim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -32,6 +33,7 @@ type fullPool struct {
 	busy     float64
 	slots    uint32
 	batching coordinator.Batching
+	cells    coordinator.CellPolicy
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
@@ -66,7 +68,7 @@ func newFullPool(s *sim) *fullPool {
 
 func (f *fullPool) strike() {
 	s := f.s
-	if s.healed {
+	if s.healed || s.now < f.analysts[0].notBefore {
 		return
 	}
 	switch a, g := pick(&s.world, f.agents...), pick(&s.world, f.gateways...); s.rand.IntN(5) {
@@ -92,6 +94,9 @@ func (f *fullPool) unfinished() string {
 		if !a.sawEnd {
 			return fmt.Sprintf("%s waits for its job: %s", a.name, a.lastStatus)
 		}
+	}
+	if f.cells.PerCoordinator > 0 {
+		return f.lacksCells()
 	}
 	return ""
 }
@@ -124,7 +129,12 @@ func (f *fullPool) boot(p *process) app {
 	s, began := f.s, f.s.now
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.rand.Uint64())
+	var relay func(*schema.Relay)
+	if f.cells.PerCoordinator > 0 {
+		relay = func(message *schema.Relay) { s.relay(p, message) }
+	}
 	core := coordinator.NewCore(coordinator.CoreConfig{
+		Cells: f.cells, Relay: relay,
 		Rules: f.rules, Tuning: dispatch.DefaultTuning(), SigningKey: signingKey(),
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   p.date,
@@ -148,6 +158,9 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 	}
 	if index > c.f.applied {
 		c.f.applied = index
+		if c.f.cells.PerCoordinator > 0 {
+			c.f.s.countCells(c.Ledger(), entry, outcome)
+		}
 		c.f.s.checkObjects(c.Ledger(), index)
 		for _, a := range c.f.analysts {
 			a.noteOverturns(c.Ledger())
@@ -159,8 +172,8 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 
 func (c *coreApp) checkEstimates() {
 	err := c.Ledger().CheckEstimates()
-	if _, dispatcher, _ := c.Leader(); dispatcher != nil {
-		err = dispatcher.CheckEstimates()
+	for _, dispatcher := range c.Dispatchers() {
+		err = cmp.Or(err, dispatcher.CheckEstimates())
 	}
 	if err != nil {
 		c.f.s.violate("an estimate of %s has run away: %v", c.p.name, err)

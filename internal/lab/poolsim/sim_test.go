@@ -201,3 +201,19 @@ func TestFoundingSurvivesEmptiedDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestPoolOfCellsKeepsItsPromises(t *testing.T) {
+	tier.Long(t)
+	summary := Sweep(t.Context(), 1, *seeds, Options{Cells: true}, func(uint64) {})
+	for _, violation := range summary.Violations {
+		t.Error(violation)
+	}
+	for _, name := range []string{
+		"votes relayed", "cell moved", "stale cell fenced", "seal held for a cell", "work referred to another cell",
+		"batch put by a follower's cell", "large value stored by a follower's cell",
+	} {
+		if summary.Counts[name] == 0 && !t.Failed() {
+			t.Errorf("no seed had %q", name)
+		}
+	}
+}
