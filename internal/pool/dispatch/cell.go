@@ -22,6 +22,9 @@ type cellWork struct {
 	toRefer      []*task
 	referAt      float64
 	pagesRefused int
+	// hasAsked says that it has asked for pages since it last got any. askers are the cells that it has yet to answer.
+	hasAsked bool
+	askers   []uint32
 	// proposing says that a command to the other cells is on its way.
 	proposing bool
 }
@@ -76,8 +79,9 @@ func (d *Dispatcher) observeCells(command *schema.Command, outcome ledger.Outcom
 			d.wake(c.Job.ID())
 		}
 	}
-	job := max(command.GetRefer().GetJob(), command.GetSearched().GetJob())
-	if w := d.workByID[job]; w != nil && d.proposed(command) {
+	job := max(command.GetRefer().GetJob(), command.GetSearched().GetJob(), command.GetAskForPages())
+	w := d.workByID[job]
+	if w != nil && d.proposed(command) {
 		w.proposing = false
 	}
 	switch {
@@ -85,6 +89,8 @@ func (d *Dispatcher) observeCells(command *schema.Command, outcome ledger.Outcom
 	case command.GetRefer() != nil:
 		d.followReferral(command.GetRefer(), d.proposed(command))
 	case d.proposed(command):
+	case command.GetAskForPages() != 0 && w != nil && !w.isDormant():
+		w.askers = append(w.askers, command.Sender.GetCell())
 	case command.GetWiden() != nil:
 		d.joinSearch(command.GetWiden())
 	default:
@@ -115,6 +121,8 @@ func (d *Dispatcher) tendCell(w *work) {
 		command.Op = &schema.Command_Searched{Searched: &schema.Searched{Job: w.id, Through: d.ledger.Pool().Applied}}
 	} else if referral := d.nextReferral(w); referral != nil {
 		command.Op = &schema.Command_Refer{Refer: referral}
+	} else if w.runsOut() {
+		w.hasAsked, command.Op = true, &schema.Command_AskForPages{AskForPages: w.id}
 	} else {
 		return
 	}

@@ -41,6 +41,13 @@ func (d *Dispatcher) nextReferral(w *work) *schema.Referral {
 	if pages := d.unwantedPages(w); pages != nil {
 		return &schema.Referral{Job: w.id, To: next, Pages: pages}
 	}
+	for len(w.askers) > 0 {
+		to := w.askers[0]
+		w.askers = w.askers[1:]
+		if pages := w.lastPages(d.ledger.ShareOfCell(int(to))); pages != nil {
+			return &schema.Referral{Job: w.id, To: to, Pages: pages}
+		}
+	}
 	var referral *schema.Referral
 	w.toRefer = slices.DeleteFunc(w.toRefer, func(t *task) bool {
 		to, exists := next, w.job.Block(t.span).Exists()
@@ -85,6 +92,27 @@ func (d *Dispatcher) unwantedPages(w *work) (pages []uint32) {
 	return pages
 }
 
+// Pages are dealt by the number of machines, but those differ in size, and come and go. So a cell
+// that runs out asks for more, and each other cell gives it its share of what that has left.
+
+func (w *work) runsOut() bool {
+	slots := uint64(w.slots())
+	return !w.hasAsked && w.job.Running() && w.cuts > 0 && w.uncut.shards < slots && w.dealt > 2*slots
+}
+
+// lastPages returns some that are wholly uncut, and come to at most a share of the uncut shards that no slot is about to take.
+func (w *work) lastPages(share float64) (pages []uint32) {
+	spare := share * (float64(w.uncut.shards) - float64(w.slots()))
+	for number := w.job.Pages() - 1; number >= 0 && spare >= 1; number-- {
+		if span := w.job.Page(number).Span(); w.uncut.has(span) {
+			if spare -= float64(span.Size()); spare >= 0 {
+				pages = append(pages, uint32(number))
+			}
+		}
+	}
+	return pages
+}
+
 // followReferral takes pages on, or gives them up. Blocks need nothing here, since the ledger counts them again.
 func (d *Dispatcher) followReferral(referral *schema.Referral, gave bool) {
 	w := d.workByID[referral.Job]
@@ -96,7 +124,7 @@ func (d *Dispatcher) followReferral(referral *schema.Referral, gave bool) {
 		case gave:
 			d.giveUpPage(w, p)
 		case int(referral.To) == d.cell:
-			w.referAt = d.now + stay(w.pagesRefused)
+			w.referAt, w.hasAsked = d.now+stay(w.pagesRefused), false
 			w.takePage(p)
 			d.feedAllSoon()
 		}

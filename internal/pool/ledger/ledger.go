@@ -240,7 +240,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.goOnRecounting()
 	case *schema.Command_KeeperFault:
 		l.noteKeeperFault(op.KeeperFault)
-	case *schema.Command_Note, *schema.Command_Compare:
+	case *schema.Command_Note, *schema.Command_Compare, *schema.Command_AskForPages:
 	default:
 		// A ban that was lost must be repeated before the halt ends, or its machine gets in between the two.
 		bans := l.RulesVersion() >= 4 && (command.GetBan().GetBanned() || command.GetKeyBan().GetBanned())

@@ -55,6 +55,7 @@ type Command struct {
 	//	*Command_Refer
 	//	*Command_Widen
 	//	*Command_Searched
+	//	*Command_AskForPages
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -328,6 +329,15 @@ func (x *Command) GetSearched() *Searched {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetAskForPages() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AskForPages); ok {
+			return x.AskForPages
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetChunk() *Chunk {
@@ -747,6 +757,11 @@ type Command_Searched struct {
 	Searched *Searched `protobuf:"bytes,324,opt,name=searched,proto3,oneof"`
 }
 
+type Command_AskForPages struct {
+	// Carries a job of which the sender has nothing left to cut.
+	AskForPages uint64 `protobuf:"fixed64,325,opt,name=ask_for_pages,json=askForPages,proto3,oneof"`
+}
+
 type Command_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,10,opt,name=chunk,proto3,oneof"`
 }
@@ -951,6 +966,8 @@ func (*Command_Refer) isCommand_Op() {}
 func (*Command_Widen) isCommand_Op() {}
 
 func (*Command_Searched) isCommand_Op() {}
+
+func (*Command_AskForPages) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -4008,7 +4025,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x99\x15\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\x15\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4034,7 +4051,8 @@ const file_command_proto_rawDesc = "" +
 	"\tset_cells\x18\xc1\x02 \x01(\v2\x16.tidepool.schema.CellsH\x00R\bsetCells\x122\n" +
 	"\x05refer\x18\xc2\x02 \x01(\v2\x19.tidepool.schema.ReferralH\x00R\x05refer\x122\n" +
 	"\x05widen\x18\xc3\x02 \x01(\v2\x19.tidepool.schema.WideningH\x00R\x05widen\x128\n" +
-	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12.\n" +
+	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12%\n" +
+	"\rask_for_pages\x18\xc5\x02 \x01(\x06H\x00R\vaskForPages\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -4482,6 +4500,7 @@ func file_command_proto_init() {
 		(*Command_Refer)(nil),
 		(*Command_Widen)(nil),
 		(*Command_Searched)(nil),
+		(*Command_AskForPages)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),

@@ -200,6 +200,15 @@ func (m *Command_Searched) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_AskForPages) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_AskForPages)(nil)
+	}
+	r := new(Command_AskForPages)
+	r.AskForPages = m.AskForPages
+	return r
+}
+
 func (m *Command_Chunk) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Chunk)(nil)
@@ -2690,6 +2699,21 @@ func (m *Command_Searched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AskForPages) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AskForPages) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AskForPages))
+	i--
+	dAtA[i] = 0x14
+	i--
+	dAtA[i] = 0xa9
 	return len(dAtA) - i, nil
 }
 func (m *Command_AddCrate) MarshalToVT(dAtA []byte) (int, error) {
@@ -6133,6 +6157,15 @@ func (m *Command_Searched) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AskForPages) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Command_AddCrate) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9253,6 +9286,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_Searched{Searched: v}
 			}
 			iNdEx = postIndex
+		case 325:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskForPages", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_AskForPages{AskForPages: v}
 		case 360:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddCrate", wireType)
@@ -18066,6 +18110,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_Searched{Searched: v}
 			}
 			iNdEx = postIndex
+		case 325:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskForPages", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_AskForPages{AskForPages: v}
 		case 360:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddCrate", wireType)
