@@ -1,7 +1,9 @@
 package fleetsim
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +110,156 @@ func runCellsUnderFaults(t *testing.T, seed int64) {
 	}
 	if _, _, framed := s.Census(); framed > 0 {
 		t.Errorf("%d honest machines were marked", framed)
+	}
+}
+
+var threeCoordinators = Layout{Cells: 3, Followers: 2}
+
+func TestConfirmersComeFromEveryCellAlike(t *testing.T) {
+	t.Parallel()
+	s := inCells(t, 90, Layout{Cells: 3}, asItIs)
+	j := finish(t, s, s.Submit(Order{Shards: 2000, MaxBlock: 1}))
+	l := s.Ledger()
+	var pairs [3][3]float64
+	for _, b := range s.leader.oversight.jobs[j.ID] {
+		pairs[l.CellOf(l.Worker(b.votes[0].worker))][l.CellOf(l.Worker(b.votes[1].worker))]++
+	}
+	for first, seconds := range pairs {
+		for second, blocks := range seconds {
+			if share := blocks / (seconds[0] + seconds[1] + seconds[2]); !(math.Abs(share-l.ShareOfCell(second)) < 0.08) {
+				t.Errorf("cell %d confirmed %.2f of the first votes of cell %d, with %.2f of the machines", second, share, first, l.ShareOfCell(second))
+			}
+		}
+	}
+}
+
+func TestAFaultSearchReachesEveryCellBeforeTheSeal(t *testing.T) {
+	t.Parallel()
+	const faulty = 9
+	s := inCells(t, 150, threeCoordinators, func(c *Config) {
+		c.Fleet.Liars, c.Fleet.PausePerHour = []fleet.Liars{{Kind: fleet.SameBug, Share: faulty / 150.0, Rate: 0.1}}, 0
+	})
+	s.Run(time.Minute) // searches are paid from savings
+	finish(t, s, s.Submit(Order{Shards: 100}))
+	if _, caught, _ := s.Census(); caught != faulty {
+		t.Errorf("%d of %d machines with one bug were caught", caught, faulty)
+	}
+}
+
+func TestAFollowerLosesItsCellAndGetsOneBack(t *testing.T) {
+	t.Parallel()
+	for fault := range CellFaults {
+		s := inCells(t, 60, threeCoordinators, asItIs)
+		holdsACell := func() bool {
+			return slices.ContainsFunc(s.Ledger().Pool().Cells.Cells, func(cell *schema.Cell) bool { return cell.Holder == "c2" })
+		}
+		j := s.Submit(Order{Shards: 400, Cost: 10, Assurance: schema.Assurance_ASSURANCE_STRICT})
+		s.Run(j.Ideal)
+		s.Strike(0, fault, 5*time.Second)
+		if !holdsACell() || !s.RunUntil(2*time.Second, func() bool { return !holdsACell() }) || !s.RunUntil(15*time.Second, holdsACell) {
+			t.Errorf("after fault %d, the cell did not move away and back", fault)
+		}
+		// A third of the machines would each run two shards again, twice, if they lost their leases.
+		if finish(t, s, j); j.Computed > 3*j.Shards+30 {
+			t.Errorf("after fault %d, %d shards took %d runs", fault, j.Shards, j.Computed)
+		}
+	}
+}
+
+func TestCellsSlowNoSmallJobOrGroup(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	orders := []Order{{Shards: 1}, {Shards: 30}, {Shards: 30, Group: "lab"}}
+	times := func(layout Layout) []time.Duration {
+		s, took := inCells(t, 800, layout, asItIs), make([]time.Duration, len(orders))
+		s.formGroup("lab", s.machines[len(s.machines)-5:])
+		for i := range 30 * len(orders) {
+			took[i%len(orders)] += finish(t, s, s.Submit(orders[i%len(orders)])).Took()
+		}
+		return took
+	}
+	one, eight := times(Layout{}), times(Layout{Cells: 8})
+	t.Log(one, eight)
+	for i, order := range orders {
+		if eight[i] > scale(one[i], 1.15) {
+			t.Errorf("jobs like %+v took %v in eight cells, and %v in one", order, eight[i], one[i])
+		}
+	}
+}
+
+func TestSharesAreFairAcrossCells(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	ratio := func(layout Layout) float64 {
+		s := inCells(t, 240, layout, asItIs)
+		large := s.Submit(Order{Analyst: "a", Shards: 20_000})
+		var sweep []*Job
+		for range 400 {
+			sweep = append(sweep, s.Submit(Order{Analyst: "b", Shards: 20}))
+		}
+		s.RunUntil(time.Hour, func() bool { return large.Accepted > 4000 })
+		var accepted uint64
+		for _, j := range sweep {
+			accepted += j.Accepted
+		}
+		return float64(accepted) / float64(large.Accepted)
+	}
+	if one, three := ratio(Layout{}), ratio(threeCoordinators); math.Abs(three/one-1) > 0.15 {
+		t.Errorf("a sweep got %.2f times as much as a large job, and %.2f times in one cell", three, one)
+	}
+}
+
+func TestMapsReachTheKeepersFromEveryCell(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	s := inCells(t, 60, threeCoordinators, func(c *Config) { c.MapDiskBytes, c.Delays.Tick = 1<<40, mapTick })
+	j := s.Submit(Order{Shards: 300})
+	s.After(j.Ideal, func() { s.Strike(0, Crash, time.Second) })
+	finish(t, s, j)
+}
+
+func TestASeedWithCellsRepeatsExactly(t *testing.T) {
+	t.Parallel()
+	var digests [2]uint64
+	for i := range digests {
+		s := inCells(t, 45, threeCoordinators, asItIs)
+		s.After(time.Second, func() { s.Strike(1, CutOff, 2*time.Second) })
+		finish(t, s, s.Submit(Order{Shards: 500}))
+		digests[i] = s.Ledger().Digest(0)
+	}
+	if digests[0] != digests[1] {
+		t.Error("one seed ran in two ways")
+	}
+}
+
+func TestChecksRechecksAndTrialsWorkAcrossCells(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const jobs = 3
+	for kind, share := range map[fleet.Kind]float64{Miscompile: 0, Turncoat: 0.1, Accomplice: 0} {
+		trial := trialOf(Standard, kind, share)
+		trial.Agents, trial.Shards, trial.BadShards, trial.Layout, trial.Day.Fleet.Platforms = 90, 600, 1, threeCoordinators, 8
+		if kind == Accomplice {
+			trial.Day = fleet.InOffices()
+		}
+		risk := riskOf(t, trial, jobs)
+		if risk.UndisputedByTwo+risk.Slandered+risk.Stuck > 0 || kind == Miscompile && (risk.Undisputed > 0 || risk.Blamed["wasmtime"] != jobs) || kind != Miscompile && risk.Caught == 0 {
+			t.Errorf("%s: %+v", kind, risk)
+		}
+	}
+}
+
+func TestWorkLeavesACellWhoseMachinesHaveGone(t *testing.T) {
+	t.Parallel()
+	s := inCells(t, 90, Layout{Cells: 3}, func(c *Config) { c.Delays.Silence = time.Second })
+	j := s.Submit(Order{Shards: 1500})
+	s.Run(j.Ideal)
+	for _, m := range s.machines {
+		if m.cell == 1 {
+			s.vacate(m.seat)
+		}
+	}
+	if finish(t, s, j); s.Ledger().Cells() != 3 {
+		t.Error("it took a new layout")
 	}
 }

@@ -1,7 +1,6 @@
 package fleetsim
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -27,6 +26,8 @@ type cellLink struct {
 type routing struct {
 	links  []*cellLink
 	routes [ledger.MostCells]*cellLink
+	// latest has each cell's highest since. An earlier holder would cancel leases and drop answers that it knows nothing of.
+	latest [ledger.MostCells]uint64
 }
 
 func (l *leader) coreOf(f *follower) *coordinator.Core {
@@ -76,8 +77,8 @@ func (l *leader) hangUp(k *cellLink) {
 func (l *leader) route(cell int) {
 	var best *cellLink
 	for _, k := range l.links {
-		if k.cell == cell && k.said.GetLeading() && (best == nil || cmp.Or(cmp.Compare(k.said.Since, best.said.Since), cmp.Compare(k.said.Term, best.said.Term)) > 0) {
-			best = k
+		if k.cell == cell && k.said.GetLeading() && k.said.Since >= l.latest[cell] {
+			best, l.latest[cell] = k, k.said.Since
 		}
 	}
 	if best == l.routes[cell] && (best == nil || best.reportedTo == [2]uint64{best.said.Since, best.said.Term}) {
