@@ -20,6 +20,7 @@ func (d *Dispatcher) stopAwaitingTheAbsent(t *task) {
 	if t.place < 0 || t.side || t.firstIndex == 0 {
 		return
 	}
+	d.referIfHeldUp(t)
 	for _, l := range t.leases {
 		switch {
 		case d.referee.HasLeft(&l.agent.Machine):

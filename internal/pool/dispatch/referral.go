@@ -29,6 +29,23 @@ func (d *Dispatcher) referIfStuck(t *task) {
 	}
 }
 
+// referIfHeldUp is for a confirmation that is long overdue, in a cell with so few owners that nobody may be left to rescue it.
+// That ends its leases, so each cell gives it twice as long as the last.
+func (d *Dispatcher) referIfHeldUp(t *task) {
+	const patience = 4 // times the expected time
+	w := t.work
+	if !d.ledger.Spreads(w.job) || len(t.leases) == 0 || !w.trust.HasFewOwners() {
+		return
+	}
+	growth := math.Exp2(float64(w.job.Block(t.span).Referrals()))
+	mayYetAnswer := func(l *lease) bool {
+		return !l.running() || d.ran(l) < growth*(valuePatience+patience*l.agent.expects(t))
+	}
+	if !slices.ContainsFunc(t.leases, mayYetAnswer) {
+		t.referSoon()
+	}
+}
+
 func (t *task) referSoon() {
 	if !t.referring {
 		t.referring, t.work.toRefer = true, append(t.work.toRefer, t)
