@@ -94,19 +94,34 @@ func (d *Dispatcher) observeCells(command *schema.Command, outcome ledger.Outcom
 	case command.GetWiden() != nil:
 		d.joinSearch(command.GetWiden())
 	default:
-		d.borrowTimings(command.GetVotes().GetVotes())
+		d.takeHandovers(command.GetVotes().GetVotes())
 	}
 }
 
-// borrowTimings spares a cell with few of a job's pages from confirming the rest blindly.
-func (d *Dispatcher) borrowTimings(votes []*schema.Vote) {
+// addHandover tells a block's home what its first vote has shown. The ledger knows a worker's speed far less well than its own cell does.
+func (d *Dispatcher) addHandover(v *schema.Vote, t *task) {
+	if d.ledger.Cells() == 1 || t.firstIndex != 0 || t.side || t.measured == 0 {
+		return
+	}
+	if home := d.ledger.FirstHome(t.work.job, t.span); home != d.cell {
+		v.Home, v.Work, v.LongestShare = uint32(home+1), float32(t.measured), float32(t.longestShare)
+	}
+}
+
+// takeHandovers makes the tasks for the blocks that come home. They are counted and drawn for before the command is done with.
+func (d *Dispatcher) takeHandovers(votes []*schema.Vote) {
 	for _, v := range votes {
-		if v.Drawn != 0 || v.Probe || v.Trial || v.Seconds <= 0 {
+		if int(v.Home) != d.cell+1 || d.workByID[v.Job] == nil {
 			continue
 		}
-		if w := d.workByID[v.Job]; w != nil && w.costs.all.count < borrowedTimings {
-			w.costs.all.add(float64(v.Seconds)*d.recordedSpeed(d.ledger.Worker(ledger.WorkerID(v.Worker))), float64(ledger.SpanOf(v).Size()))
+		w, span := d.workByID[v.Job], ledger.SpanOf(v)
+		if w.costs.all.count < borrowedTimings {
+			w.costs.all.add(float64(v.Work), float64(span.Size()))
 			d.assess(w)
+		}
+		if b := w.job.Block(span); b.Exists() && !b.Screened() && w.taskAt(span) == nil && !d.cuts(w.job, span.Start) {
+			t := d.addTask(w, span)
+			t.measured, t.longestShare = float64(v.Work), float64(v.LongestShare)
 		}
 	}
 }

@@ -1667,6 +1667,11 @@ type Vote struct {
 	Value *Tail `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
 	// How long it took, by the leader's clock. Zero if unknown.
 	Seconds float32 `protobuf:"fixed32,9,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// For a first vote whose block goes home to another cell: one more than that cell, the
+	// seconds that it would take at speed 1, and its longest shard's part of those. Only that cell reads them.
+	Home         uint32  `protobuf:"varint,320,opt,name=home,proto3" json:"home,omitempty"`
+	Work         float32 `protobuf:"fixed32,321,opt,name=work,proto3" json:"work,omitempty"`
+	LongestShare float32 `protobuf:"fixed32,322,opt,name=longest_share,json=longestShare,proto3" json:"longest_share,omitempty"`
 	// The leader was waiting for this answer, so it is not a repeat.
 	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Counts as a run and no more: it is a step of a fault search.
@@ -1795,6 +1800,27 @@ func (x *Vote) GetValue() *Tail {
 func (x *Vote) GetSeconds() float32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Vote) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Vote) GetWork() float32 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *Vote) GetLongestShare() float32 {
+	if x != nil {
+		return x.LongestShare
 	}
 	return 0
 }
@@ -4139,7 +4165,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\x95\x06\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xe5\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -4149,7 +4175,10 @@ const file_command_proto_rawDesc = "" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x122\n" +
 	"\afailure\x18\a \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12+\n" +
 	"\x05value\x18\b \x01(\v2\x15.tidepool.schema.TailR\x05value\x12\x18\n" +
-	"\aseconds\x18\t \x01(\x02R\aseconds\x12\x18\n" +
+	"\aseconds\x18\t \x01(\x02R\aseconds\x12\x13\n" +
+	"\x04home\x18\xc0\x02 \x01(\rR\x04home\x12\x13\n" +
+	"\x04work\x18\xc1\x02 \x01(\x02R\x04work\x12$\n" +
+	"\rlongest_share\x18\xc2\x02 \x01(\x02R\flongestShare\x12\x18\n" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
 	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +

@@ -791,6 +791,9 @@ func (m *Vote) CloneVT() *Vote {
 	r.Failure = m.Failure.CloneVT()
 	r.Value = m.Value.CloneVT()
 	r.Seconds = m.Seconds
+	r.Home = m.Home
+	r.Work = m.Work
+	r.LongestShare = m.LongestShare
 	r.Awaited = m.Awaited
 	r.Probe = m.Probe
 	r.Spent = m.Spent
@@ -3331,6 +3334,29 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongestShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LongestShare))))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x95
+	}
+	if m.Work != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Work))))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x8d
+	}
+	if m.Home != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Trial {
 		i--
@@ -6497,6 +6523,15 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Trial {
 		n += 3
+	}
+	if m.Home != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Home))
+	}
+	if m.Work != 0 {
+		n += 6
+	}
+	if m.LongestShare != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11300,6 +11335,47 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
+			}
+			m.Home = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Home |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 321:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Work", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Work = float32(math.Float32frombits(v))
+		case 322:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LongestShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20115,6 +20191,47 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
+			}
+			m.Home = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Home |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 321:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Work", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Work = float32(math.Float32frombits(v))
+		case 322:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LongestShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
