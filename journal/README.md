@@ -81,6 +81,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
 | The leader's load | [throughput](throughput.md) | What limits durable votes a second? |
+| | [a-crowd-of-calls](a-crowd-of-calls.md) | Why did a thousand waiting clients keep a new leader down? |
 | | [overload](overload.md) | Why did a command time out on a pool that kept working? |
 | | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [long-steps](long-steps.md) | How does no command hold the leader's lock for long? |
@@ -137,6 +138,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
+| | [a-real-day](a-real-day.md) | How is a working day measured on real processes? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
 | | [closing-runs](closing-runs.md) | What did faults at full size, an hour's soak and 900 machines find? |
