@@ -1,0 +1,121 @@
+package fleetsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
+)
+
+// steadyPool has machines of unequal speeds that never fail, and shards of a second.
+func steadyPool(agents int, seed int64) *Sim {
+	config := NewConfig(fleet.Profile{Agents: agents, Seed: seed, ShardTime: fleet.Duration{Duration: time.Second}, SpeedSigma: 0.5, Slots: []int{4}, Platforms: 4})
+	config.Warm, config.Checked = true, false
+	return New(config)
+}
+
+func (s *Sim) sweepOf(variants int, shards uint64) []*Job {
+	d := workday{sim: s, Day: Day{Variants: variants, Run: Run{Shards: 2 * shards * uint64(variants)}}}
+	d.submitSweep(len(s.jobs))
+	return d.sweeps[0]
+}
+
+func (s *Sim) configure(j *Job, field string, settings *schema.Settings) {
+	s.Do(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: j.ID, Fields: []string{field}, Settings: settings}}})
+}
+
+func allDone(jobs []*Job) bool {
+	return !slices.ContainsFunc(jobs, func(j *Job) bool { return !j.Done() })
+}
+
+func TestVariantsThatWaitForTheirTurnAreNotLookedAt(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const variants = 200
+	s := steadyPool(10, 1)
+	sweep := s.sweepOf(variants, 1000)
+	if !s.RunUntil(time.Hour, func() bool { return sweep[variants-1].Accepted > 0 }) {
+		t.Fatal("the last variant never began")
+	}
+	for _, leader := range []string{"first", "next"} {
+		if inHand := s.Dispatcher().Effort().Jobs; inHand > variants/10 {
+			t.Errorf("the %s leader looks at %d jobs", leader, inHand)
+		}
+		s.FailOver()
+		s.RunUntil(time.Minute, func() bool { return s.Dispatcher() != nil })
+	}
+}
+
+func TestASweepStaysLevelUnderNewLeaders(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const underWay = 64 // shards
+	s := steadyPool(10, 1)
+	d := workday{sweeps: [][]*Job{s.sweepOf(30, 1000)}}
+	for range 10 {
+		s.Run(40 * time.Second)
+		d.report = DayReport{}
+		d.compareVariants()
+		if r := d.report; r.MostVariant == 0 || r.MostVariant > 2*r.LeastVariant+underWay {
+			t.Errorf("at %v the variants have from %d to %d shards", s.now, r.LeastVariant, r.MostVariant)
+		}
+		s.FailOver()
+	}
+}
+
+func TestALongQueueOfTinyJobsKeepsTheFleetFull(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	s := steadyPool(200, 1)
+	for range 3000 {
+		s.Submit(Order{Shards: 1})
+	}
+	s.Run(3 * time.Second)
+	busy := 0
+	for _, m := range s.machines {
+		busy += m.running
+	}
+	if slots := 4 * len(s.machines); busy < slots*9/10 {
+		t.Errorf("%d of %d slots are busy", busy, slots)
+	}
+}
+
+func TestNoJobLosesItsPlaceWhateverBefallsTheQueue(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for seed := range int64(6) {
+		s := steadyPool(6, seed)
+		jobs := slices.Concat(s.sweepOf(12, 100), s.sweepOf(3, 70))
+		for range 100 {
+			j := jobs[s.random.IntN(len(jobs))]
+			switch s.random.IntN(8) {
+			case 0:
+				s.FailOver()
+			case 1, 2:
+				jobs = append(jobs, s.Submit(Order{Analyst: j.Analyst, Shards: 1 + s.random.Uint64N(20)}))
+			case 3, 4:
+				s.configure(j, "priority", &schema.Settings{Priority: s.random.Int32N(3)})
+			case 5:
+				for delay, paused := range []bool{true, false} {
+					s.After(time.Duration(3*delay)*time.Second, func() {
+						s.configure(j, "paused", &schema.Settings{Paused: paused})
+					})
+				}
+			default:
+				s.Suffer(s.random.IntN(len(s.seats)), Mishap(s.random.IntN(int(Mishaps))), 2*time.Second)
+			}
+			s.Run(s.exponential(time.Second))
+			if d := s.Dispatcher(); d != nil {
+				if err := d.CheckBooks(); err != nil {
+					t.Fatalf("seed %d, at %v: %v", seed, s.now, err)
+				}
+			}
+		}
+		if !s.RunUntil(10*time.Minute, func() bool { return allDone(jobs) }) {
+			t.Errorf("seed %d: some jobs never end", seed)
+		}
+	}
+}
