@@ -77,6 +77,10 @@ func (d *Dispatcher) recruit(w *work) {
 	if c == nil || d.now < c.recruitAt {
 		return
 	}
+	// Each look goes through the fleet, and most of a sweep's jobs only wait for their last blocks, or for their next turn.
+	if !w.hasTurn && len(w.waiting) == 0 && w.roster.Size() > 0 && w.job.Order().Abreast {
+		return
+	}
 	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2)
 	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.attached || a.loading != w })
 

@@ -16,7 +16,7 @@ import (
 // again and again, and is within its share, keeps its runs until they are twice as long as any that it has lost.
 
 const (
-	reclaimInterval = 5.0
+	reclaimInterval, agentsCountedPerSecond = 5.0, 50_000
 	// An analyst must have been short for shortPatience seconds, and a lease must have run for longRun.
 	shortPatience, longRun = 30, 60
 	// A lease that is known to end within soonEnough seconds is left to do so.
@@ -30,45 +30,74 @@ type setbacks struct {
 	last  float64
 }
 
+// A slotCount finds out who has the fleet's slots. A large fleet is counted over many ticks.
+type slotCount struct {
+	// The next count begins at dueAt. One that is under way has yet to meet the first unmet agents of the roster.
+	dueAt float64
+	unmet int
+	// followsAnother says that it began in time, so that those who were short at the last count have been so since.
+	followsAnother bool
+	slots          map[*analyst]int
+	// long are the leases that show no sign of ending.
+	long []*lease
+}
+
 func (d *Dispatcher) reclaim() {
-	if d.now < d.reclaimAt || len(d.analysts) < 2 {
-		return
+	c := &d.slotCount
+	if c.slots == nil {
+		if d.now < c.dueAt || len(d.analysts) < 2 {
+			return
+		}
+		*c = slotCount{unmet: d.everyone.Size(), followsAnother: d.now < c.dueAt+reclaimInterval, slots: map[*analyst]int{}}
 	}
-	wasWatching := d.now < d.reclaimAt+reclaimInterval
-	d.reclaimAt = d.now + reclaimInterval
-	long := d.countSlots()
-	slices.SortStableFunc(long, func(a, b *lease) int { return cmp.Compare(b.startedAt, a.startedAt) })
-	budget := leasesPerCall
+	end := min(c.unmet, d.everyone.Size())
+	c.unmet = max(end-1-int(agentsCountedPerSecond*d.pace.stride), 0)
+	for _, m := range d.everyone.Machines()[c.unmet:end] {
+		d.countSlots(d.agentOf(m))
+	}
+	if c.unmet == 0 {
+		d.takeSlots()
+		*c = slotCount{dueAt: d.now + reclaimInterval}
+	}
+}
+
+func (d *Dispatcher) countSlots(a *agent) {
+	c := &d.slotCount
+	for _, l := range a.held {
+		if !l.running() || l.task.work.retired {
+			continue
+		}
+		c.slots[l.task.work.analyst] += l.width()
+		if d.ran(l) >= longRun && (l.task.seconds() == 0 || d.remaining(l) > soonEnough) {
+			c.long = append(c.long, l)
+		}
+	}
+}
+
+// takeSlots acts on a count that has ended.
+func (d *Dispatcher) takeSlots() {
+	c, budget := &d.slotCount, leasesPerCall
+	for _, a := range d.analysts {
+		a.slots = c.slots[a]
+	}
+	youngestFirst := func(a, b *lease) int { return cmp.Compare(b.startedAt, a.startedAt) }
 	for _, short := range slices.Clone(d.analysts) {
-		if !wasWatching || d.surplus(short) >= 0 || short.shortSince == 0 {
+		if !c.followsAnother || d.surplus(short) >= 0 || short.shortSince == 0 {
 			short.shortSince = d.now
 		}
-		for i := 0; i < len(long) && budget > 0 && d.now-short.shortSince >= shortPatience && d.surplus(short) < 0; i++ {
-			taken := d.takeSlot(short, long[i])
+		if d.now-short.shortSince < shortPatience {
+			continue
+		}
+		if !slices.IsSortedFunc(c.long, youngestFirst) {
+			slices.SortStableFunc(c.long, youngestFirst)
+		}
+		for i := 0; i < len(c.long) && budget > 0 && d.surplus(short) < 0; i++ {
+			taken := d.takeSlot(short, c.long[i])
 			if taken {
 				budget--
 			}
 		}
 	}
-}
-
-// countSlots notes how many each analyst has, and returns the leases that show no sign of ending.
-func (d *Dispatcher) countSlots() (long []*lease) {
-	for _, analyst := range d.analysts {
-		analyst.slots = 0
-	}
-	for a := range d.agentsOf(d.everyone) {
-		for _, l := range a.held {
-			if !l.running() || l.task.work.retired {
-				continue
-			}
-			l.task.work.analyst.slots += l.width()
-			if d.ran(l) >= longRun && (l.task.seconds() == 0 || d.remaining(l) > soonEnough) {
-				long = append(long, l)
-			}
-		}
-	}
-	return long
 }
 
 // surplus returns how many more slots the analyst has than their share.
@@ -79,7 +108,7 @@ func (d *Dispatcher) surplus(a *analyst) float64 {
 // takeSlot ends a long lease, if an analyst who is short has a use for its slot.
 func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	a, holder := long.agent, long.task.work.analyst
-	if !long.running() || holder == short || !d.available(a) || !a.MayVote() {
+	if !long.running() || long.task.work.retired || holder == short || !d.available(a) || !a.MayVote() {
 		return false
 	}
 	// A run that is on time will free its slot by itself. It is lost only for an analyst who could not even begin.

@@ -31,7 +31,7 @@ type fairShare struct {
 	// How far the analysts who get fresh work have been served, and the cost of a shard of the
 	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
 	servedUpTo, lastCost float64
-	reclaimAt            float64
+	slotCount            slotCount
 }
 
 // An analyst who has had no work may be served burstShare of a shard on every
