@@ -174,7 +174,10 @@ func (o outbox) Cancel(worker ledger.WorkerID, job uint64, span reduce.Block) {
 	frame.Cancelled = append(frame.Cancelled, wireBlock(job, span))
 }
 
-func (o outbox) Begin(job uint64) { o.trackSealing(o.ledger.Job(job), true) }
+func (o outbox) Begin(job uint64) (runsTo uint64) {
+	o.trackSealing(o.ledger.Job(job), true)
+	return o.leasesEnd(o.sealerOf[job])
+}
 
 func (o outbox) Retire(job uint64) {
 	o.trackSealing(o.ledger.Job(job), !o.ledger.Job(job).Blank())

@@ -83,13 +83,20 @@ func (r *reign) reviewRoom(now time.Duration) {
 	all.reviewDue, all.reviewBelowBytes = now+roomPausePerJob*time.Duration(len(r.sealers)), all.RoomBytes-all.RoomBytes/roomStep
 	for _, s := range r.sealers {
 		s.Report = r.reportOn(s.job)
-		s.Stuck = all.tenants.InTheWay(&s.Tenant) && (s.job.Unsettled() == 0 && s.job.UnsealedSource() != nil || now < s.orphanedUntil || r.dispatcher.Waiting(s.job.ID()) != "")
+		s.Stuck = all.tenants.InTheWay(&s.Tenant) && r.isStuck(now, s)
 	}
 	all.tenants.Review(r.ledger.RoomOn(all.Disks))
 	for _, s := range r.sealers {
 		r.applyPressure(s)
 		r.dispatcher.Confine(s.job.ID(), r.leasesEnd(s))
 	}
+}
+
+// isStuck reports whether a job waits for something other than room. That may be a job which waits for this one's room.
+func (r *reign) isStuck(now time.Duration, s *sealer) bool {
+	j := s.job
+	return j.Unsettled() == 0 && j.UnsealedSource() != nil || now < s.orphanedUntil ||
+		!r.dispatcher.Attends(j.ID()) || r.dispatcher.Waiting(j.ID()) != ""
 }
 
 // openRooms is for a new leader.

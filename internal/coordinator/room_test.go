@@ -1,10 +1,15 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // A crowdedRig has three voters, of which one has a full disk, and a seat whose coordinator has never started.
@@ -41,5 +46,40 @@ func TestALearnersRoomDoesNotHideThatTheVotersAreFull(t *testing.T) {
 	r.core.log, r.core.config.Objects = r, r
 	if storage := r.core.Storage(); !storage.Full || storage.RoomBytes > 0 {
 		t.Errorf("got %+v", storage)
+	}
+}
+
+// crowd returns a job that has done its first shard and has gone back to its line, behind a more urgent one. The disk has working room for only one.
+func crowd(t *testing.T) (m *mapsRig, urgent *ledger.Job) {
+	m = newMapsRig(t, 100, 1, 2, 3)
+	m.diskBytes = 15 << 20
+	value := m.valueOf(0, 0, 1)
+	hash := contract.HashOf(value)
+	for _, session := range m.sessions {
+		vote := &schema.Vote{Job: testJob, Worker: uint32(session), Hash: hash[:], Value: &schema.Tail{Data: value}}
+		m.do(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: []*schema.Vote{vote}}}})
+	}
+	for _, session := range m.sessions {
+		m.send(&wire.Event{Session: session, Detach: true})
+	}
+	m.sessions = nil
+	m.newLeader()
+	order := m.job().Order().CloneVT()
+	order.Id++
+	m.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: &schema.Settings{Priority: 1}}}})
+	return m, m.core.Ledger().Job(order.Id)
+}
+
+func TestJobsThatLackWorkingRoomRunOneAfterTheOther(t *testing.T) {
+	m, urgent := crowd(t)
+	var order []uint64
+	m.delays = func(lease *wire.Lease) bool {
+		order = append(order, lease.Block.Job)
+		return false
+	}
+	m.add(4, 5, 6)
+	m.until("both were sealed", func() bool { return m.job().Sealed() && urgent.Sealed() })
+	if order = slices.Compact(order); len(order) != 2 {
+		t.Errorf("the jobs had leases in the order %v", order)
 	}
 }

@@ -328,9 +328,9 @@ func (r *rig) write(id ledger.WorkerID, what string, span reduce.Block) {
 	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name(), what, span))
 }
 
-func (*rig) Keep(uint64)   {}
-func (*rig) Begin(uint64)  {}
-func (*rig) Retire(uint64) {}
+func (*rig) Keep(uint64)         {}
+func (*rig) Begin(uint64) uint64 { return math.MaxUint64 }
+func (*rig) Retire(uint64)       {}
 
 func (r *rig) Propose(command *schema.Command) { r.proposals = append(r.proposals, command) }
 

@@ -3,6 +3,7 @@ package pool
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -53,7 +54,7 @@ func (c *threadedCell) Propose(command *schema.Command) {
 
 func (*threadedCell) Cancel(ledger.WorkerID, uint64, reduce.Block) {}
 func (*threadedCell) Keep(uint64)                                  {}
-func (*threadedCell) Begin(uint64)                                 {}
+func (*threadedCell) Begin(uint64) uint64                          { return math.MaxUint64 }
 func (*threadedCell) Retire(uint64)                                {}
 
 func (*threadedPool) Set(_, _ []byte)     {}

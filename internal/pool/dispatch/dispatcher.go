@@ -33,7 +33,8 @@ type Outbox interface {
 	// Keep says that a worker which has just attached goes on with a lease of the job.
 	Keep(job uint64)
 	// Begin says that a job may get leases from now on. Until then a blank one only waits, and needs no attention.
-	Begin(job uint64)
+	// It returns where those leases end, as for [Dispatcher.Confine].
+	Begin(job uint64) (runsTo uint64)
 	// Retire says that a job has no more leases, at least for now.
 	Retire(job uint64)
 	// Propose asks for a command to be put in the log.

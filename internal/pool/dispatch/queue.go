@@ -73,6 +73,12 @@ func newQueue() queue { return queue{lines: map[kind]*line{}, places: map[uint64
 
 func (q *queue) has(job uint64) bool { return q.lineOf(job) != nil }
 
+// Attends reports whether a job would get leases if it had the room. One that runs abreast does, even between its turns.
+func (d *Dispatcher) Attends(job uint64) bool {
+	w := d.workByID[job]
+	return w != nil && (w.job.Order().Abreast || !d.queue.has(job))
+}
+
 // lineOf returns nil for a job that does not wait.
 func (q *queue) lineOf(job uint64) *line { return q.places[job].line }
 

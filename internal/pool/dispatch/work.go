@@ -108,12 +108,11 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	d.out.Begin(j.ID())
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.faultyEngines = j.FaultyEngines()
 	d.readLedger(w)
-	w.confinedTo = math.MaxUint64
+	w.confinedTo = d.out.Begin(j.ID())
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
 	w.begin(d.now)
