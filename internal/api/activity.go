@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ type sample struct {
 
 	// accepted counts all jobs' shards. inherited is the part of jobs that have come since the last sample, and began with another's work.
 	accepted, inherited uint64
-	applied             uint64
+	lastSerial          uint64
 }
 
 // samples are those since this coordinator began to lead.
@@ -70,22 +71,22 @@ func (s *samples) clear() {
 }
 
 func (s *server) keepSampling(ctx context.Context) {
-	var since uint64
+	var since uint64 = math.MaxUint64
 	for wait.For(ctx, sampleEvery) {
 		if next, notLeading := read(s, func(l *ledger.Ledger) (sample, error) { return takeSample(l, since), nil }); notLeading == nil {
 			s.samples.add(next)
-			since = next.applied
+			since = next.lastSerial
 		} else {
 			s.samples.clear()
-			since = 0
+			since = math.MaxUint64
 		}
 	}
 }
 
 func takeSample(l *ledger.Ledger, since uint64) sample {
-	taken := sample{Time: time.Now(), applied: l.Pool().Applied, accepted: l.JobCounts().Accepted}
-	for j := range l.JobsAfter(cmp.Or(since, taken.applied)) { // a leader's first sample gives no rate
-		if j.LogIndex() > since && (j.Order().Extends != 0 || j.StoppedFrom() != 0) {
+	taken := sample{Time: time.Now(), lastSerial: l.LastSerial(), accepted: l.JobCounts().Accepted}
+	for j := range l.JobsAfter(min(since, taken.lastSerial)) { // a leader's first sample gives no rate
+		if j.Order().Extends != 0 || j.StoppedFrom() != 0 {
 			taken.inherited += j.Accepted()
 		}
 	}

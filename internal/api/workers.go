@@ -107,9 +107,8 @@ func (s *server) listWorkers(c *call) (any, error) {
 	}
 	return s.workerPages.get(s, c.URL.RawQuery, func() (client.WorkerPage, error) {
 		list := client.WorkerPage{Workers: []client.Worker{}}
-		err := s.node.WalkWorkers(last, owner, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		err := s.node.WalkWorkers(last, ledger.WorkerFilter{Owner: owner, Standing: standing}, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
 			switch {
-			case standing != "" && l.Standing(w) != standing:
 			case len(list.Workers) == size:
 				list.Next = fmt.Sprint(list.Workers[size-1].ID)
 			default:

@@ -13,8 +13,6 @@ const (
 	walkStep = time.Millisecond
 	// workersAtOnce is how many workers a walk looks at between two readings of the clock.
 	workersAtOnce = 256
-	// readsAtOnce is the same for jobs or workers that may be in the store.
-	readsAtOnce = 64
 )
 
 // Walk is [Coordinator.Peek] for a look at many jobs or workers. It calls next until that
@@ -39,24 +37,24 @@ func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more
 	return nil
 }
 
-// WalkWorkers visits the workers after one, until visit returns false. If owner is not empty, it visits only that one's.
-func (c *Coordinator) WalkWorkers(after ledger.WorkerID, owner string, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
+// WalkWorkers visits the workers after one, until visit returns false. It visits only those that pass a filter.
+func (c *Coordinator) WalkWorkers(after ledger.WorkerID, filter ledger.WorkerFilter, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
 	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		return VisitSome(l.WorkersAfter(after, owner), func(w *ledger.Worker) bool {
+		return VisitSome(l.WorkersAfter(after, filter), func(w *ledger.Worker) bool {
 			after = w.ID()
-			return visit(l, d, w)
+			return !l.Passes(w, filter) || visit(l, d, w)
 		})
 	})
 }
 
 // VisitSome takes one step of a walk over what may have to be read from the store. It reports whether more is left, and wanted.
 func VisitSome[T any](all iter.Seq[T], visit func(T) (more bool)) (more bool) {
-	visited := 0
+	began := time.Now()
 	for item := range all {
 		if !visit(item) {
 			return false
 		}
-		if visited++; visited == readsAtOnce {
+		if time.Since(began) >= walkStep {
 			return true
 		}
 	}

@@ -95,7 +95,9 @@ func answers(l *ledger.Ledger) string {
 		say("to check", j.ID())
 	}
 	for _, w := range l.Workers() {
-		say(w.ID(), l.WorkerByKey(w.PublicKey()) == w, l.WorkerByNumber(w.Number()) == w, l.OwnerIsTrusted(w), len(slices.Collect(l.WorkersAfter(1, w.OwnerName()))))
+		filter := ledger.WorkerFilter{Owner: w.OwnerName()}
+		fellows := slices.DeleteFunc(slices.Collect(l.WorkersAfter(1, filter)), func(other *ledger.Worker) bool { return !l.Passes(other, filter) })
+		say(w.ID(), l.WorkerByKey(w.PublicKey()) == w, l.WorkerByNumber(w.Number()) == w, l.OwnerIsTrusted(w), len(fellows))
 		say(l.HasWorker("", func(owner uint32) bool { return owner == w.Owner() }, func(other *ledger.Worker) bool { return other != w }))
 	}
 	return text.String()

@@ -4,6 +4,7 @@
 package resident
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -15,7 +16,8 @@ import (
 type Identities[Key comparable, T any] struct {
 	objects map[Key]weak.Pointer[T]
 	// added counts the entries since the last Prune.
-	added int
+	added    int
+	shrinker Shrinker[Key, weak.Pointer[T]]
 }
 
 // Held returns the key's object, or nil if it has been collected.
@@ -49,9 +51,19 @@ func (ids *Identities[Key, T]) Prune() {
 			delete(ids.objects, key)
 		}
 	}
-	if ids.added = 0; len(ids.objects) == 0 {
-		ids.objects = nil // a map never shrinks
+	ids.added, ids.objects = 0, ids.shrinker.Shrunk(ids.objects)
+}
+
+// A Shrinker gives back the room of a map that has lost most of its entries, which Go never does by itself.
+type Shrinker[Key comparable, Value any] struct{ largest int }
+
+// Shrunk returns the map, or a smaller copy of it.
+func (s *Shrinker[Key, Value]) Shrunk(m map[Key]Value) map[Key]Value {
+	if s.largest = max(s.largest, len(m)); len(m) >= s.largest/2 {
+		return m
 	}
+	s.largest = len(m)
+	return maps.Collect(maps.All(m))
 }
 
 // Slots has a place for each of some records that are numbered from zero. Get and Fill are safe for concurrent use.

@@ -19,6 +19,9 @@ func (c *clerk) countJob(j *Job) {
 	c.census.Jobs, c.census.LastSerial = c.census.Jobs+1, j.Serial()
 }
 
+// LastSerial returns that of the newest job, or zero.
+func (c *clerk) LastSerial() uint64 { return c.census.LastSerial }
+
 // RoundWith returns a round whose [Ledger.Digest] has a job's record.
 func (l *Ledger) RoundWith(j *Job) uint64 {
 	if !l.indexed {

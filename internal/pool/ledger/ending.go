@@ -130,6 +130,8 @@ func (book *valueBook) end(j *Job, state schema.State) {
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
 		j.record.ReferredPages, j.record.Holds = nil, nil
 		book.dropValues(j)
+	} else {
+		book.endedOpen = enlist(book.endedOpen, j)
 	}
 	if !j.mayHaveResult() {
 		book.dropResult(j)
@@ -154,8 +156,9 @@ const mostIdleJobs = 3000
 // never the one that has just ended. A screened job keeps its outputs, and runs again if it is asked to seal.
 func (book *valueBook) forgetOldestIdle(newest *Job) {
 	blocks := newest.blocks
-	for _, j := range slices.Backward(slices.Clone(book.open)) {
-		if j.Running() || j == newest {
+	book.endedOpen = slices.DeleteFunc(book.endedOpen, func(j *Job) bool { return j.Running() || !j.Open() })
+	for _, j := range slices.Backward(slices.Clone(book.endedOpen)) {
+		if j == newest {
 			continue
 		}
 		switch blocks += max(j.blocks, book.rules.RecheckBlocks/mostIdleJobs); {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -22,7 +23,10 @@ func (book *jobBook) jobAt(serial uint64) *Job {
 	if j := book.jobsBySerial[serial]; j != nil {
 		return j
 	}
-	// It is read even if somebody holds it, so that what a simulated store sees does not depend on the collector.
+	if j := book.uncached.Held(serial); j != nil && !j.Deleted() && book.setsByID[j.record.Order.Set] != nil {
+		return j // its set holds it
+	}
+	// It is read even if somebody else holds it, so that what a simulated store sees does not depend on the collector.
 	return book.uncached.Of(serial, book.readResting(serial))
 }
 
@@ -37,22 +41,24 @@ func (book *jobBook) findJob(key []byte) *Job {
 	return j
 }
 
-func (book *jobBook) readJob(serial uint64) *Job {
-	key, r := numberKey(jobKind, serial), &schema.Job{}
-	book.read(key, r)
-	j, err := newJob(r)
-	mustHaveRead(key, err)
+func decodeJob(serial uint64, value []byte) *Job {
+	var j *Job
+	r := &schema.Job{}
+	err := r.UnmarshalVT(value)
+	if err == nil {
+		j, err = newJob(r)
+	}
+	if err != nil {
+		mustHaveRead(numberKey(jobKind, serial), err)
+	}
 	return j
 }
 
 func (book *jobBook) readResting(serial uint64) *Job {
-	j := book.readJob(serial)
+	j := decodeJob(serial, book.get(numberKey(jobKind, serial)))
 	j.rests, j.uncached = true, true
 	if j.isSealedWithVotes() {
-		key := withNumbers(listKey(rememberedList), serial)
-		value, err := book.stored.Get(key)
-		mustHaveRead(key, err)
-		j.recheckBlocks = int(numberIn(value))
+		j.recheckBlocks = int(numberIn(book.get(withNumbers(listKey(rememberedList), serial))))
 		j.blocks, j.settled, j.folded, j.readBack = j.recheckBlocks-j.Pages(), j.contract.Shards, j.Pages(), book.readPagesBack
 	}
 	if prefix := numberKey(subtreeKind, serial); j.Bulky() {
@@ -155,7 +161,22 @@ func (book *jobBook) loadLiveJobs() {
 	book.recheckBlocks = int(book.absent[recheckTotal][""])
 	book.counts.startFrom(book.absent)
 	prefix := listKey(liveList)
+	var serials []uint64
 	for rest := range book.scan(prefix, prefix) {
-		book.holdJob(book.readJob(binary.BigEndian.Uint64(rest)))
+		serials = append(serials, binary.BigEndian.Uint64(rest))
+	}
+	// Most are the newest, and one scan reads all that follow each other.
+	for len(serials) > 0 {
+		first := serials[0]
+		for rest, value := range book.scan([]byte{jobKind}, numberKey(jobKind, first)) {
+			if len(serials) == 0 || binary.BigEndian.Uint64(rest) != serials[0] {
+				break
+			}
+			book.holdJob(decodeJob(serials[0], value))
+			serials = serials[1:]
+		}
+		if len(serials) > 0 && serials[0] == first {
+			mustHaveRead(numberKey(jobKind, first), keyvalue.ErrNotFound)
+		}
 	}
 }

@@ -28,6 +28,7 @@ type jobBook struct {
 	remembered []*Job // those that still have their votes, but for some that rest
 	open       []*Job // those that are running or screened
 	building   []*Job // those of them that have sources
+	endedOpen  []*Job // those of them that have ended, and some that no longer are both
 	disputed   []*Job
 	recounting []*Job // those with recounts left
 	restarted  []*Job // by the command being applied
@@ -139,6 +140,9 @@ func (book *jobBook) holdJob(j *Job) {
 	if j.Open() {
 		book.open, j.need = append(book.open, j), room.NeedOf(j.contract, j.record.Order)
 		book.linkSources(j)
+		if !j.Running() {
+			book.endedOpen = append(book.endedOpen, j)
+		}
 	}
 	if j.recounting() {
 		book.recounting = append(book.recounting, j)

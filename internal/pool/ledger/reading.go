@@ -65,12 +65,14 @@ func (c *clerk) find(key []byte) (value []byte, found bool) {
 	return value, true
 }
 
-// read fills in a record that the store must have.
-func (c *clerk) read(key []byte, r record) {
+// get returns the value of a key that the store must have.
+func (c *clerk) get(key []byte) []byte {
 	value, err := c.stored.Get(key)
 	mustHaveRead(key, err)
-	mustHaveRead(key, r.UnmarshalVT(value))
+	return value
 }
+
+func (c *clerk) read(key []byte, r record) { mustHaveRead(key, r.UnmarshalVT(c.get(key))) }
 
 var errEnough = errors.New("the scan has gone far enough")
 

@@ -117,6 +117,7 @@ func (l *Ledger) trimWorkers() {
 		delete(l.keyedNumbers, w.record.Number)
 		delete(l.ownerIDs, l.ownerKey(w.owner.Name))
 	}
+	l.workerIDs, l.ownerIDs = l.workerIDsRoom.Shrunk(l.workerIDs), l.ownerIDsRoom.Shrunk(l.ownerIDs)
 	l.departed.Prune()
 	l.ownersInUse.Prune()
 }
@@ -160,25 +161,33 @@ func (book *workerBook) WorkersAtHand() []*Worker { return book.inMemory }
 // WorkerAtHand returns nil unless the worker with an id, which must exist, is among [workerBook.WorkersAtHand].
 func (book *workerBook) WorkerAtHand(id WorkerID) *Worker { return book.workers.Get(int(id - 1)) }
 
-// WorkersAfter yields the workers after an id. If owner is not empty, it yields only those of the owner with that name.
-func (book *workerBook) WorkersAfter(after WorkerID, owner string) iter.Seq[*Worker] {
+// A WorkerFilter asks for the workers with an owner's name and a standing. Either may be empty.
+type WorkerFilter struct {
+	Owner    string
+	Standing Standing
+}
+
+// Passes reports whether a worker is one that a filter asks for.
+func (book *workerBook) Passes(w *Worker, f WorkerFilter) bool {
+	return (f.Owner == "" || f.Owner == w.OwnerName()) && (f.Standing == "" || f.Standing == book.Standing(w))
+}
+
+// WorkersAfter yields, after an id, all the workers that pass a filter, and any others that it had to look at.
+func (book *workerBook) WorkersAfter(after WorkerID, f WorkerFilter) iter.Seq[*Worker] {
 	return func(yield func(*Worker) bool) {
-		offer := func(id WorkerID) bool {
-			w := book.peekWorker(id)
-			return owner != "" && w.OwnerName() != owner || yield(w)
-		}
 		last := after
-		if number, listed := book.findNumber(listKey(ownerNameList, book.ownerKey(owner))); listed && owner != "" {
+		if number, listed := book.findNumber(listKey(ownerNameList, book.ownerKey(f.Owner))); listed && f.Owner != "" {
 			prefix := withNumbers(listKey(ownedList), number)
 			for id := range book.scan(prefix, withNumbers(prefix, uint64(after)+1)) {
-				if last = WorkerID(binary.BigEndian.Uint64(id)); !offer(last) {
+				if last = WorkerID(binary.BigEndian.Uint64(id)); !yield(book.peekWorker(last)) {
 					return
 				}
 			}
 		}
-		// The index lacks only the newest, which are at hand.
+		// An owner's list lacks only its newest workers.
+		restAreAtHand := f.Owner != "" || f.Standing == Caught || f.Standing == Banned
 		for id := last + 1; int(id) <= book.workers.Len(); id++ {
-			if (owner == "" || book.WorkerAtHand(id) != nil) && !offer(id) {
+			if (!restAreAtHand || book.WorkerAtHand(id) != nil) && !yield(book.peekWorker(id)) {
 				return
 			}
 		}
@@ -190,7 +199,7 @@ func (book *workerBook) Workers() []*Worker {
 	if !book.consultsStore() {
 		return book.inMemory
 	}
-	return slices.Collect(book.WorkersAfter(0, ""))
+	return slices.Collect(book.WorkersAfter(0, WorkerFilter{}))
 }
 
 // HasWorker reports whether some worker passes a test, among those that have not left, may run a group's jobs, and

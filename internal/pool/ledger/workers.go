@@ -21,9 +21,11 @@ type workerBook struct {
 	ownersInUse resident.Identities[uint32, schema.Owner]
 	allOwners   []*schema.Owner
 	// These three have at least what the index lacks. keyedNumbers has the workers whose numbers are not their ids.
-	ownerIDs     map[string]uint32
-	workerIDs    map[string]WorkerID // by public key
-	keyedNumbers map[uint32]WorkerID
+	ownerIDs      map[string]uint32
+	workerIDs     map[string]WorkerID // by public key
+	keyedNumbers  map[uint32]WorkerID
+	ownerIDsRoom  resident.Shrinker[string, uint32]
+	workerIDsRoom resident.Shrinker[string, WorkerID]
 
 	notable  []*Worker // those that are or were [Worker.isNotable], in no order
 	convicts []*Worker // those that have had a verdict, by id
