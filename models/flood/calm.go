@@ -106,7 +106,7 @@ func calmSite(site sim.Site) *sim.Site {
 	river.Inflows = slices.Clone(river.Inflows)
 	for i, inflow := range river.Inflows {
 		flow := inflow.Flow
-		if len(flow) == 2 && flow[0] == (hydro.Point{}) { // a steady flow, whose ramp starts from nothing
+		if flow.IsRamp() {
 			flow = flow[1:]
 		}
 		calm := flow[0]

@@ -196,3 +196,40 @@ func TestBuildingsThatNeverFloodHideNoUnsettledFlood(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// longPolder returns a house that the water from a breach reaches only after the river's flood has passed.
+func longPolder() brook.Site {
+	return madeUp(8, 40, 100, func(x, y float64) float64 {
+		switch {
+		case y > 100 && y < 300:
+			return 6 - x/2000
+		case y > 400:
+			return 8 - y/4000
+		}
+		return 16
+	}, "house,450,3950,RES,0,1000000,0\n", `years = 16
+inflow = { edge = "west", from = 100, to = 300, hydrograph = "flow_m3s" }
+outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0005 }]
+flows = { unit = "m3/s", log_mean = 2.9, log_sd = 0.12, log_skew = 0 }
+hydraulics = { series = "series.csv" }
+[[reach]]
+name = "town"
+ends = [[450, 250], [450, 450]]
+fragility = [[8.5, 0], [9.5, 0.9]]
+breach_width = 60
+breach_hours = 0.5
+`).Append("series.csv", "hours,flow_m3s\n0,10\n1.5,100\n3,12\n")
+}
+
+func TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	loss := func(hours *float64) float64 {
+		s := load(t, longPolder(), func(f *study.File) { f.Hydraulics.DurationHours = hours })
+		return run(t, s, t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
+	}
+	const centimetre = 1000 // of water in the house. A flood that has settled may still creep up by about that
+	if got, want := loss(nil), loss(new(48.0)); got < 5*centimetre || math.Abs(got-want) > 1.5*centimetre {
+		t.Errorf("the house loses %v, and %v in floods of two days", got, want)
+	}
+}

@@ -96,8 +96,8 @@ func (r *River) Flood(size float64) *Flood {
 	f.Entered = f.atStart
 	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
 	f.runUntil(r.Seconds)
+	f.settle(r.MostSeconds)
 	if r.Steady {
-		f.settle(r.MostSeconds)
 		f.keepFastest(s.reached.list())
 	}
 	f.Stored = f.volume()
@@ -105,13 +105,15 @@ func (r *River) Flood(size float64) *Flood {
 }
 
 // RunOn goes on with a flood that ended before it had settled, to show how much deeper its water would have come.
-// No more rain falls. All else that is wanted of the flood must be read first.
-func (f *Flood) RunOn() {
-	f.river.Rain = nil
-	f.settle(max(SettlingHours*3600, f.Seconds+leastRunOn))
-}
+// All else that is wanted of the flood must be read first.
+func (f *Flood) RunOn() { f.settle(SettlingEnd(f.Seconds)) }
 
+// SettlingEnd returns the time by which a flood that has run for some seconds should have settled.
+func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, seconds+leastRunOn) }
+
+// settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
+	f.river.Rain = nil
 	for !f.Settled() && f.Seconds < most {
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
 	}

@@ -13,9 +13,8 @@ type River struct {
 	Breaches []Breach
 	Culverts []Culvert
 	Watch    Watch
-	// A flood lasts Seconds. A Steady one, whose inflows come to a constant, goes on
-	// until it has settled or until MostSeconds, and is read at its end. Any other
-	// is read at each cell's highest.
+	// A flood lasts Seconds, and goes on until it has settled or until MostSeconds. A Steady one,
+	// whose inflows come to a constant, is read at its end. Any other is read at each cell's highest.
 	Seconds, MostSeconds float64
 	Steady               bool
 }

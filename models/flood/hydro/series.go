@@ -23,3 +23,6 @@ func (s Series) At(seconds, size float64) float64 {
 	from, to := s[next-1], s[next]
 	return value(from) + (value(to)-value(from))*(seconds-from.Seconds)/(to.Seconds-from.Seconds)
 }
+
+// IsRamp reports whether it is a steady flow's, which rises from nothing and then holds.
+func (s Series) IsRamp() bool { return len(s) == 2 && s[0] == Point{} }

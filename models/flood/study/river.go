@@ -60,7 +60,9 @@ func (l *loader) duration(river *hydro.River) error {
 	hours, most := float64(usualHours), float64(longestFillingHours)
 	if river.Steady = !l.file.varies(); !river.Steady {
 		hours = l.hours[len(l.hours)-1]
-		most = hours
+		if most = hours; stormHasPassed(river) {
+			most = hydro.SettlingEnd(hours*hour) / hour
+		}
 	} else if l.series != nil {
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
 	}
@@ -76,6 +78,30 @@ func (l *loader) duration(river *hydro.River) error {
 		longestRamp = hours // or the inflow would never reach its peak
 	}
 	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
+}
+
+// stormHasPassed reports whether a river's series all end near their lowest. Holding their last row then makes up no flood,
+// so water that is still spreading behind a bank may go on until it has settled. See journal/bug-large-basin-is-refused.md.
+func stormHasPassed(river *hydro.River) bool {
+	const mostLeft, midTide = 0.1, 0.5 // of a series' range
+	if len(river.Sea.Surge) == 0 && !endsLow(river.Sea.Level, midTide) {
+		return false
+	}
+	stillHigh := func(inflow hydro.Inflow) bool { return !inflow.Flow.IsRamp() && !endsLow(inflow.Flow, mostLeft) }
+	return endsLow(river.Sea.Surge, mostLeft) && endsLow(river.Rain, mostLeft) && !slices.ContainsFunc(river.Inflows, stillHigh)
+}
+
+// endsLow reports whether a series ends within a share of its range from its least.
+func endsLow(series hydro.Series, share float64) bool {
+	values := make([]float64, len(series))
+	for i, p := range series {
+		values[i] = p.Base + p.PerSize
+	}
+	if len(values) == 0 {
+		return true
+	}
+	least := slices.Min(values)
+	return values[len(values)-1]-least <= share*(slices.Max(values)-least)
 }
 
 // film sets the depth up to which a cell counts as dry.
