@@ -167,7 +167,9 @@ func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
 		if file.Args[0] == sim.Split {
 			flood *= 4
 		}
-		need += flood
+		if need += flood; site.Runoff || file.Args[0] == sim.Full && len(site.Draws.Reaches) > 0 {
+			need += site.River.Terrain.SnapshotBytes()
+		}
 	}
 	for name, data := range inputs {
 		if need += uint64(len(data)); name != sim.MarksInput { // which is read in place

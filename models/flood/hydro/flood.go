@@ -58,6 +58,8 @@ func (b Balance) Unrest() float64 {
 type Flood struct {
 	Balance
 	Steps int
+	// SharedSteps is how many of those it took over from another of its [Variants].
+	SharedSteps int
 	Record
 	Breaches []Failure
 	Culverts []Passage
@@ -70,6 +72,7 @@ type Flood struct {
 	edges   edges
 	pace    pace
 	land    float64 // the area that rain falls on, once some is about to
+	planned float64 // the latest time that any survey has looked ahead to
 	bands   []band
 	bores   bores
 
@@ -81,7 +84,13 @@ func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.
 
 // Flood runs the flood of one size, which scales the river's series.
 func (r *River) Flood(size float64) *Flood {
-	r = r.withSeaAt(size)
+	f := r.withSeaAt(size).start(size)
+	f.finish()
+	return f
+}
+
+// start returns a flood before its first step. The river is the flood's own, and has its sea.
+func (r *River) start(size float64) *Flood {
 	s := newSolver(r.Terrain, r.Settings)
 	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{front: 1}}
 	if !r.Steady {
@@ -94,14 +103,28 @@ func (r *River) Flood(size float64) *Flood {
 	f.fillFromSea()
 	f.atStart = f.volume()
 	f.Entered = f.atStart
-	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
+	return f
+}
+
+// lastStretch returns the time from which a flood is watched to see whether it has settled.
+func (r *River) lastStretch() float64 { return max(r.Seconds-settlingSeconds, 0.9*r.Seconds) }
+
+// runPast goes on to the first whole survey after a time, or to the last stretch. Stopping there changes no step.
+func (f *Flood) runPast(seconds float64) {
+	for end := f.river.lastStretch(); f.Seconds < min(seconds, end); {
+		f.advance(end)
+	}
+}
+
+func (f *Flood) finish() {
+	r := f.river
+	f.runPast(r.Seconds)
 	f.runUntil(r.Seconds)
 	f.settle(r.MostSeconds)
 	if r.Steady {
-		f.keepFastest(s.reached.list())
+		f.keepFastest(f.solver.reached.list())
 	}
 	f.Stored = f.volume()
-	return f
 }
 
 // RunOn goes on with a flood that ended before it had settled, to show how much deeper its water would have come.
@@ -175,7 +198,8 @@ func (f *Flood) advance(end float64) {
 		steps = int(math.Ceil((end - f.Seconds) / s.dt))
 		next, s.dt = end, (end-f.Seconds)/float64(steps)
 	}
-	f.expectRain(next)
+	f.planned = max(f.planned, next)
+	f.expectRain()
 	f.cutBands()
 	s.fastest = 0
 	for done := 0; done < steps; {

@@ -1,19 +1,28 @@
 package hydro
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
-// expectRain reaches all the land, if the first rain may fall before a time.
-func (f *Flood) expectRain(before float64) {
-	rain, s := f.river.Rain, f.solver
-	if f.land > 0 || f.river.Steady {
-		return
+// dryUntil returns the time up to which no rain falls in the flood of a size.
+func (r *River) dryUntil(size float64) float64 {
+	switch first := slices.IndexFunc(r.Rain, func(p Point) bool { return p.Base+p.PerSize*size > 0 }); {
+	case first < 0 || r.Steady:
+		return math.Inf(1)
+	case first == 0:
+		return 0
+	default:
+		return max(r.Rain[first-1].Seconds, 0)
 	}
-	first := slices.IndexFunc(rain, func(p Point) bool { return p.Base+p.PerSize*f.size > 0 })
-	if first < 0 || first > 0 && rain[first-1].Seconds >= before {
+}
+
+// expectRain reaches all the land, if the first rain may fall in the steps that are planned.
+func (f *Flood) expectRain() {
+	s := f.solver
+	if f.land > 0 || f.planned <= f.river.dryUntil(f.size) {
 		return
 	}
 	for cell, bed := range s.terrain.Bed {

@@ -115,12 +115,13 @@ type Hazard struct {
 	fitted  chance.Frequency
 	copula  chance.Copula
 	spreads [spreads]Spread
+	room    hydro.Room
 }
 
 // NewHazard joins a scenario's inputs.
 func NewHazard(site *Site, peaks *Peaks) *Hazard {
 	d := &site.Draws
-	return &Hazard{site, peaks, peaks.Gauge.Fitted(), d.Copula(), [...]Spread{d.Roughness, d.Length, d.Shift, {Triangle: peaks.Factor}, d.Infiltration}}
+	return &Hazard{site, peaks, peaks.Gauge.Fitted(), d.Copula(), [...]Spread{d.Roughness, d.Length, d.Shift, {Triangle: peaks.Factor}, d.Infiltration}, hydro.Room{}}
 }
 
 // Copula returns that of the leading peak and its companions.

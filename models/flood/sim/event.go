@@ -21,19 +21,26 @@ type Event struct {
 
 // SolveEvent floods the site.
 func (s *Site) SolveEvent(e Event) Flood {
+	return s.withAnyStrengths(e, nil, new(hydro.Room))(e.Strengths)
+}
+
+// withAnyStrengths returns a function that floods the site with an event, given strengths of at least the weakest.
+// Its floods share the hours before they part, and each spoils the one before.
+func (s *Site) withAnyStrengths(e Event, weakest []float64, room *hydro.Room) func(strengths []float64) Flood {
 	river := s.river(e)
-	if !s.Runoff || len(river.Inflows)+len(river.Sea.Cells) == 0 {
-		return Flood{river.Flood(e.Size), s, e.Size, nil}
+	variants := river.Variants(e.Size, weakest, room)
+	return func(strengths []float64) Flood {
+		if !s.Runoff || len(river.Inflows)+len(river.Sea.Cells) == 0 {
+			return Flood{variants.Flood(strengths, true), s, e.Size, nil}
+		}
+		// No depth can tell the thin water of a river or the sea from runoff, so the flood is solved without its rain too.
+		flood := variants.Flood(strengths, false)
+		withoutRain := wetCells(flood, &river)
+		if slices.ContainsFunc(river.Rain, func(p hydro.Point) bool { return p.Base > 0 }) { // or else the ground takes it all in
+			flood = variants.Flood(strengths, true)
+		}
+		return Flood{flood, s, e.Size, withoutRain}
 	}
-	if !slices.ContainsFunc(river.Rain, func(p hydro.Point) bool { return p.Base > 0 }) { // the ground takes it all in
-		flood := river.Flood(e.Size)
-		return Flood{flood, s, e.Size, wetCells(flood, &river)}
-	}
-	// No depth can tell the thin water of a river or the sea from runoff, so the flood is solved without its rain too.
-	dry := river
-	dry.Rain, dry.Watch = nil, hydro.Watch{}
-	withoutRain := wetCells(dry.Flood(e.Size), &dry)
-	return Flood{river.Flood(e.Size), s, e.Size, withoutRain}
 }
 
 func wetCells(flood *hydro.Flood, river *hydro.River) []bool {

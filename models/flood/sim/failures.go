@@ -40,11 +40,12 @@ type failure struct {
 // which the levees hold gives each reach's exact chance of failing. Each failure is drawn on condition that its reach is
 // the strongest to fail, so the mean of the losses, weighted by those chances, has no bias and little of that luck.
 func (h *Hazard) solveYear(d *draw) (held outcome, failures iter.Seq[failure]) {
-	y := leveedYear{site: h.site, event: h.event(d), uniforms: make([]float64, len(h.site.Draws.Reaches))}
-	for reach := range y.uniforms {
-		y.uniforms[reach] = d.strength(reach)
+	y, weakest := leveedYear{site: h.site}, []float64(nil)
+	for reach, fragility := range h.site.Draws.Reaches {
+		y.uniforms, weakest = append(y.uniforms, d.strength(reach)), append(weakest, fragility.Strength(0))
 	}
-	held = outcomeOf(h.site.SolveEvent(y.event))
+	y.flood = h.site.withAnyStrengths(h.event(d), weakest, &h.room)
+	held = outcomeOf(y.flood(nil))
 	return held, func(yield func(failure) bool) {
 		if len(y.uniforms) > 0 {
 			y.follow(failure{held, 1}, slices.Repeat([]float64{undrawn}, len(y.uniforms)), yield)
@@ -55,7 +56,7 @@ func (h *Hazard) solveYear(d *draw) (held outcome, failures iter.Seq[failure]) {
 // A leveedYear is a year's flood, and its uniform draw for each reach.
 type leveedYear struct {
 	site     *Site
-	event    Event
+	flood    func(strengths []float64) Flood
 	uniforms []float64
 }
 
@@ -90,14 +91,13 @@ func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) 
 }
 
 func (y *leveedYear) solve(drawn []float64) outcome {
-	event := y.event
-	event.Strengths = slices.Repeat([]float64{hydro.Wall}, len(drawn))
+	strengths := slices.Repeat([]float64{hydro.Wall}, len(drawn))
 	for reach, u := range drawn {
 		if u != undrawn {
-			event.Strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
+			strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
 		}
 	}
-	return outcomeOf(y.site.SolveEvent(event))
+	return outcomeOf(y.flood(strengths))
 }
 
 // undrawn stands for the draw of a reach that no flood has loaded yet, and that holds until one does.
