@@ -23,7 +23,7 @@ type Failure struct {
 
 func (b *Breach) drive(s *solver, links []link, state *Failure, now float64) {
 	if !state.Failed {
-		state.Load = max(state.Load, s.level(links[0].from), s.level(links[0].to))
+		state.Load = higher(state.Load, higher(s.level(links[0].from), s.level(links[0].to)))
 		state.Failed, state.At = state.Load > b.Strength, now
 		return
 	}
@@ -35,7 +35,7 @@ func (b *Breach) drive(s *solver, links []link, state *Failure, now float64) {
 }
 
 // open returns how far a breach that has failed has opened, from 0 to 1.
-func (b *Breach) open(state *Failure, now float64) float64 { return min((now-state.At)/b.Seconds, 1) }
+func (b *Breach) open(state *Failure, now float64) float64 { return lower((now-state.At)/b.Seconds, 1) }
 
 // measureOpening finds the change that is still to come through the breaches. No water may be moving yet.
 func (f *Flood) measureOpening() {
@@ -49,8 +49,8 @@ func (f *Flood) measureOpening() {
 		if f.solver.level(low) > f.solver.level(high) {
 			high, low = low, high
 		}
-		heldBack := f.solver.level(high) - max(low.bed+float64(f.highest[low.at]), b.Bottom)
-		f.Opening = max(f.Opening, min(heldBack, (1-b.open(&f.Breaches[i], f.Seconds))*(b.Crest-b.Bottom)))
+		heldBack := f.solver.level(high) - higher(low.bed+float64(f.highest[low.at]), b.Bottom)
+		f.Opening = higher(f.Opening, lower(heldBack, (1-b.open(&f.Breaches[i], f.Seconds))*(b.Crest-b.Bottom)))
 	}
 }
 
@@ -60,6 +60,6 @@ func weir(width, head, tail float64) (flow, area float64) {
 	if head <= 0 {
 		return 0, 0
 	}
-	depth := max(tail, head*2/3)
+	depth := higher(tail, head*2/3)
 	return width * depth * math.Sqrt(2*gravity*(head-depth)), width * depth
 }

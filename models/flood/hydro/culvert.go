@@ -32,15 +32,19 @@ const drowningIntensity = 3.5
 // drive shares the culvert among its links by their depths, since it may be wider than its stream.
 func (c *Culvert) drive(s *solver, links []link) {
 	depthIn := func(l *link) float64 {
-		depth := max(s.level(l.from), s.level(l.to)) - max(l.from.bed, l.to.bed)
-		return float64(depth * min(l.from.awash(links[0].from), l.to.awash(links[0].to)))
+		depth := higher(s.level(l.from), s.level(l.to)) - higher(l.from.bed, l.to.bed)
+		return float64(depth * lower(l.from.awash(links[0].from), l.to.awash(links[0].to)))
 	}
 	all := 0.0
 	for i := range links {
 		all += depthIn(&links[i])
 	}
 	for i := range links {
-		share := depthIn(&links[i]) / all // NaN if all are dry, which drives nothing
+		if all == 0 {
+			links[i].flow = 0
+			continue
+		}
+		share := depthIn(&links[i]) / all
 		s.drive(&links[i], c.Length, func(high, low float64, forward bool) (flow, area float64) {
 			flow, area = c.rate(high, low, forward)
 			return share * flow, share * area
@@ -56,7 +60,7 @@ func (e end) awash(mouth end) float64 {
 	if bank <= 0 {
 		return 1
 	}
-	return min(max(mouth.calm/bank-1, 0)/covered, 1)
+	return lower(higher(mouth.calm/bank-1, 0)/covered, 1)
 }
 
 func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {
@@ -64,7 +68,7 @@ func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {
 	if !forward {
 		inlet, outlet = outlet, inlet
 	}
-	head := high - max(inlet, outlet)
+	head := high - higher(inlet, outlet)
 	if head <= 0 || c.Flap && !forward {
 		return 0, 0
 	}
@@ -72,21 +76,23 @@ func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {
 	if c.Width == 0 {
 		r = pipeInlet
 	}
-	intensity := min(math.Pow(headwater/r.k, 1/r.m), max(math.Sqrt(max(headwater-r.y, 0)/r.c), drowningIntensity))
-	full, _ := c.section(c.Height)
-	byInlet := intensity * full * math.Sqrt(c.Height) / 1.811
+	intensity := lower(math.Pow(headwater/r.k, 1/r.m), higher(math.Sqrt(higher(headwater-r.y, 0)/r.c), drowningIntensity))
+	area, radius := c.section(c.Height)
+	byInlet := intensity * area * math.Sqrt(c.Height) / 1.811
 
 	// The water leaves at the tailwater's level, or midway between its critical depth and the barrel's.
-	depth := min(head, c.Height)
-	area, radius := c.section(depth)
+	depth := lower(head, c.Height)
+	if depth < c.Height {
+		area, radius = c.section(depth)
+	}
 	critical := c.Height * 0.37 * math.Sqrt(intensity)
 	if c.Width > 0 {
 		critical = math.Cbrt(byInlet * byInlet / (c.Width * c.Width * gravity))
 	}
-	exit := max(low, outlet+(min(critical, head*2/3, depth)+depth)/2)
+	exit := higher(low, outlet+(lower(critical, lower(head*2/3, depth))+depth)/2)
 	losses := 1 + entranceLoss + 2*gravity*c.Manning*c.Manning*c.Length/(radius*math.Cbrt(radius))
 	byOutlet := area * math.Sqrt(2*gravity*(high-exit)/losses)
-	return c.Barrels * min(byInlet, byOutlet), c.Barrels * area
+	return c.Barrels * lower(byInlet, byOutlet), c.Barrels * area
 }
 
 // section returns a barrel's wet area and hydraulic radius.

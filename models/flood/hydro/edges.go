@@ -107,7 +107,7 @@ func (e *edges) expectedDepth(soon, size float64) float64 {
 	depth, level := cubeRoot(perMetre*perMetre/gravity), e.river.Sea.Level.At(soon, size)
 	if !e.river.Steady {
 		for _, cell := range e.shore {
-			depth = max(depth, level-cell.bed)
+			depth = higher(depth, level-cell.bed)
 		}
 	}
 	return depth
@@ -121,7 +121,7 @@ func cubeRoot(x float64) float64 {
 func (e *edges) follow(now, dt float64, steps int, size float64) {
 	for step := range steps {
 		for i, inflow := range e.river.Inflows {
-			e.gains[i][step] = float32(max(inflow.Flow.At(now+(float64(step)+0.5)*dt, size), 0) * dt / e.area / float64(len(inflow.Cells)))
+			e.gains[i][step] = float32(higher(inflow.Flow.At(now+(float64(step)+0.5)*dt, size), 0) * dt / e.area / float64(len(inflow.Cells)))
 		}
 		e.levels[step] = e.river.Sea.Level.At(now+float64(step+1)*dt, size)
 	}
@@ -183,11 +183,13 @@ func (e *edges) afterStep(cells *edgeCells, step int) {
 		}
 	}
 	for _, cell := range cells.shore {
-		depth := float32(e.levels[step] - cell.bed)
-		if depth < cell.floor {
-			depth = min(positive(s.depth[cell.at]), cell.floor)
+		held := float32(e.levels[step] - cell.bed)
+		if held < cell.floor {
+			held = lower(positive(s.depth[cell.at]), cell.floor)
 		}
-		held := s.waterAt(cell.at, depth)
+		if s.terrain.Subgrid.Size > 0 {
+			held = s.waterAt(cell.at, held)
+		}
 		e.fromSea += float64(held - s.water[cell.at])
 		s.water[cell.at] = held
 	}
@@ -200,10 +202,20 @@ func (e *edges) account(balance *Balance) {
 	e.entered, e.exited, e.fromSea = 0, 0, 0
 }
 
-// positive is max(x, 0), which would be a call.
-func positive(x float32) float32 {
-	if x > 0 {
-		return x
+// In WebAssembly, max and min of floats are calls. These are for what runs at every step, and meets no NaN.
+
+func positive(x float32) float32 { return higher(x, 0) }
+
+func higher[F float32 | float64](a, b F) F {
+	if a > b {
+		return a
 	}
-	return 0
+	return b
+}
+
+func lower[F float32 | float64](a, b F) F {
+	if a < b {
+		return a
+	}
+	return b
 }

@@ -80,7 +80,20 @@ type Flood struct {
 }
 
 // Depth returns the water in a cell: at the end of a steady flood, or else at its highest.
-func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.place(cell)]), 0) }
+func (f *Flood) Depth(cell int) float64 { return float64(positive(f.highest[f.solver.place(cell)])) }
+
+// Wet yields each cell that has any Depth, in order, and that depth. It costs what is wet, and not what the grid holds.
+func (f *Flood) Wet(yield func(cell int, depth float64) bool) {
+	s := f.solver
+	for _, block := range s.reached.list() {
+		first := (int(block)/s.stride-margin)*s.terrain.Columns + int(block)%s.stride
+		for lane, depth := range f.highest[block:][:vec.Lanes] {
+			if depth > 0 && !yield(first+lane, float64(depth)) {
+				return
+			}
+		}
+	}
+}
 
 // Flood runs the flood of one size, which scales the river's series.
 func (r *River) Flood(size float64) *Flood {

@@ -46,11 +46,8 @@ func (s *solver) level(e end) float64 { return e.bed + float64(positive(s.depth[
 
 // carry moves a step's water through a link, and no more than its source holds. It returns the flow.
 func (s *solver) carry(l *link) float64 {
-	if l.flow == 0 {
-		return 0
-	}
 	perFlow := s.dt / (s.terrain.CellSize * s.terrain.CellSize)
-	metres := min(max(float32(l.flow*perFlow), -positive(s.water[l.to.at])), positive(s.water[l.from.at]))
+	metres := lower(higher(float32(l.flow*perFlow), -positive(s.water[l.to.at])), positive(s.water[l.from.at]))
 	s.reached.add(l.from.at)
 	s.reached.add(l.to.at)
 	s.pour(l.from.at, -metres)
@@ -69,7 +66,7 @@ func (s *solver) drive(l *link, length float64, rate rating) {
 	if to > from {
 		source = l.to
 	}
-	rated, area := rate(max(from, to), min(from, to), from >= to)
+	rated, area := rate(higher(from, to), lower(from, to), from >= to)
 	if !(rated > 0) || s.depth[source.at] <= s.dry {
 		l.flow = 0
 		return
@@ -79,13 +76,13 @@ func (s *solver) drive(l *link, length float64, rate rating) {
 	if s.terrain.Subgrid.Size > 0 {
 		wet *= leastWet
 	}
-	push := min(gravity*area*s.dt/max(length, side), stiffest*wet/s.dt) * (from - to)
+	push := lower(gravity*area*s.dt/higher(length, side), stiffest*wet/s.dt) * (from - to)
 	free, drag := l.flow+push, math.Abs(push)/(rated*rated)
 	l.flow = 2 * free / (1 + math.Sqrt(1+4*drag*math.Abs(free)))
 }
 
 func (p *Passage) add(flow, dt float64) {
-	p.Flow, p.Volume, p.Peak = flow, p.Volume+flow*dt, max(p.Peak, math.Abs(flow))
+	p.Flow, p.Volume, p.Peak = flow, p.Volume+flow*dt, higher(p.Peak, math.Abs(flow))
 }
 
 // structures is the links of each breach and culvert of a flood.
@@ -108,7 +105,9 @@ func (f *Flood) buildStructures() {
 // carryLinks moves a step's water.
 func (f *Flood) carryLinks() {
 	for i, links := range f.structures.breaches {
-		f.solver.carryAll(links, &f.Breaches[i].Passage)
+		if f.Breaches[i].Failed {
+			f.solver.carryAll(links, &f.Breaches[i].Passage)
+		}
 	}
 	for i, links := range f.structures.culverts {
 		f.solver.carryAll(links, &f.Culverts[i])
@@ -118,7 +117,9 @@ func (f *Flood) carryLinks() {
 func (s *solver) carryAll(links []link, p *Passage) {
 	flow := 0.0
 	for i := range links {
-		flow += s.carry(&links[i])
+		if links[i].flow != 0 {
+			flow += s.carry(&links[i])
+		}
 	}
 	p.add(flow, s.dt)
 }
@@ -127,7 +128,9 @@ func (s *solver) carryAll(links []link, p *Passage) {
 func (f *Flood) driveLinks(now float64) {
 	s := f.solver
 	for i, links := range f.structures.breaches {
-		s.stillWells(&links[0])
+		if f.river.Steady {
+			s.stillWells(&links[0])
+		}
 		f.river.Breaches[i].drive(s, links, &f.Breaches[i], now)
 	}
 	for i, links := range f.structures.culverts {

@@ -24,14 +24,16 @@ func (f *Flood) readGauges() (gauges []gauge) {
 	width, height := t.tileSize()
 	for top := 0; top < t.Rows; top += height {
 		for left := 0; left < t.Columns; left += width {
-			bottom, right, sum := min(top+height, t.Rows), min(left+width, t.Columns), 0.0
-			for row := top; row < bottom; row++ {
-				for _, depth := range f.highest[t.place(row*t.Columns+left):][:right-left] {
-					sum += float64(positive(depth))
-				}
-			}
-			gauges = append(gauges, gauge{(top+bottom)/2*t.Columns + (left+right)/2, sum / float64(width*height)})
+			bottom, right := min(top+height, t.Rows), min(left+width, t.Columns)
+			gauges = append(gauges, gauge{cell: (top+bottom)/2*t.Columns + (left+right)/2})
 		}
+	}
+	across := (t.Columns + width - 1) / width
+	for cell, depth := range f.Wet {
+		gauges[cell/t.Columns/height*across+cell%t.Columns/width].depth += depth
+	}
+	for i := range gauges {
+		gauges[i].depth /= float64(width * height)
 	}
 	for _, links := range slices.Concat(f.structures.breaches, f.structures.culverts) {
 		for _, e := range [...]end{links[0].from, links[0].to} {
@@ -48,7 +50,7 @@ func (f *Flood) readGauges() (gauges []gauge) {
 // stillWells follows the depths at a link's ends for a step, as a gauge's stilling well does. A cell that a large flow pours into can flicker.
 func (s *solver) stillWells(l *link) {
 	for _, e := range [...]*end{&l.from, &l.to} {
-		e.calm += float64((float64(positive(s.depth[e.at])) - e.calm) * min(s.dt/calmSeconds, 1))
+		e.calm += float64((float64(positive(s.depth[e.at])) - e.calm) * lower(s.dt/calmSeconds, 1))
 	}
 }
 

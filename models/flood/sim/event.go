@@ -45,8 +45,8 @@ func (s *Site) withAnyStrengths(e Event, weakest []float64, room *hydro.Room) fu
 
 func wetCells(flood *hydro.Flood, river *hydro.River) []bool {
 	wet := make([]bool, len(river.Terrain.Bed))
-	for cell := range wet {
-		wet[cell] = flood.Depth(cell) > damage.WetDepth
+	for cell, depth := range flood.Wet {
+		wet[cell] = depth > damage.WetDepth
 	}
 	return wet
 }

@@ -20,7 +20,7 @@ type outcome struct {
 
 func outcomeOf(f Flood) outcome {
 	codes := make([]Code, len(f.site.River.Terrain.Bed))
-	for cell := range codes {
+	for cell := range f.Wet {
 		codes[cell] = f.code(cell)
 	}
 	o := outcome{Balance: f.Balance, size: f.Size, breaches: slices.Clone(f.Breaches), depths: f.Depths()[1:], codes: codes}

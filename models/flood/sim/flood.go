@@ -82,7 +82,7 @@ func (f Flood) LaterDepths() []float64 {
 func (f Flood) Extent() (wet []int64, tiles []float64) {
 	t := &f.site.River.Terrain
 	wet, tiles = make([]int64, WetWords(t)), make([]float64, TilesLength)
-	for cell := range t.Bed {
+	for cell := range f.Wet {
 		if depth := f.Flooded(cell); depth > 0 {
 			wet[cell/64] |= 1 << (cell % 64)
 			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize

@@ -33,7 +33,7 @@ func MapWords(cells int) int { return (cells + 3) / 4 }
 // Map returns a row of MapOutput.
 func (f Flood) Map() []int64 {
 	words := make([]int64, MapWords(len(f.site.River.Terrain.Bed)))
-	for cell := range f.site.River.Terrain.Bed {
+	for cell := range f.Wet {
 		words[cell/4] |= int64(f.code(cell)) << (cell % 4 * 16)
 	}
 	return words
