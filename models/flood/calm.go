@@ -39,9 +39,6 @@ func (p planner) leavingOut(ctx context.Context, plan *Plan, prepare []func() er
 		if err := prepareBaseline(); err != nil {
 			return err
 		}
-		if err := p.rankFloods(ctx, plan); err != nil {
-			return err
-		}
 		return p.findInTheWater(ctx, plan)
 	})
 	for i, before := range prepare {
@@ -66,7 +63,7 @@ func leaveOut(portfolio *damage.Portfolio, rows []int) {
 
 // findInTheWater solves a calm day only if the yearly flood damages some building, which in most studies it does not.
 func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
-	baseline, floods := &p.study.Scenarios[0], floodsOf(plan.ranked.jobs)
+	baseline, floods := &p.study.Scenarios[0], floodsOf(plan.Scenarios[0].ladder())
 	yearly := floods[0]
 	for _, flood := range floods {
 		if flood.chance >= yearlyChance {

@@ -40,31 +40,39 @@ type Plan struct {
 
 	asRead *study.Study      // with its sites on the terrain's cells
 	walls  map[int]wallTrial // by scenario
-	ranked rankedFloods
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
 type ScenarioJobs struct {
 	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
 	Trials []*Job
-	// Flows has the even flood sizes, any extra ones, and any lower and higher ones that its flow_factor needs. Full mode has only a few, which are checked before its years start.
+	// Flows has the even flood sizes, any extra ones, and any lower and higher ones that its flow_factor needs. Full mode has none.
 	Flows []*Job
-	// Maps solves the reference floods.
-	Maps []*Job
+	// Maps solves the likeliest reference floods, and Worst any others.
+	Maps, Worst []*Job
 	// Years has the last of the years. Begun has any before those: the earlier rounds of a precision in full mode.
 	Begun []*Job
 	Years *Job
 
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
-	// superseded is the years jobs that fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
+	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
 }
 
 // Solved returns the jobs that come before the years.
 func (s ScenarioJobs) Solved() []*Job {
-	return slices.Concat(s.Trials, s.Flows, s.Maps)
+	return slices.Concat(s.Trials, s.Flows, s.Maps, s.Worst)
+}
+
+// ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
+// chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bug-ladder-follows-one-peak.md.
+func (s *ScenarioJobs) ladder() []*Job {
+	if len(s.Flows) > 0 {
+		return s.Flows
+	}
+	return s.Maps
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -117,40 +125,17 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 		plan.Records, err = p.doubtRecords(ctx)
 		return err
 	})
-	floods, maps := shared{}, shared{}
-	prepare := make([]func() error, len(scenarios))
+	floods := sharedFloods{shared{}, shared{}, shared{}}
+	prepare, mapped := make([]func() error, len(scenarios)), make([]func() error, len(scenarios))
 	for i := range scenarios {
-		scenario, jobs := &scenarios[i], &plan.Scenarios[i]
-		site := contract.HashOf(sim.Encode(&scenario.Site))
-		flows := floods.once(site, func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
-		references := maps.once(referencesKey(site, scenario), func() ([]*Job, error) { return p.solveReferences(ctx, scenario) })
-		if scenario.Maps != nil {
-			prepare[i] = func() error { return nil }
-			continue
-		}
-		prepare[i] = sync.OnceValue(func() error {
-			var needed errgroup.Group
-			forMaps := &needed
-			if p.study.Mode == sim.Fast { // its years do not read them
-				forMaps = group
-			}
-			needed.Go(func() (err error) {
-				if jobs.Flows, err = flows(); err == nil {
-					jobs.Flows, err = p.adaptFloods(ctx, scenario, jobs.Flows)
-				}
-				return err
-			})
-			forMaps.Go(func() (err error) { jobs.Maps, err = references(); return err })
-			return needed.Wait()
-		})
+		prepare[i], mapped[i] = floods.plan(ctx, p, &scenarios[i], &plan.Scenarios[i])
+		group.Go(mapped[i])
 	}
 	p.leavingOut(ctx, plan, prepare)
 	if plan.Cells != nil && runYears {
+		p.tryingYears(ctx, plan, prepare)
 		group.Go(func() error {
-			if err := prepare[0](); err != nil {
-				return err
-			}
-			return p.measureSplit(ctx, plan)
+			return p.measureSplit(ctx, plan, func() error { return cmp.Or(prepare[0](), mapped[0]()) })
 		})
 		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
 	}
@@ -193,8 +178,36 @@ func (s shared) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([
 	return s[inputs]
 }
 
-func referencesKey(site contract.Hash, scenario *study.Scenario) contract.Hash {
-	return contract.HashOf(slices.Concat(site[:], sim.Encode(&scenario.Peaks)))
+// sharedFloods has each kind of job that comes before the years.
+type sharedFloods struct{ flows, likeliest, worst shared }
+
+// floodKeys returns what decides each of those for a scenario.
+func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash) {
+	flows = contract.HashOf(sim.Encode(holding(scenario.Site)))
+	likeliest = contract.HashOf(slices.Concat(flows[:], sim.Encode(&scenario.Peaks)))
+	return flows, likeliest, contract.HashOf(fmt.Append(likeliest[:], scenario.Site.Draws.Reaches))
+}
+
+// plan returns two functions, which each do their work once: one solves what a scenario's years need, and one its Maps.
+func (s sharedFloods) plan(ctx context.Context, p planner, scenario *study.Scenario, jobs *ScenarioJobs) (prepare, mapped func() error) {
+	if scenario.Maps != nil {
+		nothing := func() error { return nil }
+		return nothing, nothing
+	}
+	flowsKey, likeliestKey, worstKey := floodKeys(scenario)
+	likeliest := s.likeliest.once(likeliestKey, func() ([]*Job, error) { return p.solveLikeliest(ctx, scenario) })
+	mapped = sync.OnceValue(func() (err error) { jobs.Maps, err = likeliest(); return err })
+	if p.study.Mode == sim.Full {
+		worst := s.worst.once(worstKey, func() ([]*Job, error) { return p.solveWorst(ctx, scenario) })
+		return sync.OnceValue(func() (err error) { jobs.Worst, err = worst(); return cmp.Or(mapped(), err) }), mapped
+	}
+	flows := s.flows.once(flowsKey, func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
+	return sync.OnceValue(func() (err error) {
+		if jobs.Flows, err = flows(); err == nil {
+			jobs.Flows, err = p.adaptFloods(ctx, scenario, jobs.Flows)
+		}
+		return err
+	}), mapped
 }
 
 func (p planner) solveLadder(ctx context.Context, label string, site *sim.Site, ladder sim.Ladder) ([]*Job, error) {
@@ -223,9 +236,6 @@ func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) ([]*
 // adaptFloods adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
 func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs []*Job) ([]*Job, error) {
 	ladder, factor := &p.study.Ladder, scenario.Peaks.Factor
-	if p.study.Mode == sim.Full { // its few floods cannot place a levee's top, and its years are checked
-		return jobs, nil
-	}
 	if factor.Min == 1 && factor.Max == 1 {
 		return jobs, checkLaterLosses(p.study, scenario, jobs)
 	}
@@ -251,7 +261,7 @@ func (p planner) runYears(ctx context.Context, scenario *study.Scenario, jobs *S
 	if err := p.run(ctx, jobs.Years); err != nil || p.study.Mode != sim.Full {
 		return err
 	}
-	return checkYears(p.study, scenario, jobs.allYears())
+	return checkYears(p.study, scenario, jobs.allYears(), 1)
 }
 
 func (p planner) run(ctx context.Context, job *Job) error {

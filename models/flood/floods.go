@@ -10,28 +10,32 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
-// A solved is one flood of a flows job.
+// A solved is one flood of a flows job or a maps job.
 type solved struct {
 	depths []float64 // the flow, then each building's
-	later  []float64 // each building's, had the flood gone on
 	tiles  []float64
-	wet    []byte  // a row of sim.WetOutput
 	chance float64 // of a year passing its size
+
+	// Only a flows job has these.
+	later []float64 // each building's depth, had the flood gone on
+	wet   []byte    // a row of sim.WetOutput
 }
 
 func (s solved) flow() float64 { return s.depths[0] }
 
-// floodsOf returns the floods that some flows jobs have solved, smallest first.
+// floodsOf returns the floods that some jobs have solved, smallest first.
 func floodsOf(jobs []*Job) (floods []solved) {
 	for _, job := range jobs {
-		outputs := job.Result.Outputs
-		wet, _ := outputs[sim.WetOutput].File() // only a sum can pass 64 bits
-		rowBytes := contract.ValueBytes * outputs[sim.WetOutput].Length()
+		outputs, first := job.Result.Outputs, len(floods)
 		for row := range outputs[sim.DepthsOutput].Rows() {
-			floods = append(floods, solved{
-				outputs[sim.DepthsOutput].Floats(row), outputs[sim.LaterOutput].Floats(row), outputs[sim.TilesOutput].Floats(row),
-				wet[row*rowBytes:][:rowBytes], outputs[sim.ChanceOutput].Float(row, 0),
-			})
+			floods = append(floods, solved{depths: outputs[sim.DepthsOutput].Floats(row), tiles: outputs[sim.TilesOutput].Floats(row), chance: outputs[sim.ChanceOutput].Float(row, 0)})
+		}
+		if table, ofFlows := outputs[sim.WetOutput]; ofFlows {
+			wet, _ := table.File() // only a sum can pass 64 bits
+			rowBytes := contract.ValueBytes * table.Length()
+			for row := range table.Rows() {
+				floods[first+row].later, floods[first+row].wet = outputs[sim.LaterOutput].Floats(row), wet[row*rowBytes:][:rowBytes]
+			}
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })

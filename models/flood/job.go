@@ -55,6 +55,7 @@ type jobFile struct {
 
 	site   *sim.Site // the one that it floods, if any
 	tabled uint64    // as in Job
+	first  int       // the number of its first flood, for runInParts
 }
 
 type output struct {
@@ -67,17 +68,22 @@ type output struct {
 // flowsJob solves each flood size on a site. It draws nothing, so its seed is
 // fixed and its result serves a study of any seed or length. It lacks its last argument: see runInParts.
 func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
-	outputs := map[string]output{
+	outputs := rungOutputs(site)
+	outputs[sim.LaterOutput] = output{Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat}
+	outputs[sim.WetOutput] = output{Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat}
+	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
+	return file, map[string][]byte{sim.LadderInput: sim.Encode(&ladder)}
+}
+
+// rungOutputs returns those that a flows job and a maps job both have.
+func rungOutputs(site *sim.Site) map[string]output {
+	return map[string]output{
 		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
-		sim.LaterOutput:   {Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat},
-		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat},
 		sim.ReachedOutput: reachedOutput,
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
 		sim.ChanceOutput:  {Type: contract.F64, Length: 1, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
 	}
-	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
-	return file, map[string][]byte{sim.LadderInput: sim.Encode(&ladder)}
 }
 
 // runInParts runs a job's shards in as few jobs as can hold their rows. Each has the number of its first as a last argument.
@@ -93,7 +99,7 @@ func (p planner) runInParts(ctx context.Context, label string, whole jobFile, in
 		if i > 0 {
 			label += strconv.Itoa(i + 1)
 		}
-		file.Args, file.Shards = append(slices.Clone(whole.Args), strconv.Itoa(first)), uint64(min(perJob, count-first))
+		file.Args, file.Shards = append(slices.Clone(whole.Args), strconv.Itoa(whole.first+first)), uint64(min(perJob, count-first))
 		group.Go(func() (err error) {
 			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
 			return err

@@ -64,24 +64,42 @@ func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field 
 	}}
 }
 
-// solveReferences runs a scenario's maps job, or several if one could not hold the floods of so large a grid.
-func (p planner) solveReferences(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
-	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks)}
-	site := &scenario.Site
-	return p.runInParts(ctx, scenario.Name+"-maps", jobFile{
-		Args: []string{sim.Maps, p.study.Mode}, Seed: "none", Shards: uint64(len(sim.References(p.study.Mode, &site.Draws))), site: site,
-		Outputs: map[string]output{
-			sim.ReachedOutput: reachedOutput,
-			sim.MapOutput:     {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
-		},
-	}, inputs)
+// solveLikeliest solves a scenario's references in which the levees hold. Full mode has no other ladder, so it checks these.
+func (p planner) solveLikeliest(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
+	jobs, err := p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, 0, len(sim.LikeliestPeriods(p.study.Mode)))
+	if err != nil || p.study.Mode != sim.Full {
+		return jobs, err
+	}
+	return jobs, checkLadder(p.study, scenario, jobs)
+}
+
+// solveWorst solves its other references, if it has any.
+func (p planner) solveWorst(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
+	first, end := len(sim.LikeliestPeriods(p.study.Mode)), len(sim.References(p.study.Mode, &scenario.Site.Draws))
+	if first == end {
+		return nil, nil
+	}
+	return p.solveReferences(ctx, scenario.Name+"-worst", &scenario.Site, &scenario.Peaks, first, end)
+}
+
+// holding returns a site whose levees never fail. Scenarios that differ only in their fragility have the same.
+func holding(site sim.Site) *sim.Site {
+	site.Draws.Reaches = nil
+	return &site
+}
+
+// solveReferences runs a maps job, or several if one could not hold the floods of so large a grid.
+func (p planner) solveReferences(ctx context.Context, label string, site *sim.Site, peaks *sim.Peaks, first, end int) ([]*Job, error) {
+	file := jobFile{Args: []string{sim.Maps, p.study.Mode}, Seed: "none", Shards: uint64(end - first), Outputs: rungOutputs(site), site: site, first: first}
+	file.Outputs[sim.MapOutput] = output{Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat}
+	return p.runInParts(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(peaks)})
 }
 
 // references is what a scenario's maps jobs found, and any deeper water that its years asked for.
 type references []sim.Map
 
 func (s ScenarioJobs) references() (r references) {
-	for _, job := range s.Maps {
+	for _, job := range slices.Concat(s.Maps, s.Worst) {
 		maps := job.Result.Outputs[sim.MapOutput]
 		file, _ := maps.File() // only a sum can pass 64 bits
 		for row := range slices.Chunk(file, contract.ValueBytes*maps.Length()) {

@@ -39,7 +39,7 @@ func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) 
 		if s.Mode == sim.Fast {
 			earlier.Flows, err = []*Job{o.Flood}, p.run(ctx, o.Flood)
 		} else {
-			earlier.Maps, err = p.solveReferences(ctx, baseline) // which give its marks
+			earlier.Maps, err = p.solveLikeliest(ctx, baseline) // which give its marks
 		}
 		if err != nil {
 			return o, err
@@ -54,13 +54,13 @@ func floodsBeforeYears(s *study.Study) uint64 {
 	if canSplit(&s.Scenarios[0].Site.River) {
 		floods = splitFloods * splitCost
 	}
-	if len(s.Origins) > 1 { // for rankFloods
-		floods += s.Ladder.Rungs
-	}
 	for i := range s.Scenarios {
-		scenario := &s.Scenarios[i]
-		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws
-		for inputs, count := range map[contract.Hash]int{site: s.Ladder.Rungs + s.ExtraSizes, referencesKey(site, scenario): len(sim.References(s.Mode, draws))} {
+		flows, likeliest, worst := floodKeys(&s.Scenarios[i])
+		counts := map[contract.Hash]int{likeliest: len(sim.LikeliestPeriods(s.Mode))}
+		if counts[worst] = len(sim.References(s.Mode, &s.Scenarios[i].Site.Draws)) - counts[likeliest]; s.Mode == sim.Fast {
+			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
+		}
+		for inputs, count := range counts {
 			if !counted[inputs] {
 				floods, counted[inputs] = floods+count, true
 			}

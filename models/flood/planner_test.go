@@ -2,7 +2,9 @@ package flood
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -30,5 +32,22 @@ func TestAScenarioWaitsForNoOtherButTheBaseline(t *testing.T) {
 	}))
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestTheCheckOfTheCellsWaitsForNoOtherJob(t *testing.T) {
+	t.Parallel()
+	s, begun := load(t, brook.New(), nil), errors.New("it has begun")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := Run(ctx, s, t.TempDir(), runnerFunc(func(ctx context.Context, job *Job) error {
+		if job.Label == "split" {
+			return begun
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	if !errors.Is(err, begun) {
+		t.Error(err)
 	}
 }

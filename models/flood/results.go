@@ -166,7 +166,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
 		if jobs.layout != nil {
 			cells = len(jobs.layout.Coarse.Bed)
-			scenario.film = readFilm(&s.Scenarios[i].Site, cells, slices.Concat(jobs.Flows, jobs.Maps), codedDepths)
+			scenario.film = readFilm(&s.Scenarios[i].Site, cells, slices.Concat(jobs.Flows, jobs.Maps, jobs.Worst), codedDepths)
 		}
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
@@ -196,7 +196,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), plan.walls[i].jobs, jobs.superseded, jobs.Begun) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
-		scenario.Floods = append(scenario.Floods, balances(s, jobs.Flows...)...)
+		scenario.Floods = append(scenario.Floods, balances(s, jobs.ladder()...)...)
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
 		scenario.Jobs = append(scenario.Jobs, record)
 		r.Scenarios = append(r.Scenarios, scenario)

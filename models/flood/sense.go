@@ -128,15 +128,16 @@ func costlyFloods(missed float64) string {
 }
 
 // checkYears does the same for the floods that years jobs have solved, which have all that a year draws.
-func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs) error {
+// They may be so many times further from having settled than a whole study's.
+func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs, leeway float64) error {
 	unrest, which := sim.ReadUnrest(jobs.sums(sim.UnrestOutput)), anyFloods
-	missed, tooMuch := unrest.Losses.Missed(math.Sqrt(unrest.Scatter))
+	missed, tooMuch := unrest.Losses.Missed(leeway * math.Sqrt(unrest.Scatter))
 	switch {
 	case unrest.Leaky > 0:
 		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)
-	case slices.ContainsFunc(unrest.Breached, func(reach sim.WeightedSum) bool { return reach.Mean() > 1 }):
+	case slices.ContainsFunc(unrest.Breached, func(reach sim.WeightedSum) bool { return reach.Mean() > leeway }):
 		which = breachedFloods
-	case unrest.Wettest.Mean() > 1:
+	case unrest.Wettest.Mean() > leeway:
 	case tooMuch:
 		which = costlyFloods(missed)
 	default:

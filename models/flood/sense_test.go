@@ -1,6 +1,8 @@
 package flood
 
 import (
+	"context"
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -231,5 +233,20 @@ func TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled(t *testing.T) {
 	const centimetre = 1000 // of water in the house. A flood that has settled may still creep up by about that
 	if got, want := loss(nil), loss(new(48.0)); got < 5*centimetre || math.Abs(got-want) > 1.5*centimetre {
 		t.Errorf("the house loses %v, and %v in floods of two days", got, want)
+	}
+}
+
+func TestAStudyThatWillBeRefusedStopsBeforeMostOfItsYears(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	s := load(t, townAndMeadow(20, 0.05, 5), func(f *study.File) { f.Years = 100_000 })
+	_, err := Run(t.Context(), s, t.TempDir(), runnerFunc(func(ctx context.Context, job *Job) error {
+		if job.File.Contract.Shards > 200 {
+			return errors.New("it has begun its years")
+		}
+		return Local{}.Run(ctx, job)
+	}))
+	if err == nil || !strings.Contains(err.Error(), "floods in which a reach fails have not settled") {
+		t.Error(err)
 	}
 }

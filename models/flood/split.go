@@ -2,10 +2,10 @@ package flood
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
@@ -24,35 +24,36 @@ func canSplit(r *hydro.River) bool {
 	return r.Terrain.Subgrid.Size == 0 && 4*subgrid.Bytes(r, 1) <= subgrid.PilotBytes
 }
 
-// measureSplit solves a few of the baseline's floods again, on split cells, to find Cells.SplitError.
-func (p planner) measureSplit(ctx context.Context, plan *Plan) error {
-	baseline := &p.study.Scenarios[0]
+// measureSplit solves a few of the baseline's references again, on split cells, to find Cells.SplitError.
+// They take longest of all, so they start at once, and only their comparison waits until the baseline is solved.
+func (p planner) measureSplit(ctx context.Context, plan *Plan, baselineSolved func() error) error {
+	baseline, jobs := &p.study.Scenarios[0], &plan.Scenarios[0]
 	if !canSplit(&baseline.Site.River) {
 		return nil
 	}
-	ladder := priceLadder(floodsOf(plan.ranked.jobs), &baseline.Portfolio)
-	rungs, chosen := ladder.typicalRungs(), sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: splitFloods}
-	for _, rung := range rungs {
-		chosen.Chosen = append(chosen.Chosen, ladder.floods[rung].flow())
+	outputs := rungOutputs(&baseline.Site)
+	maps.DeleteFunc(outputs, func(name string, _ output) bool { return name != sim.DepthsOutput && name != sim.TilesOutput })
+	file := jobFile{Args: []string{sim.Split}, Seed: "none", Shards: uint64(len(sim.SplitPeriods)), site: holding(baseline.Site), Outputs: outputs}
+	job, err := p.writeAndRun(ctx, "split", file, map[string][]byte{sim.PeaksInput: sim.Encode(&baseline.Peaks)})
+	if err == nil {
+		err = baselineSolved()
 	}
-	file := jobFile{Args: []string{sim.Split}, Seed: "none", Shards: splitFloods, site: plan.ranked.site, Outputs: map[string]output{
-		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(baseline.Site.Plots), Reduce: contract.Concat},
-		sim.TilesOutput:  {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
-	}}
-	job, err := p.writeAndRun(ctx, "split", file, map[string][]byte{sim.LadderInput: sim.Encode(&chosen)})
 	if err != nil {
 		return err
 	}
+	ladder, references := priceLadder(floodsOf(jobs.ladder()), &baseline.Portfolio), floodsOf(jobs.Maps)
 	// The loss may move in two ways. The same flood may do other damage. Or it may hold the water of a rarer
 	// or a commoner one, which changes how often a levee is topped even where that changes no damage.
 	var byDamage, byWater float64
-	for row, rung := range rungs {
-		depths, tiles, damaged := job.Result.Outputs[sim.DepthsOutput].Floats(row), job.Result.Outputs[sim.TilesOutput].Floats(row), 1.0
-		if whole := ladder.losses[rung]; whole > 0 {
-			damaged = roughLoss(depths[1:], &baseline.Portfolio) / whole
+	for row, near := range ladder.nearEach(sim.SplitPeriods) {
+		depths, tiles := job.Result.Outputs[sim.DepthsOutput].Floats(row), job.Result.Outputs[sim.TilesOutput].Floats(row)
+		whole, damaged := references[slices.Index(sim.LikeliestPeriods(p.study.Mode), sim.SplitPeriods[row])], 1.0
+		// A flood that barely does damage may do many times as much on split cells, which says little of the costly ones near it.
+		if loss := roughLoss(whole.depths[1:], &baseline.Portfolio); loss+near.meanLoss > 0 {
+			damaged += (roughLoss(depths[1:], &baseline.Portfolio) - loss) / max(loss, near.meanLoss)
 		}
-		byDamage += damaged / splitFloods
-		byWater += ladder.withChancesTimes(ladder.floods[rung].chance/ladder.chanceOfWater(total(tiles))) / splitFloods
+		byDamage += float64(near.share * damaged)
+		byWater += float64(near.share * ladder.withChancesTimes(ladder.chanceOfWater(total(whole.tiles))/ladder.chanceOfWater(total(tiles))))
 	}
 	// The solver's error halves with the cells, so all further halvings together do as much again.
 	share := func(factor float64) float64 { return math.Abs(float64(factor*factor) - 1) }
@@ -84,27 +85,31 @@ func (l pricedLadder) parts(factor float64) []float64 {
 	return parts
 }
 
-// typicalRungs returns floods that each stand for an equal part of the average loss.
-// If none does damage, as behind levees that hold, they stand for the wettest years.
-func (l pricedLadder) typicalRungs() []int {
-	parts := l.parts(1)
-	if total(parts) == 0 {
-		parts = sharesOfYears(l.floods, func(flood solved) float64 { return min(flood.chance, sim.WettestYears) / sim.WettestYears })
-	}
-	return equalParts(parts, splitFloods)
+// nearFloods is the floods of a ladder that one return period stands for.
+type nearFloods struct {
+	share    float64 // of the average loss
+	meanLoss float64 // in the years in which they do any damage
 }
 
-// equalParts returns the floods at the middles of some equal shares of their parts' sum.
-func equalParts(parts []float64, count int) (rungs []int) {
-	whole, rung, reached := total(parts), 0, parts[0]
-	for i := range count {
-		for rung+1 < len(parts) && reached < whole*float64(2*i+1)/float64(2*count) {
-			rung++
-			reached += parts[rung]
-		}
-		rungs = append(rungs, rung)
+// nearEach gives each flood to the nearest of some periods. If none does damage, as behind levees that hold, the first has the whole share.
+func (l pricedLadder) nearEach(periods []float64) []nearFloods {
+	near, years, parts := make([]nearFloods, len(periods)), make([]float64, len(periods)), l.parts(1)
+	whole, nearest := total(parts), 0
+	if whole == 0 {
+		near[0].share = 1
 	}
-	return rungs
+	for rung, part := range parts {
+		chance := l.floods[rung].chance
+		for nearest+1 < len(periods) && chance*chance*periods[nearest]*periods[nearest+1] < 1 {
+			nearest++
+		}
+		if part > 0 {
+			near[nearest].share += part / whole
+			years[nearest] += part / l.losses[rung]
+			near[nearest].meanLoss = near[nearest].share * whole / years[nearest]
+		}
+	}
+	return near
 }
 
 // withChancesTimes returns by what the average loss is multiplied if every chance is by a factor.

@@ -62,8 +62,12 @@ func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testin
 	}
 	p := planner{splitMuncie(t, 1), t.TempDir(), Local{}}
 	flows, err := p.solveFloods(t.Context(), &p.study.Scenarios[0])
-	plan := &Plan{Cells: new(Cells), ranked: rankedFloods{&p.study.Scenarios[0].Site, flows}}
-	if err != nil || p.measureSplit(t.Context(), plan) != nil {
+	plan := &Plan{Cells: new(Cells), Scenarios: []ScenarioJobs{{Flows: flows}}}
+	mapped := func() (err error) {
+		plan.Scenarios[0].Maps, err = p.solveLikeliest(t.Context(), &p.study.Scenarios[0])
+		return err
+	}
+	if err != nil || p.measureSplit(t.Context(), plan, mapped) != nil {
 		t.Fatal("the error was not measured", err)
 	}
 	whole, halves, thirds := loss(1), loss(2), loss(3)
@@ -106,6 +110,7 @@ func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
 		}
 		average := total(priceLadder(floodsOf(plan.Scenarios[0].Flows), &thirds.Scenarios[0].Portfolio).parts(1)) / cents
 		moved, stated := math.Abs(average/whole.Scenarios[0].AverageAnnualLoss-1), *whole.Cells.SplitError
+		t.Logf("levee %v: moved %.3f, stated %.3f", levee, moved, stated)
 		if !(moved > 0.1 && moved < stated && stated < 2.5*moved) {
 			t.Errorf("with a levee of %v m, the loss moves by %.3f, and the study says %.3f", levee, moved, stated)
 		}
@@ -126,7 +131,7 @@ func TestAFloodGoesOnAfterASurveyWithNoStep(t *testing.T) {
 	t.Parallel()
 	s := load(t, brook.Leveed(), nil)
 	for rung := range s.Ladder.Rungs {
-		if _, tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Ladder.Size(rung)); total(tiles) == 0 {
+		if _, tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Scenarios[0].Site.Draws.Likeliest(s.Ladder.Size(rung))); total(tiles) == 0 {
 			t.Errorf("flood %d has no water", rung)
 		}
 	}

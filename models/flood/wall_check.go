@@ -226,6 +226,19 @@ func typicalFloods(floods []lossPair) (chosen []sample) {
 	return chosen
 }
 
+// equalParts returns the floods at the middles of some equal shares of their parts' sum.
+func equalParts(parts []float64, count int) (rungs []int) {
+	whole, rung, reached := total(parts), 0, parts[0]
+	for i := range count {
+		for rung+1 < len(parts) && reached < whole*float64(2*i+1)/float64(2*count) {
+			rung++
+			reached += parts[rung]
+		}
+		rungs = append(rungs, rung)
+	}
+	return rungs
+}
+
 func average(floods []lossPair, samples []sample, row func(sample) int) (mean lossPair) {
 	for side := range mean {
 		mean[side] = make([]float64, len(floods[0][side]))

@@ -20,9 +20,7 @@ func main() {
 	case len(args) == 1 && args[0] == sim.Probe:
 		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
 	case len(args) == 1 && args[0] == sim.Split:
-		depths, tiles := sim.SolveSplit(*read[sim.Site](sim.SiteInput), read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard())))
-		kernel.WriteF64(sim.DepthsOutput, depths...)
-		kernel.WriteF64(sim.TilesOutput, tiles...)
+		solveSplit()
 	case len(args) == 1 && args[0] == sim.Observed:
 		kernel.WriteF64(sim.DepthsOutput, read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput)).Depths()...)
 	case len(args) == 1 && args[0] == sim.Grid:
@@ -47,14 +45,25 @@ func solvePilot() sim.Flood {
 func solveRung(first uint64) {
 	ladder := read[sim.Ladder](sim.LadderInput)
 	flood := read[sim.Site](sim.SiteInput).Solve(ladder.Size(int(first + kernel.Shard())))
-	wet, tiles := flood.Extent()
+	writeRung(flood, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
+	kernel.WriteI64(sim.WetOutput, flood.Extent()...)
+	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
+}
+
+// writeRung writes what a study checks a flood by.
+func writeRung(flood sim.Flood, chance float64) {
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
-	kernel.WriteF64(sim.ChanceOutput, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
-	kernel.WriteI64(sim.WetOutput, wet...)
+	kernel.WriteF64(sim.ChanceOutput, chance)
 	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
+	kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
+}
+
+func solveSplit() {
+	site, reference := read[sim.Site](sim.SiteInput), sim.Reference{Period: sim.SplitPeriods[kernel.Shard()]}
+	depths, tiles := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
+	kernel.WriteF64(sim.DepthsOutput, depths...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)
-	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
 }
 
 func solveEvent() {
@@ -72,7 +81,7 @@ func solveReference(mode string, first uint64) {
 	reference := sim.References(mode, &site.Draws)[first+kernel.Shard()]
 	flood := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference)
 	kernel.WriteI64(sim.MapOutput, flood.Map()...)
-	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
+	writeRung(flood, 1/reference.Period)
 }
 
 func doubtRecord() {

@@ -78,20 +78,28 @@ func (f Flood) LaterDepths() []float64 {
 	return f.Depths()[1:]
 }
 
-// Extent returns a row of WetOutput and one of TilesOutput.
-func (f Flood) Extent() (wet []int64, tiles []float64) {
+// Extent returns a row of WetOutput.
+func (f Flood) Extent() []int64 {
 	t := &f.site.River.Terrain
-	wet, tiles = make([]int64, WetWords(t)), make([]float64, TilesLength)
+	if t.Subgrid.Size > 0 { // only its depth says which parts of a cell are wet
+		return f.Map()
+	}
+	wet := make([]int64, WetWords(t))
 	for cell := range f.Wet {
-		if depth := f.Flooded(cell); depth > 0 {
+		if f.Flooded(cell) > 0 {
 			wet[cell/64] |= 1 << (cell % 64)
-			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize
 		}
 	}
-	if t.Subgrid.Size > 0 { // only its depth says which parts of a cell are wet
-		wet = f.Map()
+	return wet
+}
+
+// Tiles returns a row of TilesOutput.
+func (f Flood) Tiles() []float64 {
+	t, tiles := &f.site.River.Terrain, make([]float64, TilesLength)
+	for cell := range f.Wet {
+		tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += f.Flooded(cell) * t.CellSize * t.CellSize
 	}
-	return wet, tiles
+	return tiles
 }
 
 // Reached returns a flood's part of ReachedOutput.

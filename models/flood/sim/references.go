@@ -33,22 +33,26 @@ const (
 )
 
 // referencePeriods are those of the references of the kind Likeliest in full mode.
-var referencePeriods = []float64{1.01, 1.25, 1.5, 2, 3, 5, 10, 25, 50, 100, 200, 500, 1000, rarestReference}
+var referencePeriods = []float64{1.01, lowestPeriod, 1.25, 1.5, 2, 3, 5, 10, 25, 50, 100, 200, 500, 1000, rarestReference}
 
 const rarestReference = 10_000
 
-// References returns the floods of a scenario's maps job. Those of the kind Likeliest come first, by rising period.
+// LikeliestPeriods returns those of a mode's first references, which are of the kind Likeliest.
+func LikeliestPeriods(mode string) []float64 {
+	if mode == Fast {
+		return MapPeriods
+	}
+	return referencePeriods
+}
+
+// References returns the floods of a scenario's maps jobs.
 func References(mode string, d *Draws) (references []Reference) {
 	add := func(kind ReferenceKind, periods ...float64) {
 		for _, period := range periods {
 			references = append(references, Reference{period, kind})
 		}
 	}
-	if mode == Fast {
-		add(Likeliest, MapPeriods...)
-		return references
-	}
-	add(Likeliest, referencePeriods...)
+	add(Likeliest, LikeliestPeriods(mode)...)
 	if len(d.Reaches) > 0 {
 		add(Breached, MapPeriods[1:]...)
 	}
@@ -65,7 +69,10 @@ func References(mode string, d *Draws) (references []Reference) {
 }
 
 // SolveReference floods the site.
-func (h *Hazard) SolveReference(r Reference) Flood {
+func (h *Hazard) SolveReference(r Reference) Flood { return h.site.SolveEvent(h.EventOf(r)) }
+
+// EventOf returns a reference's flood.
+func (h *Hazard) EventOf(r Reference) Event {
 	d := &h.site.Draws
 	e := d.Likeliest(h.sizeOfPeriod(r.Period))
 	for i, companion := range d.Companions {
@@ -84,7 +91,7 @@ func (h *Hazard) SolveReference(r Reference) Flood {
 		}
 		e.Strengths = append(e.Strengths, strength)
 	}
-	return h.site.SolveEvent(e)
+	return e
 }
 
 // sizeOfPeriod returns the size that is passed once in so many years, with a scenario's factor.

@@ -2,9 +2,12 @@ package sim
 
 import "slices"
 
+// SplitPeriods are those of the references that a split job solves. They are among the LikeliestPeriods of both modes.
+var SplitPeriods = []float64{10, 50, 500}
+
 // SolveSplit floods a site with each cell cut into four, and returns rows of DepthsOutput and TilesOutput.
 // A building has the mean of the depths in its cell's quarters.
-func SolveSplit(site Site, size float64) (depths, tiles []float64) {
+func SolveSplit(site Site, e Event) (depths, tiles []float64) {
 	whole, plots := site.River.Terrain, site.Plots
 	site.River, site.Plots = site.River.Split(), nil
 	for _, plot := range plots {
@@ -12,11 +15,10 @@ func SolveSplit(site Site, size float64) (depths, tiles []float64) {
 			site.Plots = append(site.Plots, plot)
 		}
 	}
-	flood := site.Solve(size)
-	depths = []float64{size}
+	flood := site.SolveEvent(e)
+	depths = []float64{e.Size}
 	for quarters := range slices.Chunk(flood.Depths()[1:], 4) {
 		depths = append(depths, (quarters[0]+quarters[1]+quarters[2]+quarters[3])/4)
 	}
-	_, tiles = flood.Extent()
-	return depths, tiles
+	return depths, flood.Tiles()
 }
