@@ -143,9 +143,10 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	defer pool.Close()
 
 	d.say("running the study: three jobs solve the floods, and a fourth simulates the years")
-	bars := &jobBars{out: d.cmd.ErrOrStderr()}
-	defer bars.close()
-	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), &flood.Pool{Client: pool, Progress: bars.set, Name: s.Name}); err != nil {
+	progress := newStudyProgress(d.cmd.ErrOrStderr(), s)
+	defer progress.close()
+	progress.Runner = &flood.Pool{Client: pool, Progress: progress.set, Name: s.Name}
+	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), progress); err != nil {
 		return err
 	}
 	for _, job := range d.result.Jobs() {

@@ -100,16 +100,16 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 		if run.study, err = study.Load(args[0], study.WithYears(years)); err != nil {
 			return err
 		}
-		bars := &jobBars{out: cmd.ErrOrStderr()}
-		defer bars.close()
-		if run.runner = (flood.Local{Progress: bars.set}); !local {
+		progress := newStudyProgress(cmd.ErrOrStderr(), run.study)
+		defer progress.close()
+		if run.runner, progress.Runner = progress, (flood.Local{Progress: progress.set}); !local {
 			pool, err := connect()
 			if err != nil {
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
 			defer pool.Close()
-			run.pool = &flood.Pool{Client: pool, Progress: bars.set, Name: run.study.Name}
-			run.runner = run.pool
+			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Name: run.study.Name}
+			progress.Runner = run.pool
 		}
 		release, err := holdResults(run.dir)
 		if err != nil {
@@ -122,9 +122,13 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 }
 
 func newFloodRunCommand() *cobra.Command {
-	return studyCommand("run", "Run a study and its scenarios, and write the tables, maps and report",
+	var draft bool
+	cmd := studyCommand("run", "Run a study and its scenarios, and write the tables, maps and report",
 		"tidepool flood run muncie/study.toml\ntidepool flood run muncie/study.toml --local --years 10000",
 		func(cmd *cobra.Command, run studyRun) error {
+			if draft {
+				return run.draft(cmd)
+			}
 			results, err := run.compute(cmd)
 			if err != nil {
 				return err
@@ -144,6 +148,21 @@ func newFloodRunCommand() *cobra.Command {
 				writeField(w, "report", page)
 			})
 		})
+	cmd.Flags().BoolVar(&draft, "draft", false, "only print a rough average loss, in about a tenth of the time")
+	return cmd
+}
+
+// draft has a folder of its own, and so a set of its own on a pool. It replaces no job or result of the study's.
+func (run studyRun) draft(cmd *cobra.Command) error {
+	if run.pool != nil {
+		run.pool.Name = "Draft of " + run.pool.Name
+	}
+	draft, err := flood.RunDraft(cmd.Context(), run.study, filepath.Join(run.dir, "draft"), run.runner)
+	if err != nil {
+		return err
+	}
+	run.complete(cmd)
+	return cli.Print(cmd, draft, func(w io.Writer) { writeDraft(w, draft) })
 }
 
 // set returns the study's id on its pool, if it has one.

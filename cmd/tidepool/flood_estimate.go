@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,29 +47,24 @@ func estimateStudy(cmd *cobra.Command, pool *client.Client, path string) error {
 	}
 	defer os.RemoveAll(dir)
 	cmd.PrintErrln("timing a few floods and years on this machine")
-	outline, err := flood.NewOutline(cmd.Context(), s, dir, flood.Local{})
+	timed, err := timeStudy(cmd.Context(), s, dir)
 	if err != nil {
 		return err
 	}
-	forecast := func(job *flood.Job, jobs, shards uint64) (client.Estimate, error) {
-		tried, err := takeSample(cmd.Context(), job.File, within(sampleTime))
-		if err != nil {
-			return client.Estimate{}, err
-		}
-		return pool.Estimate(cmd.Context(), tried.request(job.File, jobs, shards))
-	}
-	scenarios := uint64(len(s.Scenarios))
-	whole := studyEstimate{Floods: outline.Floods}
-	if whole.Estimate, err = forecast(outline.Years, scenarios, scenarios*outline.Years.File.Contract.Shards); err != nil {
+	whole := studyEstimate{Floods: timed.floods.Shards}
+	if whole.Estimate, err = pool.Estimate(cmd.Context(), timed.years); err != nil {
 		return err
 	}
-	if outline.Flood != nil {
-		floods, err := forecast(outline.Flood, 1, outline.Floods)
+	if whole.Floods > 0 {
+		floods, err := pool.Estimate(cmd.Context(), timed.floods)
 		if err != nil {
 			return err
 		}
 		whole.FloodSeconds, whole.CoreHours, whole.Seconds = floods.ShardSeconds, whole.CoreHours+floods.CoreHours, whole.Seconds+floods.Seconds
 		whole.Waiting = cmp.Or(whole.Waiting, floods.Waiting)
+	}
+	if timed.cells > s.Subgrid {
+		whole.Advice = strings.TrimSpace("The floods were timed on larger cells, so they may take half as long, or twice. " + whole.Advice)
 	}
 	if s.Precision != 0 {
 		whole.Advice = strings.TrimSpace(fmt.Sprintf("This is the first round, of %s years, which shows how many more the precision takes. %s", count(s.Years), whole.Advice))
@@ -77,4 +75,56 @@ func estimateStudy(cmd *cobra.Command, pool *client.Client, path string) error {
 		}
 		writeEstimate(w, whole.Estimate)
 	})
+}
+
+// A timedStudy is what to ask a pool, and the size of cell on which it was found.
+type timedStudy struct {
+	floods, years client.EstimateRequest
+	cells         int
+}
+
+// timeStudy tries ever larger cells, until the floods are quick. Only the largest may take as long as they need.
+func timeStudy(ctx context.Context, s *study.Study, dir string) (timedStudy, error) {
+	sizes, patience := flood.QuickCells(s), 14*time.Second // of which compiling the kernel can take a third
+	for _, size := range sizes[:len(sizes)-1] {
+		hurried, cancel := context.WithTimeout(ctx, patience)
+		timed, err := timeOnCells(hurried, s, size, dir)
+		tooSlow := err != nil && errors.Is(hurried.Err(), context.DeadlineExceeded)
+		if cancel(); !tooSlow {
+			return timed, err
+		}
+		patience /= 2
+	}
+	return timeOnCells(ctx, s, sizes[len(sizes)-1], dir)
+}
+
+func timeOnCells(ctx context.Context, s *study.Study, size int, dir string) (timedStudy, error) {
+	timed := timedStudy{cells: size}
+	outline, err := flood.NewOutline(ctx, s, size, dir, flood.Local{})
+	if err != nil {
+		return timed, err
+	}
+	var idleSeconds float64
+	if outline.Idle != nil {
+		tried, err := takeSample(ctx, outline.Idle.File, within(0))
+		if err != nil {
+			return timed, err
+		}
+		idleSeconds = tried.longest.Seconds()
+	}
+	request := func(job flood.OutlinedJob, jobs, shards uint64) (client.EstimateRequest, error) {
+		tried, err := takeSample(ctx, job.File, within(sampleTime/2))
+		if err != nil {
+			return client.EstimateRequest{}, err
+		}
+		r := tried.request(job.File, jobs, shards)
+		scaled := func(seconds float64) float64 { return job.Times * max(seconds-idleSeconds, seconds/4) }
+		r.ShardSeconds, r.LongestSeconds, r.MemoryBytes = scaled(r.ShardSeconds), scaled(r.LongestSeconds), job.MemoryBytes
+		return r, nil
+	}
+	scenarios := uint64(len(s.Scenarios))
+	if timed.years, err = request(outline.Years, scenarios, scenarios*outline.YearShards); err == nil && outline.Floods > 0 {
+		timed.floods, err = request(outline.Flood, 1, outline.Floods)
+	}
+	return timed, err
 }

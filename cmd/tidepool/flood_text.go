@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"text/tabwriter"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -102,36 +101,19 @@ func writeJobHash(w io.Writer, job flood.JobRecord) {
 	}
 }
 
-// jobBars shows the progress of one job at a time. It takes up another when that one is done, or has
-// not begun while the other has.
-type jobBars struct {
-	out   io.Writer
-	mu    sync.Mutex
-	job   *flood.Job
-	begun bool
-	bar   *cli.Progress
-}
-
-func (b *jobBars) set(job *flood.Job, done uint64, waiting string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if done < job.File.Contract.Shards && (b.job == nil || b.job != job && !b.begun && done > 0) {
-		b.close()
-		b.job, b.bar = job, cli.NewProgress(b.out, job.Label)
+// writeDraft writes a draft's losses, rounded as befits them.
+func writeDraft(w io.Writer, draft *flood.Draft) {
+	fmt.Fprintf(w, "DRAFT of %s: %s years\n\n", cli.Line(draft.Name), count(draft.Years))
+	money := report.Money(draft.Currency)
+	for _, s := range draft.Scenarios {
+		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s loses roughly %s a year", s.Name, money.Short(s.AverageAnnualLoss))))
+		if draft.Floods == 0 {
+			fmt.Fprint(w, cli.Line(", give or take "+money.Short(2*s.StandardError)))
+		}
+		fmt.Fprintln(w)
 	}
-	if b.job != job {
-		return
+	if fmt.Fprintln(w); draft.Floods > 0 {
+		fmt.Fprintf(w, "It rests on %d floods, so it may be off by a fifth, or by far more where a levee is topped.\n", draft.Floods)
 	}
-	b.begun = done > 0
-	b.bar.Set(done, job.File.Contract.Shards, cli.Line(waiting))
-	if done == job.File.Contract.Shards {
-		b.close()
-	}
-}
-
-func (b *jobBars) close() {
-	if b.job != nil {
-		b.bar.Close()
-		b.job = nil
-	}
+	fmt.Fprintln(w, "A draft checks no flood, and writes no report. Run the study without --draft before you rely on it.")
 }

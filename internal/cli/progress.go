@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
@@ -21,9 +22,13 @@ const (
 
 // Progress shows how far long work has come. It is safe for concurrent use.
 type Progress struct {
+	// Forecast, if it is set, says what to show in place of this work's own time left.
+	Forecast func() string
+
 	out      io.Writer
 	label    string
 	terminal bool
+	columns  int // of that, if it says
 
 	mu        sync.Mutex
 	began     time.Time
@@ -35,8 +40,12 @@ type Progress struct {
 
 // NewProgress returns a bar that writes to out, normally standard error.
 func NewProgress(out io.Writer, label string) *Progress {
-	file, ok := out.(*os.File)
-	return &Progress{out: out, label: label, terminal: ok && term.IsTerminal(int(file.Fd()))}
+	p := &Progress{out: out, label: label}
+	if file, ok := out.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		p.terminal = true
+		p.columns, _, _ = term.GetSize(int(file.Fd()))
+	}
+	return p
 }
 
 // Set records that done of total units are finished. A note, such as why work
@@ -62,8 +71,13 @@ func (p *Progress) Set(done, total uint64, note string) {
 		fmt.Fprintln(p.out, line)
 		return
 	}
-	filled := int(barCells * min(done, total) / max(total, 1))
-	fmt.Fprintf(p.out, "\r\x1b[K%s%s %s", strings.Repeat("█", filled), strings.Repeat("░", barCells-filled), line)
+	cells := barCells
+	if room := p.columns - 2; room > 0 { // a line that wraps cannot be drawn again in place
+		line = fmt.Sprintf("%.*s", room, line)
+		cells = min(cells, room-utf8.RuneCountInString(line))
+	}
+	filled := int(uint64(cells) * min(done, total) / max(total, 1))
+	fmt.Fprintf(p.out, "\r\x1b[K%s%s %s", strings.Repeat("█", filled), strings.Repeat("░", cells-filled), line)
 	p.lineOpen = true
 }
 
@@ -72,6 +86,8 @@ func (p *Progress) describe(done, total uint64, now time.Time) string {
 	switch {
 	case p.note != "":
 		return line + " (" + p.note + ")"
+	case p.Forecast != nil:
+		return strings.TrimSuffix(line+", "+p.Forecast(), ", ")
 	case done > p.beganWith && done < total:
 		left := now.Sub(p.began).Seconds() * float64(total-done) / float64(done-p.beganWith)
 		return fmt.Sprintf("%s, %v left", line, (time.Duration(left)+1)*time.Second)

@@ -32,7 +32,14 @@ func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error)
 		return nil, err
 	}
 	plan.Cells, plan.Trials = &Cells{Subgrid: fitted}, trials
+	return p.onCells(ctx, plan, fitted)
+}
 
+// onCells does that for cells that are known.
+func (p planner) onCells(ctx context.Context, plan *Plan, fitted subgrid.Choice) (*study.Study, error) {
+	if p.study.Scenarios[0].Maps != nil {
+		return p.study, nil
+	}
 	solved, firsts := new(*p.study), map[terrainKey]*ScenarioJobs{}
 	solved.Scenarios = slices.Clone(solved.Scenarios)
 	for i := range solved.Scenarios {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
@@ -37,6 +38,11 @@ type Job struct {
 	Result client.Job // set by a Runner
 
 	tabled uint64 // the rows of its table of years, if it has one
+	// A years job may be ofBaseline, and may go on from the years of others that it follows.
+	ofBaseline bool
+	follows    yearsJobs
+	// interim, if it is not nil, wants the outputs of the first shards now and then while the job runs.
+	interim func(outputs reduce.Outputs, shards uint64)
 }
 
 // jobFile is the TOML that package jobfile reads.
@@ -124,8 +130,18 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 		if err := solveYears(s, scenario, earlier, &file, inputs); err != nil {
 			return nil, err
 		}
-		return writeJob(s, dir, scenario.Name+suffix, file, inputs)
+	} else {
+		interpolateYears(s, scenario, earlier, &file, inputs)
 	}
+	job, err := writeJob(s, dir, scenario.Name+suffix, file, inputs)
+	if err == nil {
+		job.ofBaseline, job.follows = scenario.Name == study.Baseline, earlier.Begun
+	}
+	return job, err
+}
+
+// interpolateYears adds what fast mode needs to a years job.
+func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) {
 	floods := floodsOf(earlier.Flows)
 	if scenario.Maps != nil {
 		floods = mappedFloods(scenario.Maps)
@@ -133,7 +149,6 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	file.Outputs[sim.RareOutput], file.Outputs[sim.BuildingYearsOutput] = rareOutput, sums(len(s.Buildings))
 	file.Outputs[sim.YearLossOutput] = output{Type: contract.I64, Length: 1, Reduce: contract.Concat}
-	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
 func sums(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }

@@ -2,67 +2,166 @@ package flood
 
 import (
 	"context"
+	"math"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
-// outlinedRungs is enough floods to give a years job its usual share of wet buildings.
-const outlinedRungs = 6
+const (
+	// outlinedRungs is enough floods to give a years job its usual share of wet buildings.
+	outlinedRungs = 4
+	// quickWork is the cells times the steps of a flood that takes about a second if it wets them all, and usualWave the metres a second that set its steps.
+	quickWork, usualWave = 2.5e8, 10
+	// subgridCost is that of a block's step on a sub-grid, beside one on the terrain's own cells. See journal/flood-first-answers.md.
+	subgridCost = 1.3
+)
 
-// Outline is enough of a study to forecast its cost: two jobs whose shards take as long as the real ones, and how many there will be.
+// Outline is enough of a study to forecast its cost: two jobs to time, and how the real ones compare.
 type Outline struct {
 	// Flood solves one in each shard. Floods is how many come before the years, over all scenarios. A study of maps has none.
-	Flood  *Job
+	Flood  OutlinedJob
 	Floods uint64
-	// Years is the baseline's, but for its answers. Each scenario has a job of as many shards.
-	Years *Job
+	// Years is the baseline's. Each scenario has as many YearShards.
+	Years      OutlinedJob
+	YearShards uint64
+	// Idle is nil unless those have larger cells than the study. It takes next to no step, and so has the part of their time to leave out.
+	Idle *Job
 }
 
-// NewOutline solves a few of the baseline's floods, and keeps their jobs under dir.
-func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) (o Outline, err error) {
-	s, err = planner{s, dir, runner}.layCells(ctx, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))})
-	if err != nil {
-		return o, err
+// An OutlinedJob stands for one whose shards take Times as long, and have MemoryBytes.
+type OutlinedJob struct {
+	*Job
+	Times       float64
+	MemoryBytes uint64
+}
+
+// QuickCells returns the sizes of cell on which to try an outline. The floods of the first should be quick, and each after it is for when they were not.
+func QuickCells(s *study.Study) (sizes []int) {
+	if s.Scenarios[0].Maps != nil {
+		return []int{s.Subgrid}
 	}
-	brief, baseline := *s, &s.Scenarios[0]
+	river := &s.Scenarios[0].Site.River
+	work := float64(len(river.Terrain.Bed)) * river.Seconds * usualWave / river.Terrain.CellSize
+	size, largest := s.Subgrid, max(min(subgrid.MostSize, max(s.Frame.Columns, s.Frame.Rows)/2), s.Subgrid)
+	for size < largest && work > quickWork*float64(size*size*size) {
+		size++
+	}
+	for ; size < largest; size *= 3 {
+		sizes = append(sizes, size)
+	}
+	return append(sizes, largest)
+}
+
+// NewOutline solves a few of the baseline's floods on cells of a size, and keeps their jobs under dir.
+func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runner Runner) (o Outline, err error) {
+	brief, baseline, earlier := *s, s.Scenarios[0], ScenarioJobs{}
 	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
-	p, earlier := planner{&brief, dir, runner}, ScenarioJobs{}
+	o = Outline{Floods: floodsBeforeYears(s), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
+	var moreBytes uint64
 	if baseline.Maps == nil {
-		o.Floods = floodsBeforeYears(s)
-		file, inputs := flowsJob(&baseline.Site, brief.Ladder)
-		file.Args = append(file.Args, "0")
-		if o.Flood, err = writeJob(&brief, dir, baseline.Name+"-flows", file, inputs); err != nil {
+		river := &s.Scenarios[0].Site.River
+		layout := subgrid.New(river, size)
+		baseline.Site, moreBytes = layout.Site(baseline.Site), subgrid.Bytes(river, s.Subgrid)-min(subgrid.Bytes(river, size), subgrid.Bytes(river, s.Subgrid))
+		baseline.Site.River.Settings.Tuning = subgrid.Untuned(size).Tuning
+		if earlier.Flows, err = (planner{&brief, dir, runner}).solveLadder(ctx, "flows", &baseline.Site, brief.Ladder); err != nil {
 			return o, err
 		}
-		if s.Mode == sim.Fast {
-			earlier.Flows, err = []*Job{o.Flood}, p.run(ctx, o.Flood)
-		} else {
-			earlier.Maps, err = p.solveLikeliest(ctx, baseline) // which give its marks
+		if o.Flood.Times = 1; size > s.Subgrid {
+			o.Flood.Times = timesAsLong(river, layout, s.Subgrid, floodsOf(earlier.Flows))
+			baseline.Site.Plots = baseline.Site.Plots[:1] // or reading them would take as long as so quick a flood
+			idle := baseline.Site
+			idle.River.Seconds, idle.River.MostSeconds = 1, 1
+			if o.Idle, err = writeLadder(s, dir, "idle", idle); err != nil {
+				return o, err
+			}
 		}
-		if err != nil {
+		if o.Flood.Job, err = writeLadder(s, dir, "flood", baseline.Site); err != nil {
 			return o, err
 		}
+		o.Flood.MemoryBytes = withMore(o.Flood.File.Contract.MemoryBytes, moreBytes)
 	}
-	o.Years, err = yearsJob(&brief, baseline, dir, "-years", &earlier)
+	if s.Mode == sim.Full {
+		plots := len(baseline.Site.Plots)
+		brief.Buildings, baseline.Portfolio.Buildings = brief.Buildings[:plots], baseline.Portfolio.Buildings[:plots]
+		brief.Years, brief.YearsPerShard, o.Years.Times = min(s.Years, contract.MaxShards), 1, o.Flood.Times*float64(s.YearsPerShard)
+	} else {
+		moreBytes = 0
+	}
+	if o.Years.Job, err = yearsJob(&brief, &baseline, dir, "-years", &earlier); err == nil {
+		o.Years.MemoryBytes = withMore(o.Years.File.Contract.MemoryBytes, moreBytes)
+	}
 	return o, err
 }
 
+func writeLadder(s *study.Study, dir, label string, site sim.Site) (*Job, error) {
+	file, inputs := flowsJob(&site, s.Ladder)
+	file.Args = append(file.Args, "0")
+	return writeJob(s, dir, label, file, inputs)
+}
+
+// withMore returns about the memory limit of a job that needs so many bytes more.
+func withMore(limit, bytes uint64) uint64 {
+	return min(limit+(bytes+contract.DefaultMemoryBytes/2)/contract.DefaultMemoryBytes*contract.DefaultMemoryBytes, contract.MaxMemoryBytes)
+}
+
+// timesAsLong returns how much longer some floods would take on smaller cells than their layout's. A flood costs its steps times its wet
+// blocks. The steps go with the cells' size. The blocks are counted, since a narrow river has far fewer than the square of that says.
+func timesAsLong(river *hydro.River, layout *subgrid.Layout, size int, floods []solved) float64 {
+	var blocks [2]float64
+	t, sizes := &river.Terrain, [2]int{size, layout.Size}
+	for _, flood := range floods {
+		depth := func(cell int) float64 { return sim.Map(flood.wet).At(cell).Depth() }
+		for row := layout.Size / 2; row < t.Rows; row += layout.Size { // one row stands for each of the layout's
+			last := [2]int{math.MinInt32, math.MinInt32}
+			for column := range t.Columns {
+				at := row*t.Columns + column
+				rainedOn := len(river.Rain) > 0 && t.Bed[at] < hydro.Wall
+				for i, wet := range [2]bool{layout.Depth(at, depth, damage.WetDepth) > 0, depth(layout.Owner(at)) > 0} {
+					if block := column / sizes[i] / vec.Lanes; wet || rainedOn {
+						blocks[i], last[i] = blocks[i]+float64(min(block-last[i], 2)), block // a run of them also has dry ones at its ends
+					}
+				}
+			}
+		}
+	}
+	finer := float64(layout.Size) / float64(size)
+	times := finer * finer * max(blocks[0], 1) / max(blocks[1], 1)
+	if size == 1 {
+		times /= subgridCost
+	}
+	return times
+}
+
 func floodsBeforeYears(s *study.Study) uint64 {
-	floods, counted := 0, map[contract.Hash]bool{}
+	if s.Scenarios[0].Maps != nil {
+		return 0
+	}
+	type job struct {
+		terrain terrainKey
+		inputs  contract.Hash
+	}
+	floods, counted := 0, map[job]bool{}
 	if canSplit(&s.Scenarios[0].Site.River) {
 		floods = splitFloods * splitCost
 	}
 	for i := range s.Scenarios {
-		flows, likeliest, worst := floodKeys(&s.Scenarios[i])
+		bare := s.Scenarios[i] // since hashing a large terrain takes long
+		terrain := keyOf(&bare.Site.River.Terrain)
+		bare.Site.River.Terrain, bare.Site.River.Settings.Roughness = hydro.Terrain{}, nil
+		flows, likeliest, worst := floodKeys(&bare)
 		counts := map[contract.Hash]int{likeliest: len(sim.LikeliestPeriods(s.Mode))}
 		if counts[worst] = len(sim.References(s.Mode, &s.Scenarios[i].Site.Draws)) - counts[likeliest]; s.Mode == sim.Fast {
 			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
 		}
 		for inputs, count := range counts {
-			if !counted[inputs] {
-				floods, counted[inputs] = floods+count, true
+			if !counted[job{terrain, inputs}] {
+				floods, counted[job{terrain, inputs}] = floods+count, true
 			}
 		}
 	}

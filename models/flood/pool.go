@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -120,7 +121,13 @@ func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
 }
 
 func (p *Pool) wait(ctx context.Context, job *Job) error {
-	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) { p.Progress.tell(job, now.Progress(), now.Waiting) })
+	looks := newLooks(job)
+	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) {
+		p.Progress.tell(job, now.Progress(), now.Waiting)
+		if now.Waiting == "" && now.Screened > 0 {
+			looks.ifDue(func() { p.look(ctx, job) })
+		}
+	})
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w; the study stays on the pool, and running it again picks it up, or `tidepool job cancel %s` ends it", err, p.set)
@@ -134,6 +141,16 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 	job.Result = result
 	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended
 	return nil
+}
+
+// look reads a job's provisional outputs. The study does without them if they do not come soon.
+func (p *Pool) look(ctx context.Context, job *Job) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if now, err := p.Client.Outputs(ctx, job.Result.ID); err == nil && now.ProvisionalShards > 0 {
+		job.interim(now.Outputs, now.ProvisionalShards)
+	}
 }
 
 func (p *Pool) addSource(job client.Job) {

@@ -3,12 +3,15 @@ package flood
 import (
 	"bytes"
 	"context"
+	"math/bits"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -80,12 +83,53 @@ func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
 	defer runner.Close()
 	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
 	l.Progress.tell(job, 0, "")
-	root, err := runner.Job(ctx)
+	root, err := job.computeBy(ctx, runner)
 	if err != nil {
 		return nil, err
 	}
 	hash := reduce.ResultHash(job.File.Contract, root)
 	return root, os.WriteFile(job.note(localNote), append(hash[:], root.Encode()...), 0o644)
+}
+
+// computeBy runs the job in some dozens of blocks, so that its first shards can be looked at on the way.
+func (j *Job) computeBy(ctx context.Context, runner *compute.Runner) (*reduce.Value, error) {
+	const blocksBits = 7
+	shards, folder, looks := j.File.Contract.Shards, reduce.NewFolder(j.File.Contract, 0), newLooks(j)
+	var blocks []reduce.Block
+	for start := uint64(0); start < shards; start = blocks[len(blocks)-1].End() {
+		blocks = append(blocks, reduce.Largest(start, shards, uint8(bits.Len64(shards>>blocksBits))))
+	}
+	err := runner.Blocks(ctx, blocks, func(i int, value *reduce.Value) error {
+		if err := folder.Add(blocks[i], value); err != nil {
+			return err
+		}
+		looks.ifDue(func() {
+			if first, err := folder.Value(); err == nil {
+				j.interim(first.Outputs(), folder.Next())
+			}
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return folder.Value()
+}
+
+// looks spaces those at a running job's outputs, which can be large.
+type looks struct {
+	wanted     bool
+	began, due time.Time
+}
+
+func newLooks(job *Job) *looks { return &looks{wanted: job.interim != nil, began: time.Now()} }
+
+// ifDue looks ever less often, and for no more than a twentieth of the time.
+func (l *looks) ifDue(look func()) {
+	if now := time.Now(); l.wanted && now.After(l.due) {
+		look()
+		l.due = now.Add(max(time.Second, now.Sub(l.began)/10, 20*time.Since(now)))
+	}
 }
 
 // forget makes the next run compute a job anew.

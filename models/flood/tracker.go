@@ -1,0 +1,189 @@
+package flood
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Outlook is what a study can tell before it has ended. No result depends on it.
+type Outlook struct {
+	// Years is how many the baseline's average annual Loss rests on so far, or zero. Margin is half of its 95% interval.
+	Years        uint64
+	Loss, Margin float64
+	// Left is the whole study's time, or zero if that is not known yet. AtLeast says that it lacks work which cannot be foreseen.
+	Left    time.Duration
+	AtLeast bool
+}
+
+const (
+	// fewestYears give every replicate two, and so a margin that means something.
+	fewestYears = 32
+	// furtherFlood is the cost of a flood in which a reach fails, beside that of its year's first.
+	furtherFlood = 0.7
+)
+
+// A Tracker is a Runner that follows all the jobs of one study. The Progress of the runner within must call [Tracker.Note].
+type Tracker struct {
+	Runner Runner
+
+	study *study.Study
+	now   func() time.Time
+
+	mu            sync.Mutex
+	done          map[*Job]uint64 // shards
+	floods, years workRate        // the second is of fast mode's, which take no floods
+	fixedFloods   float64
+	floodsPerYear float64
+	likelyYears   float64
+	found         Outlook
+}
+
+// A workRate has how much work had been done at some times.
+type workRate []workDone
+
+type workDone struct {
+	at   time.Time
+	work float64
+}
+
+// NewTracker returns one that lacks only its Runner.
+func NewTracker(s *study.Study) *Tracker {
+	return &Tracker{
+		study: s, now: time.Now, done: map[*Job]uint64{},
+		fixedFloods: float64(floodsBeforeYears(s)), floodsPerYear: 1 + float64(len(s.Reaches))/2, likelyYears: float64(s.Years),
+	}
+}
+
+// Run implements Runner.
+func (t *Tracker) Run(ctx context.Context, job *Job) error {
+	if job.ofBaseline {
+		job.interim = func(outputs reduce.Outputs, shards uint64) { t.read(job, outputs, shards) }
+	}
+	if err := t.Runner.Run(ctx, job); err != nil {
+		return err
+	}
+	if job.ofBaseline {
+		t.read(job, job.Result.Outputs, job.File.Contract.Shards)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.done[job] = job.File.Contract.Shards
+	return nil
+}
+
+// read takes the outputs of the first shards of one of the baseline's years jobs. They may be any machine's mistake.
+func (t *Tracker) read(job *Job, outputs reduce.Outputs, shards uint64) {
+	file, terms, brief := *job.File, *job.File.Contract, *t.study
+	file.Contract, terms.Shards = &terms, shards
+	part := &Job{File: &file}
+	part.Result.Outputs, part.tabled = outputs, min(job.tabled, part.years())
+	all := append(slices.Clone(job.follows), part)
+	if brief.Years = all.years(); brief.Years < fewestYears || part.CheckRows() != nil {
+		return
+	}
+	found := readYears(&brief, all)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if brief.Years < t.found.Years {
+		return
+	}
+	t.found = Outlook{Years: brief.Years, Loss: found.AverageAnnualLoss, Margin: z95 * found.StandardError}
+	t.floodsPerYear = float64(found.FloodsSolved) / float64(brief.Years)
+	if brief.Precision != 0 && found.AverageAnnualLoss > 0 {
+		needed := (&rounds{study: &brief}).needed(PreciseFigure{Value: t.found.Loss, Margin: t.found.Margin})
+		t.likelyYears = max(needed, float64(job.follows.years()+job.years()))
+	}
+}
+
+// Note takes how many of a job's shards are done. What it first hears of a job was done before, and says nothing of the pace.
+func (t *Tracker) Note(job *Job, done uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before, rate := done, &t.floods
+	if shards, known := t.done[job]; known {
+		before = shards
+	}
+	if job.File.Contract.Args[0] == sim.Fast {
+		rate = &t.years
+	}
+	t.done[job] = max(done, before)
+	rate.add(t.now(), float64(max(done, before)-before)*t.shardWork(job))
+}
+
+// shardWork returns that of one of a job's shards: in floods, or in fast mode's years.
+func (t *Tracker) shardWork(job *Job) float64 {
+	switch job.File.Contract.Args[0] {
+	case sim.Record:
+		return 0
+	case sim.Split:
+		return splitCost
+	case sim.Fast:
+		return float64(job.number(1))
+	case sim.Full:
+		return float64(job.number(1)) * costOfYear(t.floodsPerYear)
+	}
+	return 1
+}
+
+// costOfYear returns that of a year with so many floods, in floods that share nothing.
+func costOfYear(floods float64) float64 { return 1 + float64(furtherFlood*(floods-1)) }
+
+// Outlook returns the study's.
+func (t *Tracker) Outlook() Outlook {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fixed, others, years, yearsBegun := t.fixedFloods, 0.0, float64(t.likelyYears*float64(len(t.study.Scenarios))), false
+	for job, done := range t.done {
+		switch job.File.Contract.Args[0] {
+		case sim.Flows, sim.Maps, sim.Split:
+			fixed -= float64(float64(done) * t.shardWork(job))
+		case sim.Fast, sim.Full:
+			years, yearsBegun = years-float64(done*job.number(1)), true
+		default:
+			others += float64(float64(job.File.Contract.Shards-done) * t.shardWork(job))
+		}
+	}
+	outlook, floods, seconds := t.found, max(fixed, 0)+others, 0.0
+	outlook.AtLeast = t.study.Precision != 0
+	_, local := t.Runner.(Local)
+	switch pace := t.years.pace(t.now()); {
+	case t.study.Mode == sim.Fast && pace > 0:
+		seconds = max(years, 0) / pace
+	case t.study.Mode == sim.Full && (local || yearsBegun): // a few dozen floods do not show what a large pool can do
+		floods += float64(max(years, 0) * costOfYear(t.floodsPerYear))
+	default:
+		outlook.AtLeast = true
+	}
+	if pace := t.floods.pace(t.now()); pace > 0 {
+		seconds += floods / pace
+	}
+	const longest = 1e9 // seconds, which a Duration holds
+	outlook.Left = time.Duration(min(seconds, longest) * float64(time.Second))
+	return outlook
+}
+
+func (r *workRate) add(now time.Time, work float64) {
+	if last := len(*r) - 1; last >= 0 {
+		if work += (*r)[last].work; last > 0 && now.Sub((*r)[last-1].at) < time.Second {
+			*r = (*r)[:last]
+		}
+	}
+	*r = append(*r, workDone{now, work})
+}
+
+// pace returns the work of a second, over the latter half of what is done. The start is slower, and a job's first shards end together.
+func (r workRate) pace(now time.Time) float64 {
+	if len(r) == 0 || r[len(r)-1].work == 0 {
+		return 0
+	}
+	done := r[len(r)-1].work
+	from := r[max(slices.IndexFunc(r, func(w workDone) bool { return 2*w.work > done })-1, 0)]
+	return (done - from.work) / max(now.Sub(from.at), time.Second).Seconds()
+}

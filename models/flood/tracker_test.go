@@ -1,0 +1,65 @@
+package flood
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+func TestTheLossSoFarComesEarlyAndEndsAsTheStudys(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for mode, years := range map[string]int64{sim.Fast: 40_000, sim.Full: 256} {
+		s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years, f.YearsPerShard = mode, years, years/8 })
+		tracker, seen := NewTracker(s), []Outlook(nil)
+		tracker.Runner = runnerFunc(func(ctx context.Context, job *Job) error {
+			if read := job.interim; read != nil {
+				job.interim = func(outputs reduce.Outputs, shards uint64) {
+					read(outputs, shards)
+					read(outputs, shards+1) // as if a machine had left out some rows
+					seen = append(seen, tracker.Outlook())
+				}
+			}
+			return Local{}.Run(ctx, job)
+		})
+		results, err := Run(t.Context(), s, t.TempDir(), tracker)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want, first, last := results.Scenarios[0], seen[0], tracker.Outlook()
+		if first.Years != s.Years/8 || math.Abs(first.Loss-want.AverageAnnualLoss) > first.Margin || last.Loss != want.AverageAnnualLoss || last.Margin != z95*want.StandardError {
+			t.Errorf("%s mode: first %+v and last %+v, of %v ± %v", mode, first, last, want.AverageAnnualLoss, want.StandardError)
+		}
+	}
+}
+
+func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
+	s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = sim.Full, 1000 })
+	references := len(sim.LikeliestPeriods(sim.Full))
+	job := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: uint64(references), Args: []string{sim.Maps}}}}
+	before := time.Duration(references-5+splitFloods*splitCost) * time.Minute
+	for _, c := range []struct {
+		runner Runner
+		want   Outlook
+	}{{Local{}, Outlook{Left: before + 1000*time.Minute}}, {new(Pool), Outlook{Left: before, AtLeast: true}}} {
+		tracker, now := NewTracker(s), time.Now()
+		tracker.Runner, tracker.now = c.runner, func() time.Time { return now }
+		for done := uint64(2); done <= 5; done++ { // the first two were done in an earlier run
+			now = now.Add(time.Minute)
+			tracker.Note(job, done)
+		}
+		got := tracker.Outlook()
+		if got.Left = got.Left.Round(time.Second); got != c.want {
+			t.Errorf("%T: %+v, want %+v", c.runner, got, c.want)
+		}
+	}
+}
