@@ -60,7 +60,7 @@ var solvedSites = map[string]struct {
 	"a rare breach":        {delta(3, 8, "correlation = { river_sea = 0.2 }\n"+deltaReaches(1, 3.3, 0.05)).Append("buildings.csv", "plant,900,700,RES,0,90000000,0\n"), 0.1},
 	"three peaks":          {delta(2.2, 3.6, storms+"correlation = { river_sea = 0.25, river_rain = 0.5, sea_rain = -0.2 }\n"), 0.1},
 	"a strong correlation": {delta(2.2, 3.6, "correlation = { river_sea = 0.93 }\n"+deltaReaches(1, 2.8, 0.5)), 0.1},
-	"nearly always dry":    {delta(4.4, 4.5, "correlation = { river_sea = 0.5 }\n"), 0.3},
+	"nearly always dry":    {delta(4.4, 4.5, "correlation = { river_sea = 0.5 }\n"), 0.2},
 }
 
 // solvedHeadlines runs a study, and returns its figures after its first few years, and after all of them.

@@ -18,8 +18,8 @@ const (
 	outlinedRungs = 4
 	// quickWork is the cells times the steps of a flood that takes about a second if it wets them all, and usualWave the metres a second that set its steps.
 	quickWork, usualWave = 2.5e8, 10
-	// subgridCost is that of a block's step on a sub-grid, beside one on the terrain's own cells. See journal/flood-first-answers.md.
-	subgridCost = 1.3
+	// subgridCost is about how many times dearer a block's step is on a few large cells than on the terrain's own. See journal/flood-first-answers.md.
+	subgridCost = 2.3
 )
 
 // Outline is enough of a study to forecast its cost: two jobs to time, and how the real ones compare.

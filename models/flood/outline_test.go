@@ -22,7 +22,7 @@ func TestALargeStudyIsOutlinedOnLargerCells(t *testing.T) {
 	if err == nil {
 		err = Local{}.Run(t.Context(), o.Years.Job)
 	}
-	if cube := float64(8 * size * size * size); err != nil || size < 3 || o.Flood.Times < cube/4 || o.Flood.Times > cube || o.Years.Times != 2*o.Flood.Times {
+	if cube := float64(8 * size * size * size); err != nil || size < 3 || o.Flood.Times < cube/4/subgridCost || o.Flood.Times > cube || o.Years.Times != 2*o.Flood.Times {
 		t.Errorf("on cells of %d: %+v, %v", 2*size, o, err)
 	}
 }
