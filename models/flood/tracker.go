@@ -56,7 +56,7 @@ type workDone struct {
 func NewTracker(s *study.Study) *Tracker {
 	return &Tracker{
 		study: s, now: time.Now, done: map[*Job]uint64{},
-		fixedFloods: float64(floodsBeforeYears(s)), floodsPerYear: 1 + float64(len(s.Reaches))/2, likelyYears: float64(s.Years),
+		fixedFloods: float64(floodsBeforeYears(s)), floodsPerYear: float64(2+len(s.Reaches)) / 2, likelyYears: float64(s.Years),
 	}
 }
 

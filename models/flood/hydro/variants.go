@@ -90,7 +90,7 @@ func (v *Variants) leaveSnapshots(f *Flood, withRain bool) {
 	}
 	for f.runPast(v.recorded[withRain]); mayFork(); v.recorded[withRain] = f.Seconds {
 		before, rainWasToCome, kept := slices.Clone(f.Breaches), rainToCome(), v.keep(f)
-		f.runPast(f.Seconds + f.river.Seconds/forksPerFlood)
+		f.runPast(f.Seconds + float64(f.river.Seconds/forksPerFlood))
 		forked := rainWasToCome && !rainToCome()
 		for i, weakest := range v.weakest {
 			forked = forked || f.Breaches[i].Load > max(before[i].Load, weakest)
