@@ -19,7 +19,8 @@ const (
 	// piecesPerCore makes pieces shrink toward the end, so that all cores finish together.
 	piecesPerCore = 8
 	// maxWaitingBytes bounds finished pieces that wait for a slower one before them.
-	maxWaitingBytes = 128 << 20
+	// A larger machine gets waitingBytesPerCore, or shards that write maps and differ in length would idle half of its cores.
+	maxWaitingBytes, waitingBytesPerCore = 128 << 20, 32 << 20
 )
 
 // A schedule cuts blocks into pieces as it goes, runs them in order on all
@@ -130,7 +131,7 @@ func (s *schedule) runPiece(ctx context.Context, folder *reduce.Folder, block re
 func (s *schedule) take(maxLevel uint8) *piece {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.waitingBytes > maxWaitingBytes && !s.stopped {
+	for s.waitingBytes > max(maxWaitingBytes, s.cores*waitingBytesPerCore) && !s.stopped {
 		s.changed.Wait()
 	}
 	if s.stopped || s.left == 0 {
