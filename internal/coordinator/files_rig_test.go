@@ -145,7 +145,11 @@ func (f *filesRig) until(what string, holds func() bool) {
 	f.Helper()
 	for end := f.now + 5*time.Minute; !holds(); f.step() {
 		if f.now > end {
-			f.Fatalf("it never happened that %s: %v", what, f.core.ledger.Job(f.lastID).Snapshot())
+			for _, j := range slices.DeleteFunc(slices.Clone(f.core.ledger.Jobs()), (*ledger.Job).Deleted) {
+				f.Logf("job %x, which extends %x and mends %x, is %v: %d shards, %d unsettled, %d crated",
+					j.ID(), j.Order().Extends, j.Order().Mends, j.State(), j.Contract().Shards, j.Unsettled(), j.Snapshot().CratedShards)
+			}
+			f.Fatalf("it never happened that %s: %v", what, f.health.Hindrances)
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			needed, wanted = max(needed, t.Heard()+t.missing), max(wanted, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
-	owners, caught, tooSmall, unable, cramped, miscompiling := map[uint32]bool{}, 0, 0, 0, 0, 0
+	owners, caught, tooSmall, tooOld, unable, cramped, miscompiling := map[uint32]bool{}, 0, 0, 0, 0, 0, 0
 	for _, m := range d.referee.Connected(j.Order().Group) {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
@@ -142,6 +142,8 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			unable++
 		case w.trust.Suits(m):
 			owners[a.Owner()] = true
+		case a.Capacity.ContractVersion < j.VersionNeeded():
+			tooOld++
 		case !w.trust.HasEngine(m):
 			miscompiling++
 		default:
@@ -162,6 +164,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	}
 	if caught > 0 {
 		why += fmt.Sprintf("; %d more agents gave wrong answers, and are on probation", caught)
+	}
+	if tooOld > 0 {
+		why += fmt.Sprintf("; %d more agents, or their gateways, are too old for it and must be upgraded", tooOld)
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
