@@ -110,6 +110,8 @@ type SubmitOptions struct {
 	Parameters map[string]string `json:"parameters,omitempty"`
 	// ConcatBytes is what a shard is expected to write to its concat outputs, for which the pool then keeps room. Zero stands for one row of each.
 	ConcatBytes float64 `json:"-"`
+	// FileBytes is the same for its kept files, compressed. With zero the job books their room as they come.
+	FileBytes float64 `json:"-"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
@@ -144,7 +146,7 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
-	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes)
+	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes)
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -33,8 +34,8 @@ type sample struct {
 	longest time.Duration
 	// fewestRows is the least that any of them wrote to each output.
 	fewestRows map[string]int
-	// concatBytes is what all of them wrote to concat outputs.
-	concatBytes int
+	// concatBytes is what all of them wrote to concat outputs, and fileBytes the size of their kept files as a pool packs them.
+	concatBytes, fileBytes int
 	// allSame says that they were several, and all wrote what the first did.
 	allSame bool
 	first   *reduce.Value
@@ -48,12 +49,18 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 	}
 	defer runner.Close()
 	s.fewestRows = map[string]int{}
+	options := sandbox.RunOptions{Timeout: file.Timeout, Files: func(name string, data []byte) {
+		if at := file.Contract.OutputIndex(name); at >= 0 && file.Contract.Outputs[at].Reduce == contract.Files {
+			s.fileBytes += len(wire.Pack(data))
+		}
+	}}
 	shard := rand.N(file.Contract.Shards)
 	for began := time.Now(); s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
-		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, shard, file.Timeout)
+		before := s
+		leaf, _, err := compute.ShardWithOptions(ctx, runner.Program, file.Contract, shard, options)
 		if err != nil {
-			return s, err
+			return before, err
 		}
 		if s.shards == 0 {
 			s.first = leaf
@@ -83,7 +90,7 @@ func within(patience time.Duration) func(sample) bool {
 func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateRequest {
 	return client.EstimateRequest{
 		Shards: shards, ShardSeconds: (s.took / time.Duration(s.shards)).Seconds(), LongestSeconds: s.longest.Seconds(),
-		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs * reduce.RoomFor(file.Contract, s.meanConcatBytes()),
+		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs*reduce.RoomFor(file.Contract, s.meanConcatBytes()) + uint64(float64(shards)*s.meanFileBytes()),
 		MemoryBytes: file.Contract.MemoryBytes,
 	}
 }
@@ -95,6 +102,8 @@ func (s sample) meanConcatBytes() float64 {
 	}
 	return float64(max(s.concatBytes, 1)) / float64(s.shards)
 }
+
+func (s sample) meanFileBytes() float64 { return float64(s.fileBytes) / float64(max(s.shards, 1)) }
 
 // checkConcats refuses a job that is all but certain to pass the limit of a concat output.
 //
@@ -112,14 +121,16 @@ func (s sample) checkConcats(c *contract.Contract) error {
 	return nil
 }
 
-// tryConcats runs a job that has a concat output for a moment, to see whether that can fit, and what a shard writes to it. Any other fault is for the pool to find.
-func tryConcats(ctx context.Context, file *jobfile.Job) (shardBytes float64, err error) {
+// declareSizes runs a job that has a concat output or keeps files for a moment, to see whether those can fit, and what a shard writes to them.
+// Any other fault is for the pool to find.
+func declareSizes(ctx context.Context, file *jobfile.Job, options *client.SubmitOptions) error {
 	const patience, hardLimit = time.Second / 2, 3 * time.Second
-	if !slices.ContainsFunc(file.Contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat }) {
-		return 0, nil
+	if !slices.ContainsFunc(file.Contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat || o.Reduce == contract.Files }) {
+		return nil
 	}
 	ctx, stop := context.WithTimeout(ctx, hardLimit)
 	defer stop()
 	s, _ := takeSample(ctx, file, within(patience))
-	return s.meanConcatBytes(), s.checkConcats(file.Contract)
+	options.ConcatBytes, options.FileBytes = s.meanConcatBytes(), s.meanFileBytes()
+	return s.checkConcats(file.Contract)
 }

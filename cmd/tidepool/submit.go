@@ -18,7 +18,7 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options.ConcatBytes, err = tryConcats(cmd.Context(), file); err != nil {
+			if err := declareSizes(cmd.Context(), file, &options); err != nil {
 				return err
 			}
 			job, err := submitJob(cmd, pool, file, options)

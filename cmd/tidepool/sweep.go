@@ -32,7 +32,7 @@ func newSweepSubmitCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			files, err := loader(cmd).LoadSweep(args[0])
 			if err == nil {
-				options.ConcatBytes, err = tryConcats(cmd.Context(), files[0].Job)
+				err = declareSizes(cmd.Context(), files[0].Job, &options)
 			}
 			if err != nil {
 				return err

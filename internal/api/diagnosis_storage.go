@@ -54,7 +54,7 @@ func checkDisks(health *coordinator.Health, reports []objects.Report) client.Fin
 		if report.Trouble != "" {
 			problems = append(problems, fmt.Sprintf("%s cannot store or read objects: %s", report.Name, report.Trouble))
 		} else if report.Lost > 0 {
-			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, inputs come back when their job is next submitted, and sealed outputs need a backup", report.Name, report.Lost))
+			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, as does any job its kept files, inputs come back when their job is next submitted, and sealed outputs need a backup", report.Name, report.Lost))
 		}
 	}
 	switch {

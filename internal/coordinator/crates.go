@@ -50,6 +50,15 @@ type crating struct {
 	lossesAsked int
 }
 
+// timeForFiles is how much longer than a value a cargo may take, for what has come of it. Another volunteer's link may be no faster.
+func (v *heldValue) timeForFiles() time.Duration {
+	const slowestBytesPerSecond = 64 << 10
+	if !v.job.KeepsFiles() {
+		return 0
+	}
+	return time.Duration(v.have/slowestBytesPerSecond) * time.Second
+}
+
 // addToLoad takes a cargo that has come, and returns a chore if its load is now full.
 func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
 	v, all := g.values[0], &r.fetching.crating

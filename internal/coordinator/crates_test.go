@@ -248,3 +248,22 @@ func TestAJobWhoseFilesFindNoRoomWaitsAndSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeFileOnASlowLinkIsSentOnce(t *testing.T) {
+	const bytesPerSecond = 100 << 10
+	f := newFilesRig(t, 1, 1, 2, 3)
+	f.contract.Outputs[0].MaxBytes, f.fileBytes = 16<<20, 16<<20
+	f.sends = func(uint64, []byte) []byte { return nil }
+	f.delays = func(lease *wire.Lease) bool { return lease.Block.Start == 0 }
+	j := f.submit(2, &schema.Order{})
+	var v *heldValue
+	f.until("it was asked for", func() bool { v = f.core.reign.bestCopy(place{j.ID(), 1}); return v != nil && v.gathering != nil })
+	runs, began := j.Runs(), f.now
+	for !v.whole() && v.promised {
+		f.pass(time.Second)
+		f.sendWindow(uint64(v.holder.worker), &wire.Ack{Block: v.block(), Offset: v.have, Length: bytesPerSecond})
+	}
+	if !v.whole() || j.Runs() != runs || f.now-began < 2*promisePatience {
+		t.Errorf("%d of %d bytes came in %v, and cost %d more runs", v.have, v.size, f.now-began, j.Runs()-runs)
+	}
+}

@@ -183,6 +183,8 @@ func (f *filesRig) wantEndedWithItsFiles(j *ledger.Job) {
 	f.until("the job ended", func() bool { return !j.Running() })
 	if wrong := f.wrongFiles(j, j.Contract().Shards); j.Result() == nil || wrong > 0 {
 		f.Fatalf("the job is %v, and %d of its files are wrong or missing", j.State(), wrong)
+	} else if counted := j.Snapshot().CratedShards; counted != j.Contract().Shards {
+		f.Fatalf("the job counts the files of %d shards, and has %d", counted, j.Contract().Shards)
 	}
 	f.reload()
 }

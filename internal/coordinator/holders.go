@@ -257,7 +257,7 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		case stalled && v == sending:
 			r.separate(v)
 		}
-		late := v == sending && took > promisePatience || sending != nil && took > awayPatience
+		late := v == sending && took > promisePatience+v.timeForFiles() || sending != nil && took > awayPatience
 		if v.promised && !v.whole() && (late || silence > promisePatience || silence > shortPatience && h.holdsUp(v.job)) {
 			v.promised = false
 			r.withdrawPromise(v.job, v.span())

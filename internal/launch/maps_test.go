@@ -114,12 +114,15 @@ func TestMapsInABucket(t *testing.T) {
 	}
 	pool = pooltest.Start(t, launch.Options{Dir: pool.Dir, Agents: 3})
 	id := jobOf(t, pool.Dir, "submit", must(mapJob(75).Write(t.TempDir())), "--wait").ID
+	keepingFile := must(kernels.Job{Shards: 30, FileBytes: 100_000}.Write(t.TempDir()))
+	keeping := jobOf(t, pool.Dir, "submit", keepingFile, "--wait").ID
 	for _, n := range coordinatorsOf(pool) {
 		if held := objectsOn(n); len(held) > 0 {
 			t.Errorf("%s keeps %d objects on its own disk", n.Name, len(held))
 		}
 	}
 	loseAndRestore(t, pool, id)
+	wantFilesOfALocalRun(t, pool.Dir, keeping, keepingFile)
 }
 
 func votes(t *testing.T, n launch.Node) bool {

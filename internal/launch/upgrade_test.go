@@ -54,6 +54,12 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.inMidJob("killing the leader", func() { p.makeLeader("c1") })
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
+	keeping := kernels.Job{Shards: 60, FileBytes: 20_000}
+	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); result.Code == 0 {
+		t.Errorf("the old rules took a job that keeps files")
+	} else {
+		t.Log(result.Stderr)
+	}
 	p.runALittle(long)
 	p.runALittle(maps)
 	var shorter client.Job
@@ -111,6 +117,9 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 			t.Errorf("the state of %s differed", name)
 		}
 	}
+
+	p.restart("g2", today) // or the agents behind it could not help
+	p.finish(p.submit(keeping))
 
 	p.inMidJob("going back to the release, which must refuse", func() {
 		p.restart("c2", old)

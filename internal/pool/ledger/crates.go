@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -210,4 +211,23 @@ func (book *valueBook) CratedRuns(j *Job, start, end uint64) (runs []CratedRun) 
 	}
 	slices.SortFunc(runs, func(a, b CratedRun) int { return cmp.Compare(a.Start, b.Start) })
 	return runs
+}
+
+func (l *Ledger) checkCrates() error {
+	for _, j := range l.Jobs() {
+		var bytes, shards, next uint64
+		for _, crate := range l.crates[j.ID()] {
+			bytes += crate.Object.Size
+		}
+		for _, run := range l.CratedRuns(j, 0, contract.MaxShards) {
+			if run.Start < next {
+				return fmt.Errorf("two crates of job %s list shard %d", JobName(j.ID()), run.Start)
+			}
+			shards, next = shards+run.End-run.Start, run.End
+		}
+		if bytes != j.record.CrateBytes || shards != j.record.CratedShards {
+			return fmt.Errorf("job %s counts %d bytes and %d shards in crates, but has %d and %d", JobName(j.ID()), j.record.CrateBytes, j.record.CratedShards, bytes, shards)
+		}
+	}
+	return nil
 }

@@ -131,6 +131,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.EarlySampleShards, r.FirstShardsKept = 0, false
 	r.AcceptedBefore, r.ReferredPages = 0, nil
 	r.InheritedShards = 0 // it takes those blocks over with the others
+	r.CrateBytes, r.CratedShards = 0, 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0
 	}
