@@ -46,8 +46,9 @@ type PrecisionResult struct {
 	HundredScatter float64 `json:"hundred_year_scatter"`
 	MedianBuilding float64 `json:"median_building_scatter"`
 	WorstBuilding  float64 `json:"worst_building_scatter"`
-	// MapScatter is that of the 10-year map, as the root of a mean square over the cells that it ever wets.
+	// MapScatter is that of the 10-year map, as the root of a mean square over the cells that it ever wets. MedianCell is that of the middle one.
 	MapScatter float64 `json:"ten_year_map_scatter_m"`
+	MedianCell float64 `json:"ten_year_median_cell_scatter_m"`
 }
 
 // A seedsStudy is what one run found for its baseline.
@@ -167,23 +168,26 @@ func overSeeds(side string, studies []seedsStudy) PrecisionResult {
 	if slices.Sort(buildings); len(buildings) > 0 {
 		r.MedianBuilding, r.WorstBuilding = buildings[len(buildings)/2], buildings[len(buildings)-1]
 	}
-	var squares, wet float64
+	var squares float64
+	var cells []float64
 	for cell := range studies[0].depths {
 		if depth := over(func(s seedsStudy) float64 { return s.depths[cell] }); depth.Mean > 0 {
-			squares, wet = squares+depth.SD*depth.SD, wet+1
+			squares, cells = squares+depth.SD*depth.SD, append(cells, depth.SD)
 		}
 	}
-	r.MapScatter = math.Sqrt(squares / max(wet, 1))
+	if slices.Sort(cells); len(cells) > 0 {
+		r.MapScatter, r.MedianCell = math.Sqrt(squares/float64(len(cells))), cells[len(cells)/2]
+	}
 	return r
 }
 
 // WritePrecision writes a row for each side.
 func WritePrecision(w io.Writer, results []PrecisionResult) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tCPU-seconds\tyears\taverage\tstated error\tscatter of: average\t100-year loss\tmedian building\tworst building\t10-year map")
+	fmt.Fprintln(table, "\tCPU-seconds\tyears\taverage\tstated error\tscatter of: average\t100-year loss\tmedian building\tworst building\t10-year map\tits median cell")
 	for _, r := range results {
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.0f%%\t%.1f cm\n", r.Side, r.CPUSeconds, r.Years, r.Average,
-			100*r.StatedError, 100*r.AverageScatter, 100*r.HundredScatter, 100*r.MedianBuilding, 100*r.WorstBuilding, 100*r.MapScatter)
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.0f%%\t%.1f cm\t%.2f cm\n", r.Side, r.CPUSeconds, r.Years, r.Average,
+			100*r.StatedError, 100*r.AverageScatter, 100*r.HundredScatter, 100*r.MedianBuilding, 100*r.WorstBuilding, 100*r.MapScatter, 100*r.MedianCell)
 	}
 	table.Flush()
 }
