@@ -60,6 +60,12 @@ func (f *inflow) review(now time.Duration) {
 	}
 }
 
+// patientLevel returns that of the largest groups which a job can afford. The wait for a group's slowest block grows with its size. Keepers idle
+// meanwhile, and must then catch up before the job ends. So a group has no more shards than each slot has yet to run.
+func patientLevel(unsettled uint64, slots int) uint8 {
+	return uint8(min(max(bits.Len64(unsettled/uint64(max(slots, 1)))-1, leastGroupLevel), mostGroupLevel))
+}
+
 // A gathering is values that make up a subtree, in order.
 type gathering struct {
 	span    reduce.Block
@@ -98,7 +104,7 @@ func (r *valueFetcher) groupOf(v *heldValue) reduce.Block {
 		return span
 	}
 	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
-	level = max(level, min(r.fetching.inflow.groupLevel, s.job.MergeLevel(span)))
+	level = max(level, min(r.fetching.inflow.groupLevel, s.patientLevel, s.job.MergeLevel(span)))
 	return reduce.Block{Start: span.Start >> level << level, Level: level}
 }
 

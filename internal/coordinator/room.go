@@ -128,8 +128,9 @@ func (r *sealing) reportOn(j *ledger.Job) room.Report {
 }
 
 func (r *reign) applyPressure(s *sealer) {
-	r.regrouped = r.regrouped || s.groupLevels != s.GroupLevels
-	s.groupLevels, s.runsTo = s.GroupLevels, math.MaxUint64
+	level := patientLevel(s.job.Unsettled(), r.dispatcher.Slots(s.job.ID()))
+	r.regrouped = r.regrouped || s.groupLevels != s.GroupLevels || level < s.patientLevel && s.job.Bulky()
+	s.groupLevels, s.patientLevel, s.runsTo = s.GroupLevels, level, math.MaxUint64
 	if s.groupLevels > 0 || r.fetching.inflow.groupLevel > 0 && s.job.Bulky() {
 		s.decidedTo = s.job.DecidedPrefix()
 		r.wake(place{s.job.ID(), s.decidedTo}) // the first shards wait for no group, so that the job can be cut short to them

@@ -69,8 +69,10 @@ type sealer struct {
 	// It stores a block only if that ends by decidedTo, or if all is decided in the subtree so many levels above it.
 	groupLevels uint8
 	decidedTo   uint64
-	storeErr    error
-	moved       mark
+	// patientLevel bounds the groups in which its values wait only to spare the keepers.
+	patientLevel uint8
+	storeErr     error
+	moved        mark
 	// Until orphanedUntil, the job counts as lacking a value that it inherits. Each try that finds none renews that.
 	orphanedUntil time.Duration
 	// Until mendingUntil, it counts as running shards again whose values were lost.
