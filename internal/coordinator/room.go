@@ -112,12 +112,12 @@ func (r *sealing) enterRoom(s *sealer) {
 	if order.Abreast {
 		s.Sweep = room.Sweep{Analyst: order.Analyst, Set: order.Set}
 	}
-	s.Count(j.LeastRowBytes(), j.Contract().Shards-j.Unsettled())
 	r.rooms.tenants.Enter(&s.Tenant)
 }
 
 func (r *sealing) reportOn(j *ledger.Job) room.Report {
 	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused}
+	report.LeastRows, report.Settled = j.LeastRowBytes(), j.Contract().Shards-j.Unsettled()
 	if r.rooms.InBucket {
 		report.OnDisks -= j.ObjectBytes()
 	}

@@ -57,7 +57,13 @@ func crowd(t *testing.T) (m *mapsRig, urgent *ledger.Job) {
 	hash := contract.HashOf(value)
 	for _, session := range m.sessions {
 		vote := &schema.Vote{Job: testJob, Worker: uint32(session), Hash: hash[:], Value: &schema.Tail{Data: value}}
+		if session > 1 {
+			vote.Drawn = m.index
+		}
 		m.do(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: []*schema.Vote{vote}}}})
+	}
+	if m.job().SettledPrefix() == 0 {
+		t.Fatal("three votes have not settled the shard")
 	}
 	for _, session := range m.sessions {
 		m.send(&wire.Event{Session: session, Detach: true})

@@ -62,8 +62,12 @@ func (c *charges) settleCharges() {
 	c.touched = c.touched[:0]
 }
 
-// LeastRowBytes returns how much of what a running job stores must be the rows of its concat outputs.
+// LeastRowBytes returns how much of what a running job stores must be kept files, or the rows of its concat outputs.
 func (j *Job) LeastRowBytes() uint64 {
+	hasRows := slices.ContainsFunc(j.contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat })
+	if !hasRows || j.record.FirstId != 0 { // a job that was cut short still stores the values that it gave up
+		return j.CrateBytes()
+	}
 	values := j.StoredBytes() - j.record.KeptBytes
 	return values - min(values, uint64(j.blocks)*reduce.MaxFixedBytes(j.contract, j.pageLevel))
 }

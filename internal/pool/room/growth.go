@@ -33,7 +33,13 @@ func (t *Tenant) excess() uint64   { return less(t.written.bytes, t.Need.Rows) }
 func (t *Tenant) result() uint64   { return t.Need.with(t.excess()).Result }
 func (t *Tenant) working() uint64  { return t.Need.with(t.excess()).Working }
 
-// Count is for rows that are past refusing, as when an earlier leader stored them.
+func (t *Tenant) catchUp() {
+	if t.LeastRows > t.written.bytes {
+		t.written = rows{t.LeastRows, max(t.Settled, t.written.shards)}
+	}
+}
+
+// Count is for rows that are past refusing.
 func (t *Tenant) Count(bytes, shards uint64) {
 	t.written = rows{t.written.bytes + bytes, t.written.shards + shards}
 }
@@ -74,7 +80,7 @@ func (t *Tenant) forecast() uint64 {
 // shareGrowth sets how much each job may write, and has those wait that cannot store their next value.
 func (ts *Tenants) shareGrowth(s *Standing) {
 	for _, t := range ts.all {
-		if t.excess() > 0 {
+		if t.catchUp(); t.excess() > 0 {
 			s.Book(t.Analyst, Use{Booked: t.booked() - less(t.Need.Result, t.Stored)}, t.working())
 		}
 	}

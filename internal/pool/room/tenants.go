@@ -47,6 +47,8 @@ const (
 type Report struct {
 	// Stored is the size of its values, and OnDisks that of those which are in no bucket.
 	Stored, OnDisks uint64
+	// It has written at least LeastRows bytes of rows, in Settled shards. That includes what an earlier leader, or another cell, has taken.
+	LeastRows, Settled uint64
 	// Rest is what a job of small values will yet store if it merges none. It is infinite for any other.
 	Rest   float64
 	Paused bool
@@ -102,6 +104,7 @@ type Tenants struct {
 // Enter takes in a job, and starts it if it can.
 func (ts *Tenants) Enter(t *Tenant) {
 	ts.all = append(ts.all, t)
+	t.catchUp()
 	t.mayWrite = max(t.declared(), t.written.bytes) + ts.headStart(t.Analyst)
 	ts.start(t)
 }
