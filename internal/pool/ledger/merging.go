@@ -6,7 +6,7 @@ import (
 
 const (
 	// Each merge writes one more value, so it waits for worthPieces of them or worthBytes, unless room is short.
-	worthPieces = 4
+	worthPieces = 16
 	worthBytes  = 16 << 20
 	// A merge is one goroutine's work, so it stops growing at mostPieces or mostBytes.
 	mostPieces = 1024
