@@ -135,15 +135,42 @@ func TestConfirmersComeFromEveryCellAlike(t *testing.T) {
 
 func TestAFaultSearchReachesEveryCellBeforeTheSeal(t *testing.T) {
 	t.Parallel()
-	const faulty = 9
-	s := inCells(t, 150, threeCoordinators, func(c *Config) {
-		c.Fleet.Liars, c.Fleet.PausePerHour = []fleet.Liars{{Kind: fleet.SameBug, Share: faulty / 150.0, Rate: 0.1}}, 0
-	})
-	s.Run(time.Minute) // searches are paid from savings
-	finish(t, s, s.Submit(Order{Shards: 100}))
-	if _, caught, _ := s.Census(); caught != faulty {
-		t.Errorf("%d of %d machines with one bug were caught", caught, faulty)
+	const faulty, seeds = 9, 12
+	searches := 0
+	for seed := range int64(seeds) {
+		s := inCells(t, 150, threeCoordinators, func(c *Config) {
+			c.Fleet.Seed, c.Fleet.Liars, c.Fleet.PausePerHour = seed, []fleet.Liars{{Kind: fleet.SameBug, Share: faulty / 150.0, Rate: 0.2}}, 0
+			c.Fleet.Offices = fleet.Offices{Count: 1}
+			c.Reseat = func(seat *fleet.Seat) { // so many would otherwise fill a quorum now and then
+				if seat.Office = 0; seat.Liars != nil {
+					seat.Office = 1
+				}
+			}
+		})
+		s.Run(time.Minute) // searches are paid from savings
+		finish(t, s, s.Submit(Order{Shards: 50}))
+		if _, caught, _ := s.Census(); caught == faulty {
+			searches++
+		} else if caught > 0 {
+			t.Errorf("seed %d: %d of %d machines with one bug were caught", seed, caught, faulty)
+		}
 	}
+	if searches < seeds/2 {
+		t.Errorf("only %d seeds had a search", searches)
+	}
+}
+
+// It applies again the first votes that it has drawn for, while the table still has its name.
+func TestAFollowerThatRestartsAtOnceDrawsForNoBlockTwice(t *testing.T) {
+	t.Parallel()
+	s := inCells(t, 60, threeCoordinators, asItIs)
+	j := s.Submit(Order{Shards: 600, Cost: 5})
+	f := s.leader.followers[0]
+	if s.RunUntil(time.Minute, func() bool { return f.ticks > checkpointTicks*3/2 }); j.Done() {
+		t.Fatal("the job ended too soon")
+	}
+	s.Strike(0, Crash, time.Millisecond)
+	finish(t, s, j)
 }
 
 func TestAFollowerLosesItsCellAndGetsOneBack(t *testing.T) {

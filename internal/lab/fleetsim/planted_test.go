@@ -35,7 +35,7 @@ var plantedFaults = []struct {
 		edit("coordinator/chore.go", "r.cell != ledger.FirstCell", "false"),
 		edit("pool/ledger/ending.go", "j.Running() && !j.recounting()", "!j.recounting()")...)},
 	{"a stale cell is not fenced", underFaults, "after that had moved", edit("pool/ledger/celltable.go", "return ErrFenced", "return nil")},
-	{"a coordinator takes up its cell after a restart", underFaults, "panic: seed", append(
+	{"a coordinator takes up its cell after a restart", "TestAFollowerThatRestartsAtOnceDrawsForNoBlockTwice", "panic: seed", append(
 		edit("coordinator/cells.go", "row.Run == c.run", "row.Holder == c.log.Status().Name"),
 		edit("coordinator/relay.go", "if u == nil || int(", "if u == nil || len(u.entries) == 0 || int(")...)},
 	{"a referred block is counted afresh", "TestWorkLeavesACellWhoseMachinesHaveGone", "budget twice", edit("pool/trust/block.go", "if b.referred ||", "if")},
