@@ -41,6 +41,7 @@ type agent struct {
 	restUntil         float64
 	relapses          int // on probation
 	isHungry          bool
+	isListedAsGone    bool
 	// offers counts the times that it has connected or changed its capacity, the last at offeredAt.
 	offers    int
 	offeredAt float64
@@ -64,7 +65,13 @@ func (d *Dispatcher) roster(group string) *roster {
 	return r
 }
 
-func (d *Dispatcher) agentOf(m *trust.Machine) *agent { return d.agents[m.ID()] }
+// agentOf returns one that is away for a machine that has been forgotten, which a crew or an old draw may still name.
+func (d *Dispatcher) agentOf(m *trust.Machine) *agent {
+	if a := d.agents[m.ID()]; a != nil && &a.Machine == m {
+		return a
+	}
+	return &agent{Machine: *m}
+}
 
 func (d *Dispatcher) agentsOf(r *roster) iter.Seq[*agent] {
 	return func(yield func(*agent) bool) {
@@ -115,6 +122,7 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	}
 	a.attached, a.stoppedAt = false, d.now
 	d.referee.Disconnect(&a.Machine)
+	d.noteDeparture(a)
 }
 
 // dismiss gives all of an agent's leases to others.

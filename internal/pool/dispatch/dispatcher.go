@@ -67,7 +67,8 @@ type Dispatcher struct {
 	everyone *roster
 	expected []*trust.Machine // room for a draw's
 	// unswept are the agents that may still have leases of a job that has been retired.
-	unswept []*agent
+	unswept    []*agent
+	departures []departure
 
 	// workByID has the jobs that have begun, and work those of them that are not dormant.
 	workByID map[uint64]*work
@@ -193,6 +194,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.searchArchives()
 	d.fundSearches(elapsed)
 	d.sweep()
+	d.forgetDeparted()
 	d.moveUpRechecks()
 	d.moveUpStirred()
 	d.weighAnalysts()

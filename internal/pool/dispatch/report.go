@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -29,7 +28,12 @@ func NewFleet() Fleet {
 
 // Busy reports whether any agent that is at work holds a lease.
 func (d *Dispatcher) Busy() bool {
-	return slices.ContainsFunc(d.agents, func(a *agent) bool { return a != nil && a.stoppedAt == never && len(a.held) > 0 })
+	for a := range d.agentsOf(d.everyone) {
+		if a.stoppedAt == never && len(a.held) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // AddToFleet counts a worker, if it is attached. So a caller can count a large fleet in steps.

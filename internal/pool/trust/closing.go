@@ -100,7 +100,7 @@ func (b *Block) hasUnheard(test func(*ledger.Worker) bool) bool {
 func (j *Job) remembersSome(wanted func(owner uint32) bool, test func(*ledger.Worker) bool) bool {
 	r := j.referee
 	passes := func(w *ledger.Worker) bool { return j.counts(w) && r.remembers(w) && test(w) }
-	if r.remembersAll() || r.ledger.Spreads(j.job) {
+	if r.remembersAll() || r.isRecent(r.lastForgotten) || r.ledger.Spreads(j.job) {
 		return r.ledger.HasWorker(j.group, wanted, passes)
 	}
 	return slices.ContainsFunc(r.machines, func(m *Machine) bool { return m != nil && wanted(m.Owner()) && passes(m.Worker) })
@@ -177,11 +177,13 @@ func (j *Job) isSmall(leftOut func(*ledger.Worker) bool, voters []voter) bool {
 func (j *Job) counts(w *ledger.Worker) bool { return j.shows(w) && !w.Banned() && !w.Left() }
 
 // remembersAll is true of a leader that is too new to know who has been away for days.
-func (r *Referee) remembersAll() bool { return r.clock() < r.startedAt+forgottenAfter*day }
+func (r *Referee) remembersAll() bool { return r.isRecent(r.startedAt) }
+
+func (r *Referee) isRecent(time float64) bool { return r.clock() < time+forgottenAfter*day }
 
 func (r *Referee) remembers(w *ledger.Worker) bool {
 	m := r.machine(w.ID())
-	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day) || r.ledger.CellOf(w) != r.cell
+	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day) || r.isRecent(r.forgotten[w.ID()]) || r.ledger.CellOf(w) != r.cell
 }
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.

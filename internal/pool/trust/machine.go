@@ -72,7 +72,9 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 		m.Worker, m.id, m.owner, m.batch, m.speed = w, w.ID(), w.Owner(), r.batchOf(w), w.Speed()
 		r.machines, r.owned = grown(r.machines, int(m.id)), grown(r.owned, int(m.owner))
 		r.machines[m.id] = m
-		r.owned[m.owner]++
+		if _, wasMet := r.forgotten[m.id]; !wasMet {
+			r.owned[m.owner]++
+		}
 		r.countWholeOwner(w)
 	}
 	if !m.connected {
@@ -106,6 +108,13 @@ func (r *Referee) Disconnect(m *Machine) {
 		r.Roster(m.Group()).remove(m)
 	}
 	r.Offer(m, m.capacity)
+}
+
+// Forget lets go of a machine that has long been away. If its worker comes back, it does so as another [Machine].
+// Its owner still counts as one of the pool's, for as long as it would have.
+func (r *Referee) Forget(m *Machine) {
+	r.machines[m.id], r.forgotten[m.id] = nil, max(r.forgotten[m.id], m.closedAt)
+	r.lastForgotten = max(r.lastForgotten, m.closedAt)
 }
 
 // Offer says that a machine can now take more, or less.

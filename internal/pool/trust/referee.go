@@ -23,6 +23,9 @@ type Referee struct {
 	arbiters []*Machine         // those that are vouched for
 	batches  map[string]uint32  // numbered from 1
 	owned    []int32            // how many machines each owner has had connected, by its number
+	// forgotten says when each machine that was let go of last offered a slot. lastForgotten is the latest of those times.
+	forgotten     map[ledger.WorkerID]float64
+	lastForgotten float64
 	// offerChanges counts the times that a machine has come, gone or changed its offer.
 	offerChanges   int
 	surveys        map[surveyKey]survey
@@ -40,7 +43,7 @@ type Referee struct {
 
 // New returns the referee of a cell that begins anew. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, cell int, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}}
+	return &Referee{ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}}
 }
 
 // Start says that most machines have had time to connect.
