@@ -153,10 +153,30 @@ func (p *threadedPool) round(answers int) (votes int) {
 	for _, c := range p.cells {
 		commands, c.proposed = append(commands, c.proposed...), nil
 	}
-	outcomes := make([]ledger.Outcome, len(p.ledgers))
+	// A ballot is mostly its own cell's business, so the threads have even work only if they observe several at once.
+	for len(commands) > 0 {
+		count := 1
+		for count < len(commands) && commands[0].GetVotes() != nil && commands[count].GetVotes() != nil {
+			count++
+		}
+		votes, commands = votes+p.commit(commands[:count]), commands[count:]
+	}
+	return votes
+}
+
+func (p *threadedPool) commit(commands []*schema.Command) (votes int) {
+	outcomes := make([][]ledger.Outcome, len(p.ledgers))
+	p.atOnce("apply", len(p.ledgers), func(i int) {
+		for _, command := range commands {
+			outcomes[i] = append(outcomes[i], p.ledgers[i].Apply(p.ledgers[i].Pool().Applied+1, command, p))
+		}
+	})
+	p.inEachCell("observe", func(c *threadedCell) {
+		for i, command := range commands {
+			c.Observe(p.now, command, outcomes[c.number%len(outcomes)][i])
+		}
+	})
 	for _, command := range commands {
-		p.atOnce("apply", len(p.ledgers), func(i int) { outcomes[i] = p.ledgers[i].Apply(p.ledgers[i].Pool().Applied+1, command, p) })
-		p.inEachCell("observe", func(c *threadedCell) { c.Observe(p.now, command, outcomes[c.number%len(outcomes)]) })
 		votes += len(command.GetVotes().GetVotes())
 	}
 	return votes
