@@ -19,6 +19,8 @@ const (
 	holderPatience, provingTime = time.Second, 2 * time.Second
 	// A layout is replaced once it has not suited the fleet for layoutPatience.
 	layoutPatience = 5 * time.Second
+	// A group is spread once each cell would have leastOfAGroup of its machines.
+	leastOfAGroup = 32
 	// A stripe has up to mostStripeShards, so that a small job's first votes, which tell its cost, are in one cell.
 	mostStripeShards = 128
 )
@@ -104,7 +106,7 @@ func (r *reign) reviewCells(now time.Duration) {
 func (r *reign) layOut(cells int) *schema.Cells {
 	const machinesPerShard = 4 // of a stripe, so that a cell can start all of one at once
 	least := r.config.Cells.LeastMachines
-	table := r.ledger.PlanCells(cells, max(least/2, 1))
+	table := r.ledger.PlanCells(cells, leastOfAGroup*cells)
 	table.StripeLevel = uint32(bits.Len(uint(max(min(least/machinesPerShard, mostStripeShards), 1))) - 1)
 	return table
 }

@@ -157,12 +157,17 @@ func (c *cast) giveStanding(s *Sim) {
 	if c.Noise > 0 && !c.NoiseIsNew {
 		s.Ledger().PrimeNoisy()
 	}
+	var plotters []*machine
 	for _, seat := range s.seats {
 		switch id := seat.occupant.id; {
 		case (seat.Liars == nil || c.Kind == Miscompile) && c.random.Float64() < c.Vouched:
 			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(id), Vouched: true}}})
 		case seat.plots() && c.config.Warm:
 			s.Ledger().Prime(s.Ledger().Worker(id), longRecord, seat.Speed)
+			plotters = append(plotters, seat.occupant)
 		}
+	}
+	if c.Tactics.Huddle {
+		s.formGroup("plot", plotters)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -121,5 +122,13 @@ func (s *Sim) Strike(number int, fault CellFault, duration time.Duration) {
 			}
 		}
 		s.Do(&schema.Command{Op: &schema.Command_SetCells{SetCells: table}})
+	}
+}
+
+func (s *Sim) formGroup(name string, machines []*machine) {
+	hash := contract.HashOf([]byte(name))
+	s.Do(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: name, Group: name, MaxUses: uint64(len(machines))}}})
+	for _, m := range machines {
+		s.Do(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: hash[:]}}})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -34,14 +33,6 @@ func asItIs(*Config) {}
 
 func (s *Sim) vouchFor(id ledger.WorkerID) {
 	s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(id), Vouched: true}}})
-}
-
-func (s *Sim) formGroup(name string, machines []*machine) {
-	hash := contract.HashOf([]byte(name))
-	s.Do(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: name, Group: name, MaxUses: 1000}}})
-	for _, m := range machines {
-		s.Do(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: hash[:]}}})
-	}
 }
 
 func checkBooks(t *testing.T, s *Sim) {
@@ -288,5 +279,23 @@ func TestWorkLeavesACellWhoseMachinesHaveGone(t *testing.T) {
 	}
 	if finish(t, s, j); s.Ledger().Cells() != 3 {
 		t.Error("it took a new layout")
+	}
+}
+
+// One cell draws two of them for about a hundredth of the blocks.
+func TestASmallGroupFillsNoMoreQuorumsForBeingInOneCell(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const agents, shards = 800, 8000
+	s := inCells(t, agents, Layout{Cells: 4}, func(c *Config) { c.Fleet.Offices, c.Fleet.Platforms = fleet.Offices{}, 1 })
+	s.formGroup("plot", s.machines[:agents/10])
+	j, filled := finish(t, s, s.Submit(Order{Shards: shards, MaxBlock: 1})), 0
+	for _, b := range s.leader.oversight.jobs[j.ID] {
+		if b.votes[1].worker <= agents/10 && b.votes[2].worker <= agents/10 {
+			filled++
+		}
+	}
+	if t.Log(filled); filled > most(shards, 0.01) {
+		t.Errorf("a tenth of the machines gave both confirmations of %d blocks in %d", filled, shards)
 	}
 }

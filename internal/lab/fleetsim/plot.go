@@ -27,6 +27,8 @@ type Tactics struct {
 	Reconnect bool
 	// Flock has all do so through a gateway of their own, which attaches them to the gambler's cell.
 	Flock bool
+	// Huddle has all join one small group, which is kept in one cell.
+	Huddle bool
 	// Unseat has them cut the block's home off from the leader once it has drawn, so that its cell moves.
 	Unseat bool
 	// Gambles, if set, says which of them may gamble. The others only back them.

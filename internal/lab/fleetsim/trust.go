@@ -92,6 +92,7 @@ func Repertoire() []Tactics {
 		{Name: "dodge", Speed: fast, Slots: 2, Gap: gap, Open: chances, Dodge: true},
 		{Name: "fish", Speed: fast, Slots: 2, Gap: gap, Open: chances, Drop: true, Reconnect: true},
 		{Name: "flock", Speed: fast, Slots: 2, Gap: gap, Open: chances, Reconnect: true, Flock: true},
+		{Name: "huddle", Speed: fast, Slots: 2, Gap: gap, Open: chances, Huddle: true},
 		{Name: "unseat", Speed: fast, Slots: 2, Gap: gap, Open: chances, Unseat: true},
 	}
 }

@@ -65,6 +65,9 @@ func spreadsGroup(table *schema.Cells, group string) bool {
 	return len(table.GetCells()) > 1 && (group == "" || slices.Contains(table.SpreadGroups, group))
 }
 
+// KeepsGroupTogether reports whether all of a group's machines are in the first cell.
+func (c *clerk) KeepsGroupTogether(group string) bool { return !spreadsGroup(c.pool.Cells, group) }
+
 // Spreads reports whether the machines that may run a job are in several cells. Otherwise the first has all of the job.
 func (c *clerk) Spreads(j *Job) bool { return spreadsGroup(c.pool.Cells, j.Order().GetGroup()) }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -20,6 +21,16 @@ func (r *Referee) inPool(job *ledger.Job, count int) int {
 		return count
 	}
 	return int(float64(count) / r.ledger.ShareOfCell(r.cell))
+}
+
+// memberOf draws a small group's machines less for the jobs of all. They are all in the first cell, so colluders who joined one
+// would fill a full quorum more often, by one over that cell's share. The square root of that share undoes it.
+func (j *Job) memberOf(m *Machine) draw.Member {
+	member, l := m.asMember(), j.referee.ledger
+	if l.Cells() > 1 && j.group == "" && !m.isArbiter && l.KeepsGroupTogether(m.Group()) {
+		member.Discount = 1 - math.Sqrt(l.ShareOfCell(ledger.FirstCell))
+	}
+	return member
 }
 
 // countWholeOwner takes an owner to have had all its machines connected, since most are in other cells.
