@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -103,4 +104,15 @@ func (t *sessionTable) redirect(s *session, cell int) {
 
 func (t *tenure) proposed(command *schema.Command) bool {
 	return int(command.Sender.GetCell()) == t.cell
+}
+
+// tellWhoWaits has the first cell decide that for all. Two cells that each gave the room to another job would hold both up for ever.
+func (t *tenure) tellWhoWaits(s *sealer) {
+	if waits := s.Waits != room.Nothing; t.cell == ledger.FirstCell && t.ledger.Spreads(s.job) && waits != s.job.WaitsForRoom() {
+		t.Propose(&schema.Command{Op: &schema.Command_DecideRoom{DecideRoom: &schema.RoomDecision{Job: s.job.ID(), Waits: waits}}}, nil)
+	}
+}
+
+func (t *tenure) isToldToWait(j *ledger.Job) bool {
+	return t.cell != ledger.FirstCell && j.WaitsForRoom()
 }

@@ -88,6 +88,7 @@ func (r *reign) reviewRoom(now time.Duration) {
 	all.tenants.Review(r.ledger.RoomOn(all.Disks))
 	for _, s := range r.sealers {
 		r.applyPressure(s)
+		r.tellWhoWaits(s)
 		r.dispatcher.Confine(s.job.ID(), r.leasesEnd(s))
 	}
 }
@@ -116,7 +117,7 @@ func (r *sealing) enterRoom(s *sealer) {
 }
 
 func (r *sealing) reportOn(j *ledger.Job) room.Report {
-	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused}
+	report := room.Report{Stored: j.StoredBytes(), OnDisks: j.StoredBytes(), Rest: math.Inf(1), Paused: j.Settings().Paused || r.isToldToWait(j)}
 	report.LeastRows, report.Settled = j.LeastRowBytes(), j.Contract().Shards-j.Unsettled()
 	if r.rooms.InBucket {
 		report.OnDisks -= j.ObjectBytes()
@@ -145,7 +146,7 @@ func (r *sealing) leasesEnd(s *sealer) uint64 {
 	switch {
 	case s == nil:
 		return math.MaxUint64
-	case r.rooms.Full || s.Waits != room.Nothing:
+	case r.rooms.Full || s.Waits != room.Nothing || r.isToldToWait(s.job):
 		return 0
 	}
 	return s.runsTo

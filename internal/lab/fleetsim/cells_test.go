@@ -197,7 +197,6 @@ func TestCellsSlowNoSmallJobOrGroup(t *testing.T) {
 		return took
 	}
 	one, eight := times(Layout{}), times(Layout{Cells: 8})
-	t.Log(one, eight)
 	for i, order := range orders {
 		if eight[i] > scale(one[i], 1.15) {
 			t.Errorf("jobs like %+v took %v in eight cells, and %v in one", order, eight[i], one[i])
@@ -286,7 +285,7 @@ func TestWorkLeavesACellWhoseMachinesHaveGone(t *testing.T) {
 func TestASmallGroupFillsNoMoreQuorumsForBeingInOneCell(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	const agents, shards = 800, 8000
+	const agents, shards = 400, 24_000 // so that few draws are near the end, and prefer the idle
 	s := inCells(t, agents, Layout{Cells: 4}, func(c *Config) { c.Fleet.Offices, c.Fleet.Platforms = fleet.Offices{}, 1 })
 	s.formGroup("plot", s.machines[:agents/10])
 	j, filled := finish(t, s, s.Submit(Order{Shards: shards, MaxBlock: 1})), 0
@@ -295,7 +294,30 @@ func TestASmallGroupFillsNoMoreQuorumsForBeingInOneCell(t *testing.T) {
 			filled++
 		}
 	}
-	if t.Log(filled); filled > most(shards, 0.01) {
+	if filled > most(shards, 0.01) {
 		t.Errorf("a tenth of the machines gave both confirmations of %d blocks in %d", filled, shards)
 	}
+}
+
+// A cell that begins anew meets the jobs in another order than the first cell did.
+func TestCellsAgreeWhichJobWaitsForRoom(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	s := inCells(t, 30, threeCoordinators, func(c *Config) { c.MapDiskBytes, c.Delays.Tick = 1<<30, mapTick })
+	first := s.Submit(Order{Analyst: "a", Shards: 200})
+	pause := func(paused bool) {
+		s.Do(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: first.ID, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: paused}}}})
+		s.Run(time.Second)
+	}
+	s.RunUntil(time.Minute, func() bool { return first.Runs > 0 })
+	pause(true)
+	second := s.Submit(Order{Analyst: "b", Shards: 200, Cost: 3})
+	s.RunUntil(time.Minute, func() bool { return second.Runs > 0 })
+	pause(false)
+	runs := first.Runs
+	s.Strike(0, Crash, time.Minute)
+	if finish(t, s, second); first.Runs > runs+20 {
+		t.Errorf("the job that had no room got %d runs", first.Runs-runs)
+	}
+	finish(t, s, first)
 }

@@ -160,6 +160,9 @@ func (c *clerk) release(j *Job, cell int, searchedThrough uint64) {
 	}
 }
 
+// WaitsForRoom returns what the first cell has last told the others of a running job.
+func (j *Job) WaitsForRoom() bool { return j.record.WaitsForRoom }
+
 // carryOutForCell is for a command that a cell sends to the others.
 func (l *Ledger) carryOutForCell(command *schema.Command) error {
 	from := int(command.Sender.GetCell())
@@ -167,6 +170,12 @@ func (l *Ledger) carryOutForCell(command *schema.Command) error {
 	case *schema.Command_Widen:
 		return l.withJob(op.Widen.Job, func(j *Job) error {
 			l.holdForAll(j)
+			return nil
+		})
+	case *schema.Command_DecideRoom:
+		return l.withJob(op.DecideRoom.Job, func(j *Job) error {
+			j.record.WaitsForRoom = op.DecideRoom.Waits
+			l.saveJob(j)
 			return nil
 		})
 	case *schema.Command_Searched:

@@ -276,7 +276,7 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return nil
 	case *schema.Command_SetCells:
 		return l.setCells(op.SetCells)
-	case *schema.Command_Refer, *schema.Command_Widen, *schema.Command_Searched:
+	case *schema.Command_Refer, *schema.Command_Widen, *schema.Command_Searched, *schema.Command_DecideRoom:
 		return l.carryOutForCell(command)
 	case *schema.Command_Finish:
 		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finishOrMend(j, op.Finish) })

@@ -56,6 +56,7 @@ type Command struct {
 	//	*Command_Widen
 	//	*Command_Searched
 	//	*Command_AskForPages
+	//	*Command_DecideRoom
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -338,6 +339,15 @@ func (x *Command) GetAskForPages() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetDecideRoom() *RoomDecision {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DecideRoom); ok {
+			return x.DecideRoom
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetChunk() *Chunk {
@@ -762,6 +772,10 @@ type Command_AskForPages struct {
 	AskForPages uint64 `protobuf:"fixed64,325,opt,name=ask_for_pages,json=askForPages,proto3,oneof"`
 }
 
+type Command_DecideRoom struct {
+	DecideRoom *RoomDecision `protobuf:"bytes,326,opt,name=decide_room,json=decideRoom,proto3,oneof"`
+}
+
 type Command_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,10,opt,name=chunk,proto3,oneof"`
 }
@@ -968,6 +982,8 @@ func (*Command_Widen) isCommand_Op() {}
 func (*Command_Searched) isCommand_Op() {}
 
 func (*Command_AskForPages) isCommand_Op() {}
+
+func (*Command_DecideRoom) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -1433,6 +1449,59 @@ func (x *Searched) GetThrough() uint64 {
 	return 0
 }
 
+// Sets a job's waits_for_room.
+type RoomDecision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Waits         bool                   `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomDecision) Reset() {
+	*x = RoomDecision{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomDecision) ProtoMessage() {}
+
+func (x *RoomDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomDecision.ProtoReflect.Descriptor instead.
+func (*RoomDecision) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RoomDecision) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *RoomDecision) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
 // What a coordinator tells the leader. It is not logged, and may be lost, repeated or overtaken.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1450,7 +1519,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1531,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1544,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetHolder() string {
@@ -1535,7 +1604,7 @@ type CellNews struct {
 
 func (x *CellNews) Reset() {
 	*x = CellNews{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1616,7 @@ func (x *CellNews) String() string {
 func (*CellNews) ProtoMessage() {}
 
 func (x *CellNews) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1629,7 @@ func (x *CellNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellNews.ProtoReflect.Descriptor instead.
 func (*CellNews) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellNews) GetCell() uint32 {
@@ -1609,7 +1678,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1690,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1703,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -1713,7 +1782,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1794,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1807,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1968,7 +2037,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2049,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2062,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -2025,7 +2094,7 @@ type AddCrate struct {
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2106,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2119,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -2095,7 +2164,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2176,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2189,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -2155,7 +2224,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2236,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2249,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2209,7 +2278,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2290,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2303,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2276,7 +2345,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2357,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2370,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2332,7 +2401,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2413,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2426,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2406,7 +2475,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2487,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2500,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2461,7 +2530,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2542,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2555,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2522,7 +2591,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2603,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2616,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2581,7 +2650,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2662,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2675,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2640,7 +2709,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2721,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2734,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2721,7 +2790,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2802,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2815,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2774,7 +2843,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2855,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2868,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2837,7 +2906,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2918,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2931,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -2905,7 +2974,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2986,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +2999,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -2963,7 +3032,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3044,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3057,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -3036,7 +3105,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3117,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3130,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -3124,7 +3193,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3205,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3218,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -3198,7 +3267,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3279,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3292,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3257,7 +3326,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3338,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3351,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3310,7 +3379,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3391,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3404,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3363,7 +3432,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3444,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3457,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3415,7 +3484,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3496,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3509,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3476,7 +3545,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3557,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3570,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3570,7 +3639,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3651,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3664,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3652,7 +3721,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3733,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3746,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3743,7 +3812,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3824,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3837,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3819,7 +3888,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3900,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3913,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -3882,7 +3951,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +3963,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +3976,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -3943,7 +4012,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4024,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4037,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{41}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -4005,7 +4074,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4086,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4099,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{42}
+	return file_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4051,7 +4120,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\x15\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x83\x16\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4078,7 +4147,9 @@ const file_command_proto_rawDesc = "" +
 	"\x05refer\x18\xc2\x02 \x01(\v2\x19.tidepool.schema.ReferralH\x00R\x05refer\x122\n" +
 	"\x05widen\x18\xc3\x02 \x01(\v2\x19.tidepool.schema.WideningH\x00R\x05widen\x128\n" +
 	"\bsearched\x18\xc4\x02 \x01(\v2\x19.tidepool.schema.SearchedH\x00R\bsearched\x12%\n" +
-	"\rask_for_pages\x18\xc5\x02 \x01(\x06H\x00R\vaskForPages\x12.\n" +
+	"\rask_for_pages\x18\xc5\x02 \x01(\x06H\x00R\vaskForPages\x12A\n" +
+	"\vdecide_room\x18\xc6\x02 \x01(\v2\x1d.tidepool.schema.RoomDecisionH\x00R\n" +
+	"decideRoom\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -4148,7 +4219,10 @@ const file_command_proto_rawDesc = "" +
 	"\brepeated\x18\x06 \x01(\bR\brepeated\"6\n" +
 	"\bSearched\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\xae\x01\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"6\n" +
+	"\fRoomDecision\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\"\xae\x01\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -4364,7 +4438,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -4373,136 +4447,138 @@ var file_command_proto_goTypes = []any{
 	(*Span)(nil),          // 4: tidepool.schema.Span
 	(*Widening)(nil),      // 5: tidepool.schema.Widening
 	(*Searched)(nil),      // 6: tidepool.schema.Searched
-	(*Relay)(nil),         // 7: tidepool.schema.Relay
-	(*CellNews)(nil),      // 8: tidepool.schema.CellNews
-	(*Votes)(nil),         // 9: tidepool.schema.Votes
-	(*Vote)(nil),          // 10: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 11: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 12: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 13: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 14: tidepool.schema.Tail
-	(*Part)(nil),          // 15: tidepool.schema.Part
-	(*Folds)(nil),         // 16: tidepool.schema.Folds
-	(*Fold)(nil),          // 17: tidepool.schema.Fold
-	(*Witness)(nil),       // 18: tidepool.schema.Witness
-	(*Merges)(nil),        // 19: tidepool.schema.Merges
-	(*Merge)(nil),         // 20: tidepool.schema.Merge
-	(*Lose)(nil),          // 21: tidepool.schema.Lose
-	(*Finish)(nil),        // 22: tidepool.schema.Finish
-	(*Fail)(nil),          // 23: tidepool.schema.Fail
-	(*Chunk)(nil),         // 24: tidepool.schema.Chunk
-	(*Submit)(nil),        // 25: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 26: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 27: tidepool.schema.StopSet
-	(*Configure)(nil),     // 28: tidepool.schema.Configure
-	(*Stop)(nil),          // 29: tidepool.schema.Stop
-	(*Enrol)(nil),         // 30: tidepool.schema.Enrol
-	(*Ban)(nil),           // 31: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 32: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 33: tidepool.schema.Leave
-	(*Vouch)(nil),         // 34: tidepool.schema.Vouch
-	(*Close)(nil),         // 35: tidepool.schema.Close
-	(*Recall)(nil),        // 36: tidepool.schema.Recall
-	(*Checked)(nil),       // 37: tidepool.schema.Checked
-	(*Dissent)(nil),       // 38: tidepool.schema.Dissent
-	(*Found)(nil),         // 39: tidepool.schema.Found
-	(*Trim)(nil),          // 40: tidepool.schema.Trim
-	(*Rescue)(nil),        // 41: tidepool.schema.Rescue
-	(*Fork)(nil),          // 42: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 43: tidepool.schema.KeeperFault
-	(*Cells)(nil),         // 44: tidepool.schema.Cells
-	(*Blob)(nil),          // 45: tidepool.schema.Blob
-	(*Pack)(nil),          // 46: tidepool.schema.Pack
-	(*Account)(nil),       // 47: tidepool.schema.Account
-	(*Invitation)(nil),    // 48: tidepool.schema.Invitation
-	(*Failure)(nil),       // 49: tidepool.schema.Failure
-	(*Object)(nil),        // 50: tidepool.schema.Object
-	(*Subtree)(nil),       // 51: tidepool.schema.Subtree
-	(*Result)(nil),        // 52: tidepool.schema.Result
-	(*Order)(nil),         // 53: tidepool.schema.Order
-	(*Settings)(nil),      // 54: tidepool.schema.Settings
-	(*Set)(nil),           // 55: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 56: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 57: tidepool.schema.CheckKind
+	(*RoomDecision)(nil),  // 7: tidepool.schema.RoomDecision
+	(*Relay)(nil),         // 8: tidepool.schema.Relay
+	(*CellNews)(nil),      // 9: tidepool.schema.CellNews
+	(*Votes)(nil),         // 10: tidepool.schema.Votes
+	(*Vote)(nil),          // 11: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 12: tidepool.schema.AddBatch
+	(*AddCrate)(nil),      // 13: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 14: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 15: tidepool.schema.Tail
+	(*Part)(nil),          // 16: tidepool.schema.Part
+	(*Folds)(nil),         // 17: tidepool.schema.Folds
+	(*Fold)(nil),          // 18: tidepool.schema.Fold
+	(*Witness)(nil),       // 19: tidepool.schema.Witness
+	(*Merges)(nil),        // 20: tidepool.schema.Merges
+	(*Merge)(nil),         // 21: tidepool.schema.Merge
+	(*Lose)(nil),          // 22: tidepool.schema.Lose
+	(*Finish)(nil),        // 23: tidepool.schema.Finish
+	(*Fail)(nil),          // 24: tidepool.schema.Fail
+	(*Chunk)(nil),         // 25: tidepool.schema.Chunk
+	(*Submit)(nil),        // 26: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 27: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 28: tidepool.schema.StopSet
+	(*Configure)(nil),     // 29: tidepool.schema.Configure
+	(*Stop)(nil),          // 30: tidepool.schema.Stop
+	(*Enrol)(nil),         // 31: tidepool.schema.Enrol
+	(*Ban)(nil),           // 32: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 33: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 34: tidepool.schema.Leave
+	(*Vouch)(nil),         // 35: tidepool.schema.Vouch
+	(*Close)(nil),         // 36: tidepool.schema.Close
+	(*Recall)(nil),        // 37: tidepool.schema.Recall
+	(*Checked)(nil),       // 38: tidepool.schema.Checked
+	(*Dissent)(nil),       // 39: tidepool.schema.Dissent
+	(*Found)(nil),         // 40: tidepool.schema.Found
+	(*Trim)(nil),          // 41: tidepool.schema.Trim
+	(*Rescue)(nil),        // 42: tidepool.schema.Rescue
+	(*Fork)(nil),          // 43: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 44: tidepool.schema.KeeperFault
+	(*Cells)(nil),         // 45: tidepool.schema.Cells
+	(*Blob)(nil),          // 46: tidepool.schema.Blob
+	(*Pack)(nil),          // 47: tidepool.schema.Pack
+	(*Account)(nil),       // 48: tidepool.schema.Account
+	(*Invitation)(nil),    // 49: tidepool.schema.Invitation
+	(*Failure)(nil),       // 50: tidepool.schema.Failure
+	(*Object)(nil),        // 51: tidepool.schema.Object
+	(*Subtree)(nil),       // 52: tidepool.schema.Subtree
+	(*Result)(nil),        // 53: tidepool.schema.Result
+	(*Order)(nil),         // 54: tidepool.schema.Order
+	(*Settings)(nil),      // 55: tidepool.schema.Settings
+	(*Set)(nil),           // 56: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 57: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 58: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	42, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	43, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
-	9,  // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	15, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	16, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	22, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	23, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	35, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	19, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	21, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	43, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	11, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	12, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	13, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
-	44, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
+	10, // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	16, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	17, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	23, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	24, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	36, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	20, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	22, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	44, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	12, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	13, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	14, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	45, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
 	3,  // 16: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
 	5,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
 	6,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	24, // 19: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	45, // 20: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	46, // 21: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	40, // 22: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	41, // 23: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	25, // 24: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	28, // 25: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	29, // 26: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	26, // 27: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	27, // 28: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	30, // 29: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	47, // 30: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	48, // 31: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	31, // 32: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	32, // 33: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	34, // 34: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	33, // 35: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	39, // 36: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	36, // 37: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	37, // 38: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	4,  // 39: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
-	4,  // 40: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
-	8,  // 41: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	10, // 42: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	49, // 43: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	14, // 44: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	50, // 45: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	50, // 46: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	50, // 47: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	51, // 48: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	17, // 49: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	14, // 50: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	18, // 51: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	20, // 52: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	51, // 53: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	18, // 54: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	51, // 55: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	52, // 56: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	14, // 57: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	18, // 58: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	49, // 59: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	53, // 60: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	54, // 61: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	55, // 62: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	29, // 63: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	54, // 64: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	56, // 65: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	57, // 66: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	38, // 67: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	10, // 68: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	47, // 69: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	46, // 70: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	46, // 71: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	7,  // 19: tidepool.schema.Command.decide_room:type_name -> tidepool.schema.RoomDecision
+	25, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	46, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	47, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	41, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	42, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	26, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	29, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	30, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	27, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	28, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	31, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	48, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	49, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	32, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	33, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	35, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	34, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	40, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	37, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	38, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	4,  // 40: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
+	4,  // 41: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
+	9,  // 42: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
+	11, // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	50, // 44: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	15, // 45: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	51, // 46: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	51, // 47: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	51, // 48: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	52, // 49: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	18, // 50: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	15, // 51: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	19, // 52: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	21, // 53: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	52, // 54: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	19, // 55: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	52, // 56: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	53, // 57: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	15, // 58: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	19, // 59: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	50, // 60: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	54, // 61: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	55, // 62: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	56, // 63: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	30, // 64: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	55, // 65: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	57, // 66: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	58, // 67: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	39, // 68: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	11, // 69: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	48, // 70: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	47, // 71: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	47, // 72: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4530,6 +4606,7 @@ func file_command_proto_init() {
 		(*Command_Widen)(nil),
 		(*Command_Searched)(nil),
 		(*Command_AskForPages)(nil),
+		(*Command_DecideRoom)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
@@ -4569,14 +4646,14 @@ func file_command_proto_init() {
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 	}
-	file_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3067,6 +3067,8 @@ type Job struct {
 	ReferredPages []byte `protobuf:"bytes,320,opt,name=referred_pages,json=referredPages,proto3" json:"referred_pages,omitempty"`
 	// For each cell, the log index of the last event that it must search after before the job may end. It is empty if all are zero.
 	Holds []uint64 `protobuf:"varint,321,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// The first cell gives it no leases for lack of room, so the others must not.
+	WaitsForRoom bool `protobuf:"varint,322,opt,name=waits_for_room,json=waitsForRoom,proto3" json:"waits_for_room,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
 	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
 	// From version 5 on, the shards that an extension has from its base. Their blocks follow from this, so its pages need not be stored.
@@ -3453,6 +3455,13 @@ func (x *Job) GetHolds() []uint64 {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *Job) GetWaitsForRoom() bool {
+	if x != nil {
+		return x.WaitsForRoom
+	}
+	return false
 }
 
 func (x *Job) GetAcceptedBefore() uint64 {
@@ -5106,7 +5115,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x86\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xad\x0f\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5164,7 +5173,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
 	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
-	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12(\n" +
+	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12%\n" +
+	"\x0ewaits_for_room\x18\xc2\x02 \x01(\bR\fwaitsForRoom\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShardsB\t\n" +
 	"\a_budget\"R\n" +

@@ -885,6 +885,7 @@ func (m *Job) CloneVT() *Job {
 	r.EngineSample = m.EngineSample.CloneVT()
 	r.FaultyEngines = m.FaultyEngines
 	r.RaisedAt = m.RaisedAt
+	r.WaitsForRoom = m.WaitsForRoom
 	r.AcceptedBefore = m.AcceptedBefore
 	r.InheritedShards = m.InheritedShards
 	if rhs := m.LostGambles; rhs != nil {
@@ -3838,6 +3839,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.WaitsForRoom {
+		i--
+		if m.WaitsForRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Holds) > 0 {
 		var pksize2 int
 		for _, num := range m.Holds {
@@ -6745,6 +6758,9 @@ func (m *Job) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.WaitsForRoom {
+		n += 3
 	}
 	if m.InheritedShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedShards))
@@ -14822,6 +14838,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
 			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForRoom = bool(v != 0)
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritedShards", wireType)
@@ -25773,6 +25809,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
 			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForRoom = bool(v != 0)
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritedShards", wireType)
