@@ -53,8 +53,7 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	for c.spoilsShards() && len(c.config.BadShards) < c.BadShards {
 		c.config.BadShards = append(c.config.BadShards, c.random.Uint64N(c.Shards))
 	}
-	// Single shards give liars the most blocks to meet on.
-	c.order = Order{Shards: c.Shards, MaxBlock: 1, Vouched: t.EveryBlock}
+	c.order = Order{Shards: c.Shards, MaxBlock: cmp.Or(t.MaxBlock, 1), Vouched: t.EveryBlock}
 	return c, nil
 }
 

@@ -105,8 +105,10 @@ type Trial struct {
 	Day    fleet.Run
 	Agents int
 	Shards uint64
-	Kind   fleet.Kind
-	Share  float64 // of the agents that lie
+	// MaxBlock bounds the shards in a block. Zero means 1, which gives liars the most blocks to meet on.
+	MaxBlock uint64
+	Kind     fleet.Kind
+	Share    float64 // of the agents that lie
 	// Noise is the share of their shards that all other machines get wrong. The pool has found that out, unless NoiseIsNew.
 	Noise      float64
 	NoiseIsNew bool
