@@ -75,7 +75,10 @@ func (l *leader) attach(m *machine, held []dispatch.Lease) {
 	l.tell(m, &wire.Event{Attach: hello})
 }
 
-func (l *leader) detach(m *machine) { l.tell(m, &wire.Event{Detach: true}) }
+func (l *leader) detach(m *machine) {
+	l.tell(m, &wire.Event{Detach: true})
+	l.sim.watchAbsence(m)
+}
 
 func (l *leader) setCapacity(m *machine) { l.tell(m, &wire.Event{Capacity: m.capacity()}) }
 

@@ -85,9 +85,6 @@ func (w *work) nearlyEmpty() bool { return len(w.tasks) < minTimings }
 // remaining returns how much longer a running lease should take, once its agent works.
 func (d *Dispatcher) remaining(l *lease) float64 {
 	expected, ran := l.agent.expects(l.task), d.ran(l)
-	if expected == 0 {
-		return max(ran, 0) // as long again, or other jobs' leases would wait behind it without end
-	}
 	if ran > expected {
 		if overdue := d.overdueBy(l, expected); overdue > 0 {
 			return lastStretch*ran + overdueFactor*overdue

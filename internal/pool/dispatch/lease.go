@@ -56,6 +56,8 @@ type lease struct {
 	seconds         float32
 	sentAt, excused float64
 	charged         float64 // to its analyst's share
+	// rescueAt is when a rescue that found nobody may be tried again.
+	rescueAt float64
 }
 
 func (l *lease) running() bool { return l.state == held && l.startedAt != never }

@@ -1,6 +1,11 @@
 package dispatch
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
+)
 
 // rescue draws another agent for a lease that would end too late, in so many seconds. A running lease goes on, and the first answer wins.
 func (d *Dispatcher) rescue(l *lease, finish float64) {
@@ -11,20 +16,34 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 		}
 	case t.span.Start > t.work.runsTo():
 		d.reassign([]*lease{l})
-	case l.late || d.now < t.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
-	case t.mustAwaitItsDraw(d.now) && l.agent.stoppedAt == never:
-	case t.work.outlook.horizon == never:
-		d.rescueBlindly(l)
-	case finish > t.allowed(0): // most are in time, which saves reading the task's other runs
+	case l.late || d.now < l.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
+	case finish > t.allowed(0) && (t.work.outlook.shardTime > 0 || d.seemsLost(l, finish)):
 		d.rescueIfWorthIt(l, finish)
 	}
 }
 
+// seemsLost stands in for the deadline of a job whose cost is not known. All of its runs may simply be long, so only
+// a few can be overdue at a time. Copies of those cost next to nothing, and their times give the others a deadline.
+func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
+	switch a, w := l.agent, l.task.work; {
+	case w.uncut.shards > 0 || w.job.Order().Abreast && d.shardsBehind(w) > 0: // it is far from its end
+		return !a.attached && d.now-a.stoppedAt > maxBlindPatience
+	case a.stoppedAt != never:
+		return d.now-a.stoppedAt > ReconnectSeconds
+	case l.running():
+		return l.task.place < minTimings && d.overdueBy(l, a.expects(l.task)) > 0
+	default:
+		return a.isInDoubt() || finish > w.blindPatience()
+	}
+}
+
 // mustAwaitItsDraw gives those who were last drawn for a block time to run it, once it has had its choice of candidates.
-// That is never less than a block usually takes, since a gambler can claim that its own was short.
+// Until then only those candidates may rescue it. It goes by an ordinary block, since a gambler can claim any time for its own.
 func (t *task) mustAwaitItsDraw(now float64) bool {
 	const patience = 2
-	return now < t.drawnAt+patience*max(t.seconds(), t.meanSeconds())/t.work.roster.census.medianSpeed && t.HasHadItsChoice()
+	census := &t.work.roster.census
+	usual := t.meanSeconds() / min(float64(t.span.Size()), math.Floor(census.meanSlots)) / census.medianSpeed
+	return now < t.drawnAt+patience*usual && t.HasHadItsChoice()
 }
 
 func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
@@ -35,36 +54,36 @@ func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
 	if l.running() && t.runsAreCheap(work) && !t.holdsUpEarlyLook() && !d.hasSpare(t) {
 		within *= worthHedging
 	}
-	if d.worthADraw(t, work, finish, within) {
-		d.replace(l, min(finish, t.retryPeriod(work)), func(b *agent) bool { return d.finishOn(b, t, d.workToPlace(t)) <= within })
+	switch period := min(finish, t.retryPeriod(work)); {
+	case l.agent.stoppedAt == never && t.mustAwaitItsDraw(d.now):
+		d.replace(l, within, period, d.chooseAgain)
+	case d.worthADraw(t, work, finish, within), d.isGone(l.agent) && len(t.work.roster.census.panel) == 0:
+		d.replace(l, within, period, d.choose)
 	}
 }
 
-// rescueBlindly is for a job whose cost is not known. Many copies of its blocks are worth only agents that have nothing to do.
-func (d *Dispatcher) rescueBlindly(l *lease) {
-	t, w := l.task, l.task.work
-	if w.uncut.shards == 0 && d.blindlyOverdue(l.agent) {
-		retry := t.retryPeriod(d.likelySeconds(t))
-		l.agent.doubt()
-		d.replace(l, retry, func(b *agent) bool { return !d.blindlyOverdue(b) && (w.nearlyEmpty() || b.busySlots < b.slots) })
-	}
+func (d *Dispatcher) isGone(a *agent) bool {
+	return !a.attached && d.now-a.stoppedAt > ReconnectSeconds
 }
 
 func (t *task) retryPeriod(work float64) float64 {
 	return max(t.atBest(work), minBlindPatience*latency)
 }
 
-// replace draws an agent to take a lease's place. If that one will not do, the task is left alone for half of a period.
-func (d *Dispatcher) replace(l *lease, period float64, willDo func(*agent) bool) {
+// replace chooses an agent to take a lease's place. If that one would not end within some seconds, the lease is left alone for half of a period.
+func (d *Dispatcher) replace(l *lease, within, period float64, choose func(*task) trust.Grant) {
 	t := l.task
 	l.late = true // so that another machine of its owner may be drawn
-	other := d.choose(t)
+	if l.running() && t.seconds() == 0 && d.overdueBy(l, 0) > 0 {
+		l.agent.doubt()
+	}
+	other := choose(t)
 	switch {
 	case other.Machine() == nil && l.agent.stoppedAt != never:
 		d.supply(t) // which searches harder, and goes on trying
-	case other.Machine() == nil || !willDo(d.agentOf(other.Machine())):
+	case other.Machine() == nil || d.finishOn(d.agentOf(other.Machine()), t, d.workToPlace(t)) > within:
 		t.passOver(other)
-		l.late, t.rescueAt = false, d.now+period/2
+		l.late, l.rescueAt = false, d.now+period/2
 	default:
 		if !l.running() || !l.agent.attached {
 			d.withdraw(l)
@@ -97,9 +116,4 @@ func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
 		}
 	}
 	return needed == 0
-}
-
-func (d *Dispatcher) blindlyOverdue(a *agent) bool {
-	return d.now-a.stoppedAt > ReconnectSeconds ||
-		slices.ContainsFunc(a.held, func(l *lease) bool { return l.running() && d.overdueBy(l, a.expects(l.task)) > 0 })
 }

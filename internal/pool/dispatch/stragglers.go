@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 )
 
@@ -91,4 +93,28 @@ func (d *Dispatcher) visit(a *agent) {
 		}
 	}
 	d.fill(a)
+}
+
+// CheckAbsence is for simulators, and reports whether a worker that has gone still has leases.
+// It names a block that counts on one of them, long after a machine that works could have had it.
+func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases bool, err error) {
+	a := d.agent(id)
+	if a == nil || a.attached || !d.started {
+		return false, nil
+	}
+	for _, l := range slices.Concat(a.held, a.owed) {
+		t, w := l.task, l.task.work
+		if hasLeases = true; l.late || t.side || w.retired {
+			continue
+		}
+		slowest := 0.0
+		for _, other := range w.roster.census.panel {
+			slowest = max(slowest, d.finishOn(other, t, d.workToPlace(t)))
+		}
+		limit := w.outlook.longest + 2*d.checkPeriod(w) + t.retryPeriod(d.workToPlace(t)) + slowest/overdueFactor
+		if gone := d.now - a.stoppedAt; min(gone, d.pace.checkedFor) > limit {
+			return true, fmt.Errorf("%v of job %d waits for worker %d, which has been gone for %.0f s", t.span, w.id, id, gone)
+		}
+	}
+	return hasLeases, nil
 }

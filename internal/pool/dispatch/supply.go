@@ -101,10 +101,17 @@ func (d *Dispatcher) canUse(a *agent, t *task) bool {
 // every candidate is charged to the job's risk.
 //
 // Those that were passed over are paid for, and may have time by now. So they come first in the task's next draw.
-func (d *Dispatcher) choose(t *task) (best trust.Grant) {
+func (d *Dispatcher) choose(t *task) trust.Grant {
+	t.drawnAt = d.now
+	return d.bestCandidate(t, true)
+}
+
+// chooseAgain is [Dispatcher.choose] among those that were passed over alone. It adds nothing to the job's risk.
+func (d *Dispatcher) chooseAgain(t *task) trust.Grant { return d.bestCandidate(t, false) }
+
+func (d *Dispatcher) bestCandidate(t *task, mayDraw bool) (best trust.Grant) {
 	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
-	t.drawnAt = d.now
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
 	allowed, draw := t.allowed(work), d.draw(t, true)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
@@ -132,7 +139,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 			consider(g)
 		}
 	}
-	if goodEnough() {
+	if goodEnough() || !mayDraw {
 		return best
 	}
 	tries := 0
@@ -182,7 +189,7 @@ func (d *Dispatcher) settleForAny(t *task) (fallback trust.Grant) {
 	passed := 0
 	draw := d.draw(t, false)
 	for g := range draw.Search() {
-		if a := d.agentOf(g.Machine()); d.preferred(a, t) && a.speed == a.timedSpeed && !a.swamped() {
+		if a := d.agentOf(g.Machine()); d.preferred(a, t) && !a.isInDoubt() && !a.swamped() {
 			return g
 		}
 		fallback, passed = cmp.Or(fallback, g), passed+1

@@ -16,9 +16,8 @@ type task struct {
 	region *region
 	// measured is its work according to its first voter, or zero. longestShare is its longest shard's part of that.
 	measured, longestShare float64
-	// rescueAt is when a rescue that found nobody may be tried again, and drawnAt when the last draw was.
-	rescueAt, drawnAt float64
-	openedAt          float64
+	// drawnAt is when its last draw was.
+	openedAt, drawnAt float64
 	fraction          float64 // its analyst's, when it was cut
 	place             int     // in work.tasks, or -1 once it is dropped
 	leases            []*lease

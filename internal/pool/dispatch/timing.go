@@ -99,6 +99,8 @@ func (d *Dispatcher) recordedSpeed(w *ledger.Worker) float64 {
 // without a word would otherwise look idle, and attract the most pressing work.
 func (a *agent) doubt() { a.setSpeed(a.timedSpeed / doubtFactor) }
 
+func (a *agent) isInDoubt() bool { return a.speed != a.timedSpeed }
+
 func (a *agent) setSpeed(speed float64) {
 	a.speed = speed
 	a.Weigh(speed)
