@@ -97,6 +97,10 @@ func addLayout(cmd *cobra.Command, layout *fleetsim.Layout) {
 	cmd.Flags().IntVar(&layout.Followers, "followers", 0, "how many coordinators hold cells beside the leader")
 }
 
+func addVotesPerSecond(cmd *cobra.Command, tuning *dispatch.Tuning) {
+	cmd.Flags().Float64Var(&tuning.VotesPerSecond, "votes-per-second", tuning.VotesPerSecond, "the rate that blocks are sized for; less gives a small fleet the blocks of a large one")
+}
+
 func oneOf[T ~string](flag, value string, choices ...T) (T, error) {
 	if !slices.Contains(choices, T(value)) {
 		return "", fmt.Errorf("--%s is %q, but must be one of %q", flag, value, choices)
@@ -140,6 +144,7 @@ func newSimStretchCommand() *cobra.Command {
 	cmd.Flags().IntVar(&seeds, "seeds", 5, "how many fleets to try")
 	addVoteTime(cmd, &race.VoteTime)
 	addLayout(cmd, &race.Layout)
+	addVotesPerSecond(cmd, &race.Tuning)
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, follower-dies, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
@@ -183,6 +188,8 @@ func newSimShareCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	addVoteTime(cmd, &crowd.VoteTime)
+	addVotesPerSecond(cmd, &crowd.Tuning)
 	cmd.Flags().IntVar(&crowd.Analysts, "analysts", 60, "how many keep work waiting")
 	cmd.Flags().Uint64Var(&crowd.SmallShards, "small", 1000, "the shards of a small job; two come in each shard time")
 	cmd.Flags().IntVar(&crowd.ShardTimes, "for", 50, "how long to watch, in shard times")

@@ -75,7 +75,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.IntVar(&trial.Agents, "agents", 40_000, "the fleet's size")
 	flags.Uint64Var(&trial.Shards, "shards", 100_000, "each job's size")
 	flags.Uint64Var(&trial.MaxBlock, "max-block", 1, "the most shards in a block")
-	flags.Float64Var(&trial.Tuning.VotesPerSecond, "votes-per-second", trial.Tuning.VotesPerSecond, "the rate that blocks are sized for; less gives a small fleet the blocks of a large one")
+	addVotesPerSecond(cmd, &trial.Tuning)
 	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
 	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
 	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the risk budget of one with so many shards")

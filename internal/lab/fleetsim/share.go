@@ -21,6 +21,8 @@ type Crowd struct {
 	// ShardTimes is how long it is watched.
 	ShardTimes int
 	Tuning     dispatch.Tuning
+	// VoteTime is [Delays.Vote].
+	VoteTime time.Duration
 }
 
 // Shares is how a crowd fared.
@@ -58,6 +60,7 @@ func (c Crowd) Watch(ctx context.Context, seed int64) (Shares, error) {
 	}
 	config := NewConfig(c.Fleet)
 	config.Fleet.Seed, config.Warm, config.Tuning, config.Cancelled = seed, true, c.Tuning, ctx.Err
+	config.Delays.Vote = c.VoteTime
 	s, shardTime := New(config), c.Fleet.ShardTime.Duration
 	random := rand.New(rand.NewPCG(uint64(seed), 2))
 	var submit func(analyst string)

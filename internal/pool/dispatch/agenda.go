@@ -189,7 +189,7 @@ func (d *Dispatcher) tend(w *work) {
 func (d *Dispatcher) stepsFor(w *work) float64 {
 	share := (float64(w.counted.tasks)/float64(max(d.total.tasks, 1)) + 1/float64(len(d.work))) / 2
 	ticks := max((d.now-w.tendedAt)/max(d.now-d.lastTick, minCheckPeriod/2), 1) // that it has waited for
-	return min(share*ticks, 1) * stepsPerSecond * d.pace.stride
+	return min(share*ticks, 1) * stepsPerVote * d.pace.planned * d.pace.stride
 }
 
 // tendPeriod returns how long a job can be left alone.

@@ -143,7 +143,11 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	a.setSpeed(a.timedSpeed)
 	d.referee.Offer(&a.Machine, capacity)
 	d.fit(a, hadPaused)
-	d.visit(a)
+	if d.pace.overloaded { // its leases must wait for their straggler checks
+		d.fill(a)
+	} else {
+		d.visit(a)
+	}
 }
 
 func (d *Dispatcher) fit(a *agent, hadPaused bool) {

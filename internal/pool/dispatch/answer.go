@@ -126,6 +126,7 @@ func (d *Dispatcher) take(l *lease) {
 	l.state, l.startedAt, l.late, a.leasedAt = uncounted, d.now, l.reclaimed, d.now
 	delete(l.task.work.rests, a.ID())
 	l.task.work.setbacks.count = 0
+	d.pace.answers++
 	d.startNext(a)
 }
 

@@ -18,6 +18,8 @@ const (
 	firstVoteShare = 0.18
 	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
 	blocksPerAgent = 1.5
+	// An agent with under smallAgent of the mean capacity gets smaller blocks. Each one makes its neighbours smaller too.
+	smallAgent = 0.5
 	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, and cost it one vote more.
 	bytesPerVote, leadersBytes = 4 << 10, 64 << 10
 	// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
@@ -55,7 +57,7 @@ func (d *Dispatcher) harmlessSize(a *agent, w *work, cost float64) float64 {
 	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.speed/census.medianSpeed)
 	// The first times to come in are those of the cheapest shards.
 	proven := 1 + w.costs.all.count/float64(max(census.slots, 1))
-	return min(inTime, usual, proven)
+	return min(inTime, usual, proven, w.keptSize())
 }
 
 // affordableSize returns the shards in a block with which the servers can keep up with the whole fleet.
@@ -74,21 +76,24 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	if sentBytes > leadersBytes/2 {
 		votesPerRun = 2
 	}
-	shards := runsPerSecond * max(votesPerRun/d.tuning.VotesPerSecond*math.Exp2(d.pace.doublings), sentBytes/d.tuning.KeeperBytesPerSecond)
+	// Sizes are rounded down to a power of two, so the factor gives the nearest.
+	shards := runsPerSecond * max(math.Sqrt2*votesPerRun/d.pace.votesPerSecond(), sentBytes/d.tuning.KeeperBytesPerSecond)
 
-	share := max(w.outlook.capacity/census.meanCapacity, 1) // in agents
-	return min(shards, proven, float64(w.dealt)/share/blocksPerAgent) * min(1, a.capacity()/census.meanCapacity)
+	// A job whose neighbours are all cut has the whole fleet for a moment. It must not be cut as if that would last.
+	agents := max(min(w.outlook.capacity, census.capacity/float64(max(d.total.busy, 1)))/census.meanCapacity, 1)
+	size := a.capacity() / census.meanCapacity
+	return min(min(shards, proven)*min(size/smallAgent, 1), float64(w.dealt)/agents/blocksPerAgent*min(size, 1))
 }
 
 // SetKeeperBytesPerSecond replaces the tuning's figure, as keepers come and go.
 func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperBytesPerSecond = rate }
 
-// mustAwaitScouts slows a job's start. Until most of its scouts are back its
-// blocks are small, and if its shards are short, those would swamp the leader.
+// mustAwaitScouts holds a job to its share of the budget of votes, with nothing saved up. Until most
+// of its scouts are back its blocks are small, and if its shards are short, those would take all of it.
 func (d *Dispatcher) mustAwaitScouts(w *work) bool {
-	const backPerOut, firstSeconds, blocksPerVote = 4, 0.035, 2
+	const backPerOut, firstSeconds = 4, 0.035
 	return w.costs.scoutsBack < backPerOut*w.costs.scoutsOut &&
-		float64(w.cuts) > blocksPerVote*d.tuning.VotesPerSecond*(firstSeconds+d.now-w.began)
+		float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
 }
 
 func (w *work) valuesGrow() bool {

@@ -101,7 +101,7 @@ func New(l *ledger.Ledger, cell int, tuning Tuning, seed [32]byte, out Outbox) *
 	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
 		ledger: l, cell: cell, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
-		sampler: rand.New(rand.NewPCG(1, 1)), pace: pace{stepLimit: never},
+		sampler: rand.New(rand.NewPCG(1, 1)), pace: newPace(tuning.VotesPerSecond),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, queue: newQueue(),
 		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
@@ -189,7 +189,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.pace.pass(elapsed)
+	d.pace.pass(elapsed, d.lastCost)
 	d.askForRecount()
 	d.searchArchives()
 	d.fundSearches(elapsed)

@@ -95,7 +95,7 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 // freshLease cuts a block for the agent, from the job that is next in the fair share.
 func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.moveUpStirred()
-	if !d.anyUncut {
+	if !d.anyUncut || d.pace.isSpent() {
 		return nil
 	}
 	d.sortAnalysts()
@@ -119,7 +119,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 func (d *Dispatcher) cut(w *work, from uint64, level uint8) *task {
 	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 	w.cuts++
-	t := d.addTask(w, w.uncut.cut(from, w.keptLevel(level)))
+	t := d.addTask(w, w.uncut.cut(from, level))
 	d.advanceTurn(w)
 	t.scout = t.region.scouts < scoutsPerRegion
 	if t.scout {

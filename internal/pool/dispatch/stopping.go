@@ -7,13 +7,13 @@ import "github.com/tidepool-compute/tidepool/reduce"
 // A job that will end within stoppableSeconds is not worth stopping.
 const stoppableSeconds = 30
 
-// keptLevel bounds a new block. One that is larger than the kept subtrees of a job
-// which ends at the next shard in order would have to be run again for that job. Short shards soon are.
-func (w *work) keptLevel(wanted uint8) uint8 {
-	if wanted == 0 || (w.outlook.horizon < stoppableSeconds || w.hasShortShards()) && !w.job.Bulky() {
-		return wanted
+// keptSize bounds a block that the servers do not need to be large. One that is larger than the kept
+// subtrees of a job which ends at the next shard in order would have to be run again for that job. Short shards soon are.
+func (w *work) keptSize() float64 {
+	if (w.outlook.horizon < stoppableSeconds || w.hasShortShards()) && !w.job.Bulky() {
+		return never
 	}
-	return min(wanted, reduce.KeptLevel(w.contract, w.uncut.next()+1))
+	return float64(uint64(1) << reduce.KeptLevel(w.contract, w.uncut.next()+1))
 }
 
 // Slots returns how many a job can count on. For one that is not running, that is the whole fleet's.

@@ -21,8 +21,8 @@ const (
 	latency = 0.04
 	// ReconnectSeconds is how long an agent may need to come back when its gateway has gone.
 	ReconnectSeconds = 3
-	// stepsPerSecond keeps straggler checks and rescues to a part of one core, however large or late the fleet. A step is one lease read.
-	stepsPerSecond = 3_000_000
+	// Straggler checks and rescues get stepsPerVote for each vote that is planned, however large or late the fleet. A step is one lease read.
+	stepsPerVote = 100
 	// leasesPerSecond does the same for offers of fresh work to idle agents.
 	leasesPerSecond = 300_000
 	// uncountedPerSlot bounds an agent's answers on their way to disk, so an overloaded pool slows its agents.
