@@ -85,12 +85,19 @@ func (d *Dispatcher) replace(l *lease, within, period float64, choose func(*task
 		t.passOver(other)
 		l.late, l.rescueAt = false, d.now+period/2
 	default:
-		if !l.running() || !l.agent.attached {
+		if !l.agent.attached || !l.running() && !l.keepsItsPlace() {
 			d.withdraw(l)
 		}
 		d.owe(other, t)
 		d.supply(t)
 	}
+}
+
+// keepsItsPlace reports whether a late lease that waits for a slot should stay, as a spare. On a busy pool its successor must
+// wait for one too, and may well wait longer. That costs a second run, so it is only for a block that a job's end waits for.
+func (l *lease) keepsItsPlace() bool {
+	t := l.task
+	return l.state == held && t.work.outlook.urgent && (t.work.nearlyEmpty() || t.HasHadItsChoice())
 }
 
 // hasSpare reports whether a late lease of the task may yet stand in for another.
