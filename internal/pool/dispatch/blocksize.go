@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -28,12 +29,9 @@ const (
 
 // levelFor returns the size of block that the agent should get from a job, for shards of some mean cost.
 func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
-	if w.outlook.horizon == never {
-		return 0
-	}
 	shards := d.affordableSize(a, w, cost)
 	// A novice's block needs an extra run, and trust is earned by the block. So novices get the smallest that will do.
-	if d.ledger.Standing(a.Worker) == ledger.Trusted && d.mostlyTrusted(w) {
+	if w.outlook.horizon != never && d.ledger.Standing(a.Worker) == ledger.Trusted && d.mostlyTrusted(w) {
 		shards = max(shards, d.harmlessSize(a, w, cost))
 	}
 	if w.valuesGrow() && w.job.ValueBytes() > 0 {
@@ -65,8 +63,11 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	const provenPerScout = 16
 	census, back, out := &d.everyone.census, float64(w.costs.scoutsBack), float64(w.costs.scoutsOut)
 	// Scouts that are still out may prove far longer than those that are back.
-	runsPerSecond := census.capacity / cost * back / max(back+out, 1)
+	runsPerSecond := census.capacity / cmp.Or(cost, never) * back / max(back+out, 1)
 	proven := provenPerScout * back / (1 + out)
+	if hinted := d.hintedRuns(w); hinted > d.pace.planned {
+		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, mostHintedShards)
+	}
 
 	var sentBytes float64 // for each run
 	if !w.valuesGrow() {
@@ -92,7 +93,7 @@ func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperByte
 // of its scouts are back its blocks are small, and if its shards are short, those would take all of it.
 func (d *Dispatcher) mustAwaitScouts(w *work) bool {
 	const backPerOut, firstSeconds = 4, 0.035
-	return w.costs.scoutsBack < backPerOut*w.costs.scoutsOut &&
+	return w.costs.scoutsBack < backPerOut*w.costs.scoutsOut && d.hintedRuns(w) <= d.pace.planned &&
 		float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
 }
 

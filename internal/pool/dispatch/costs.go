@@ -41,6 +41,8 @@ type region struct {
 type costs struct {
 	all, valueBytes mean
 	regions         []region
+	// hint is the work in a shard that was expected beforehand, or zero.
+	hint float64
 	// How many scouts have yet to be timed, and how many have been.
 	scoutsOut, scoutsBack int
 	// uneven says that the regions differ by more than chance. dearest is the dearest that has uncut shards.

@@ -55,7 +55,7 @@ func (t *task) slack() float64 {
 func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 	t, patience := l.task, expected*l.task.slack()
 	if expected == 0 {
-		patience = t.work.blindPatience()
+		patience = max(t.work.blindPatience(), t.work.hintedPatience())
 	}
 	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {

@@ -90,7 +90,7 @@ func without(leases []*lease, l *lease) []*lease {
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l := &lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
-	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
+	l.work, t.leases = cmp.Or(t.seconds(), d.guessSeconds(t)), append(t.leases, l)
 	l.slack = float32(t.slack())
 	t.NoteAsked(grant.Machine())
 	l.charge(l.work)

@@ -63,6 +63,8 @@ func (d *Dispatcher) assess(w *work) {
 	}
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
+	} else if w.job.Running() {
+		w.setPrecedent()
 	}
 
 	d.planEarlyLook(w)

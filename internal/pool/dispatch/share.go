@@ -23,6 +23,7 @@ type analyst struct {
 	// slots is how many its leases had when they were last counted. It has had less than its fraction since shortSince.
 	slots      int
 	shortSince float64
+	precedent  precedent
 }
 
 type fairShare struct {

@@ -168,7 +168,12 @@ func (t *task) passOver(g trust.Grant) {
 	}
 }
 
-func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySeconds(t), d.lastCost) }
+func (d *Dispatcher) workToPlace(t *task) float64 {
+	return cmp.Or(d.likelySeconds(t), d.guessSeconds(t))
+}
+
+// guessSeconds is for a task of unknown cost.
+func (d *Dispatcher) guessSeconds(t *task) float64 { return d.lastCost * float64(t.span.Size()) }
 
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
 // because slots are idle, or because it is one of the few that are so long or so late.

@@ -120,6 +120,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.work.schedule(w, d.now)
 	d.workByID[w.id] = w
 	d.enlist(w)
+	w.takeHint()
 	d.takePlace(w)
 	d.weighAnalysts()
 	if isHeavy(w.contract) {

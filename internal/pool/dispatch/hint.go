@@ -1,0 +1,50 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// A hint is what a job's shards are expected to cost before any has been timed. It may be wrong, or a lie, so it
+// does only two things, and each within a bound. It sizes the job's first blocks, and it spares its first runs from
+// being copied. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
+
+const (
+	// A hint makes no block larger than mostHintedShards. It does so for hintLife times the time that it gives, since scouts should be back by then.
+	mostHintedShards, hintLife = 32, 2
+	// A first run has hintSlack times that time, up to mostHintedPatience seconds.
+	hintSlack, mostHintedPatience = 4, 600
+)
+
+// A precedent is the last job of an analyst whose cost was known.
+type precedent struct {
+	kernel       contract.Hash
+	inputs       []contract.Input
+	set          uint64
+	shardSeconds float64
+}
+
+// setPrecedent is for a job whose cost is known.
+func (w *work) setPrecedent() {
+	w.analyst.precedent = precedent{w.contract.Kernel, w.contract.Inputs, w.job.Order().Set, w.shardSeconds()}
+}
+
+// takeHint starts a job from the cost of its analyst's last one, if that ran the same kernel on the same inputs, or for the same study or sweep.
+func (w *work) takeHint() {
+	p, set := &w.analyst.precedent, w.job.Order().Set
+	if p.kernel == w.contract.Kernel && (set != 0 && set == p.set || slices.Equal(p.inputs, w.contract.Inputs)) {
+		w.costs.hint = p.shardSeconds
+	}
+}
+
+// hintedRuns returns how many of the job's shards the fleet would run in a second if its hint were right, or zero once the hint is too old.
+func (d *Dispatcher) hintedRuns(w *work) float64 {
+	seconds := max(w.costs.hint, latency)
+	if w.costs.hint == 0 || d.now > w.began+hintLife*(seconds+latency) {
+		return 0
+	}
+	return d.everyone.census.capacity / seconds
+}
+
+func (w *work) hintedPatience() float64 { return min(hintSlack*w.costs.hint, mostHintedPatience) }
