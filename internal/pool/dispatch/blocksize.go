@@ -65,8 +65,8 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	// Scouts that are still out may prove far longer than those that are back.
 	runsPerSecond := census.capacity / cmp.Or(cost, never) * back / max(back+out, 1)
 	proven := provenPerScout * back / (1 + out)
-	if hinted := d.hintedRuns(w); hinted > d.pace.planned {
-		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, mostHintedShards)
+	if hinted := d.hintedRuns(w); hinted > 0 {
+		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, a.hintedRoom(w))
 	}
 
 	var sentBytes float64 // for each run
@@ -91,10 +91,15 @@ func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperByte
 
 // mustAwaitScouts holds a job to its share of the budget of votes, with nothing saved up. Until most
 // of its scouts are back its blocks are small, and if its shards are short, those would take all of it.
-func (d *Dispatcher) mustAwaitScouts(w *work) bool {
+func (d *Dispatcher) mustAwaitScouts(a *agent, w *work) bool {
 	const backPerOut, firstSeconds = 4, 0.035
-	return w.costs.scoutsBack < backPerOut*w.costs.scoutsOut && d.hintedRuns(w) <= d.pace.planned &&
-		float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
+	switch {
+	case w.costs.scoutsBack >= backPerOut*w.costs.scoutsOut:
+		return false
+	case d.hintedRuns(w) > 0:
+		return a.hintedRoom(w) <= 0
+	}
+	return float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
 }
 
 func (w *work) valuesGrow() bool {

@@ -101,7 +101,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.inTurn {
-			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) || d.mustAwaitScouts(w) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) || d.mustAwaitScouts(a, w) {
 				continue
 			}
 			inOrder := w.uncut.next()

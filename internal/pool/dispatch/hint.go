@@ -11,8 +11,8 @@ import (
 // being copied. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
-	// A hint makes no block larger than mostHintedShards. It does so for hintLife times the time that it gives, since scouts should be back by then.
-	mostHintedShards, hintLife = 32, 2
+	// Scouts should be back in hintLife times the hint. So it sizes blocks for that long, and gives each slot at most so many shards.
+	hintLife = 2
 	// A first run has hintSlack times that time, up to mostHintedPatience seconds.
 	hintSlack, mostHintedPatience = 4, 600
 )
@@ -38,13 +38,27 @@ func (w *work) takeHint() {
 	}
 }
 
-// hintedRuns returns how many of the job's shards the fleet would run in a second if its hint were right, or zero once the hint is too old.
+// hintedRuns returns how many of the job's shards the fleet would run in a second, if its hint were right.
+// That is zero once the hint is too old, or if single shards would do.
 func (d *Dispatcher) hintedRuns(w *work) float64 {
-	seconds := max(w.costs.hint, latency)
-	if w.costs.hint == 0 || d.now > w.began+hintLife*(seconds+latency) {
+	if w.costs.hint == 0 || d.now > w.began+hintLife*(w.costs.hint+latency) {
 		return 0
 	}
-	return d.everyone.census.capacity / seconds
+	if runs := d.everyone.census.capacity / w.costs.hint; runs > d.pace.planned {
+		return runs
+	}
+	return 0
+}
+
+// hintedRoom returns how many more shards the agent may get on the strength of a hint.
+func (a *agent) hintedRoom(w *work) float64 {
+	room := hintLife * a.slots
+	for _, l := range a.held {
+		if l.job == w.id {
+			room -= int(l.span.Size())
+		}
+	}
+	return float64(room)
 }
 
 func (w *work) hintedPatience() float64 { return min(hintSlack*w.costs.hint, mostHintedPatience) }
