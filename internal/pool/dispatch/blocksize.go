@@ -66,7 +66,7 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	runsPerSecond := census.capacity / cmp.Or(cost, never) * back / max(back+out, 1)
 	proven := provenPerScout * back / (1 + out)
 	if hinted := d.hintedRuns(w); hinted > 0 {
-		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, a.hintedRoom(w))
+		runsPerSecond, proven = max(runsPerSecond, hinted), max(proven, mostHintedShards)
 	}
 
 	var sentBytes float64 // for each run
@@ -97,7 +97,7 @@ func (d *Dispatcher) mustAwaitScouts(a *agent, w *work) bool {
 	case w.costs.scoutsBack >= backPerOut*w.costs.scoutsOut:
 		return false
 	case d.hintedRuns(w) > 0:
-		return a.hintedRoom(w) <= 0
+		return a.isFilledBy(w)
 	}
 	return float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
 }

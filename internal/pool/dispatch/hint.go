@@ -11,8 +11,10 @@ import (
 // being copied. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
-	// Scouts should be back in hintLife times the hint. So it sizes blocks for that long, and gives each slot at most so many shards.
-	hintLife = 2
+	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
+	mostHintedShards, hintLife = 32, 2
+	// Scouts of shards that take under leastHint seconds are back so soon that no hint is worth its risk.
+	leastHint = 0.1
 	// A first run has hintSlack times that time, up to mostHintedPatience seconds.
 	hintSlack, mostHintedPatience = 4, 600
 )
@@ -41,7 +43,7 @@ func (w *work) takeHint() {
 // hintedRuns returns how many of the job's shards the fleet would run in a second, if its hint were right.
 // That is zero once the hint is too old, or if single shards would do.
 func (d *Dispatcher) hintedRuns(w *work) float64 {
-	if w.costs.hint == 0 || d.now > w.began+hintLife*(w.costs.hint+latency) {
+	if w.costs.hint < leastHint || d.now > w.began+hintLife*(w.costs.hint+latency) {
 		return 0
 	}
 	if runs := d.everyone.census.capacity / w.costs.hint; runs > d.pace.planned {
@@ -50,15 +52,15 @@ func (d *Dispatcher) hintedRuns(w *work) float64 {
 	return 0
 }
 
-// hintedRoom returns how many more shards the agent may get on the strength of a hint.
-func (a *agent) hintedRoom(w *work) float64 {
-	room := hintLife * a.slots
+// isFilledBy reports whether the agent holds a shard of the job for each of its slots.
+func (a *agent) isFilledBy(w *work) bool {
+	shards := 0
 	for _, l := range a.held {
 		if l.job == w.id {
-			room -= int(l.span.Size())
+			shards += l.width()
 		}
 	}
-	return float64(room)
+	return shards >= a.slots
 }
 
 func (w *work) hintedPatience() float64 { return min(hintSlack*w.costs.hint, mostHintedPatience) }
