@@ -87,6 +87,7 @@ func (d *Dispatcher) replace(l *lease, within, period float64, choose func(*task
 	default:
 		if !l.agent.attached || !l.running() && !l.keepsItsPlace() {
 			d.withdraw(l)
+			t.passOver(l.grant) // its agent is paid for, and may be idle by the job's end
 		}
 		d.owe(other, t)
 		d.supply(t)

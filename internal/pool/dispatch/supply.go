@@ -137,6 +137,8 @@ func (d *Dispatcher) bestCandidate(t *task, mayDraw bool) (best trust.Grant) {
 	for _, g := range earlier {
 		if draw.Accepts(g) {
 			consider(g)
+		} else if g.Counts() {
+			t.passOver(g) // it may only have paused
 		}
 	}
 	if goodEnough() || !mayDraw {
