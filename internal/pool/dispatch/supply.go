@@ -113,7 +113,7 @@ func (d *Dispatcher) bestCandidate(t *task, mayDraw bool) (best trust.Grant) {
 	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
-	allowed, draw := t.allowed(work*(1+runMargin)), d.draw(t, true)
+	allowed, draw := t.allowed(work), d.draw(t, true)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), freeTries // a second try at a first vote is pressing
 		if t.work.uncut.shards == 0 && work > copyShare*mean && mean > 0 {
@@ -123,7 +123,7 @@ func (d *Dispatcher) bestCandidate(t *task, mayDraw bool) (best trust.Grant) {
 	consider := func(g trust.Grant) {
 		a := d.agentOf(g.Machine())
 		d.pace.steps += a.stepsToQueue()
-		if finish := d.finishOn(a, t, work) + runMargin*work*t.serialShare(a.slots)/a.speed; best.Machine() == nil || finish < bestFinish {
+		if finish := d.finishOn(a, t, work); best.Machine() == nil || finish < bestFinish {
 			best, bestFinish, g = g, finish, best
 		}
 		t.passOver(g)

@@ -36,7 +36,7 @@ const (
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
 	headStart     = 5.5
-	headStartLoad = 0.4
+	headStartLoad = 0.6
 	// From then on, a block of over longShare times the mean goes ahead of the others.
 	longShare = 1.25
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
@@ -46,8 +46,6 @@ const (
 	// A draw considers up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98
-	// It allows for a run that takes runMargin longer than expected, since long runs meet the most pauses and drift.
-	runMargin = 0.5
 	// A running lease is overdue after this many times its expected time, when
 	// that is known from another run, and when it is only the job's mean.
 	knownSlack   = 1.25
