@@ -267,3 +267,13 @@ func TestALargeFileOnASlowLinkIsSentOnce(t *testing.T) {
 		t.Errorf("%d of %d bytes came in %v, and cost %d more runs", v.have, v.size, f.now-began, j.Runs()-runs)
 	}
 }
+
+func TestAMenderMayCutItsPagesIntoOtherBlocks(t *testing.T) {
+	f := newFilesRig(t, 1, 1, 2, 3)
+	base := f.submit(9001, &schema.Order{})
+	f.wantEndedWithItsFiles(base)
+	j := f.submit(17_000, &schema.Order{Extends: base.ID()})
+	f.wantEndedWithItsFiles(j)
+	f.until("the mender had gone", f.awaitMender(j, 9000).Deleted)
+	f.wantEndedWithItsFiles(j)
+}

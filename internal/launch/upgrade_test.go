@@ -55,10 +55,8 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
 	keeping := kernels.Job{Shards: 60, FileBytes: 20_000}
-	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); result.Code == 0 {
-		t.Errorf("the old rules took a job that keeps files")
-	} else {
-		t.Log(result.Stderr)
+	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "cannot keep files yet") {
+		t.Errorf("under the old rules, a job that keeps files gave %+v", result)
 	}
 	p.runALittle(long)
 	p.runALittle(maps)
