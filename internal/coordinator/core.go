@@ -254,7 +254,11 @@ func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledge
 		}
 	}
 	if compare, asked := command.Op.(*schema.Command_Compare); asked {
-		return replica.Digest(c.ledger.Digest(compare.Compare))
+		// A digest reads old records that nobody else may need. Damage there only costs it its say, and the store is mended as for any failed read.
+		var digest uint64
+		if ledger.Reading(func() { digest = c.ledger.Digest(compare.Compare) }) == nil {
+			return replica.Digest(digest)
+		}
 	}
 	return outcome
 }

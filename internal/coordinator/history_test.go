@@ -141,8 +141,10 @@ func (p *oldPool) do(command *schema.Command) {
 	p.must(outcome.Err)
 }
 
+func keyOfWorker(place int) contract.Hash { return contract.HashOf(fmt.Append(nil, place)) }
+
 func (p *oldPool) enrol() {
-	key, invitation := contract.HashOf(binary.BigEndian.AppendUint64(nil, p.index)), contract.HashOf(testInvitation)
+	key, invitation := keyOfWorker(p.core.Ledger().WorkerCount()), contract.HashOf(testInvitation)
 	p.do(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: key[:], InvitationHash: invitation[:], Name: "a desktop"}}})
 }
 
@@ -230,6 +232,10 @@ func (p *oldPool) measure() {
 	p.ReportMetric(0, "ns/op")
 
 	p.report("restart", 5, func() { p.stop(); runtime.GC() }, func() { p.start(false) })
+	p.report("returning-worker", 501, nil, func() {
+		key := keyOfWorker(p.random.IntN(p.core.Ledger().WorkerCount()))
+		p.core.Ledger().WorkerByKey(key[:])
+	})
 	p.report("digest", 21, nil, func() { p.core.Ledger().Digest(p.random.Uint64N(1 << 20)) })
 	p.report("whole-job", 501, nil, func() { p.seal(p.submit(4)) })
 	p.report("checkpoint-of-80-jobs", 5, func() {

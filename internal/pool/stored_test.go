@@ -98,7 +98,7 @@ func answers(l *ledger.Ledger) string {
 		filter := ledger.WorkerFilter{Owner: w.OwnerName()}
 		fellows := slices.DeleteFunc(slices.Collect(l.WorkersAfter(1, filter)), func(other *ledger.Worker) bool { return !l.Passes(other, filter) })
 		say(w.ID(), l.WorkerByKey(w.PublicKey()) == w, l.WorkerByNumber(w.Number()) == w, l.OwnerIsTrusted(w), len(fellows))
-		say(l.HasWorker("", func(owner uint32) bool { return owner == w.Owner() }, func(other *ledger.Worker) bool { return other != w }))
+		say(l.HasWorker("", func(owner uint32) bool { return owner == w.Owner() }, func(id ledger.WorkerID) bool { return id != w.ID() }, (*ledger.Worker).MayVote))
 	}
 	return text.String()
 }

@@ -93,3 +93,10 @@ func (s *Slots[T]) Fill(place int, read func() *T) *T {
 	}
 	return s.Get(place)
 }
+
+// Exclusively calls do while no Fill reads.
+func (s *Slots[T]) Exclusively(do func()) {
+	s.filling.Lock()
+	defer s.filling.Unlock()
+	do()
+}

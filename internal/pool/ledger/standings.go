@@ -62,7 +62,7 @@ func withRank(ranks []uint32, level int, workers int32) []uint32 {
 
 // Standings counts all workers by their standing. It leaves out any that nobody has.
 func (book *workerBook) Standings() map[Standing]int {
-	counts, looked := map[Standing]int{}, book.inMemory
+	counts, looked := map[Standing]int{}, book.WorkersAtHand()
 	if book.indexed {
 		looked = book.notable
 	}

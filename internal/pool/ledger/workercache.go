@@ -60,10 +60,11 @@ func (book *workerBook) Worker(id WorkerID) *Worker {
 
 // peekWorker is [workerBook.Worker] for one that exists, and leaves the cache as it is.
 func (book *workerBook) peekWorker(id WorkerID) *Worker {
-	if w := book.workers.Get(int(id - 1)); w != nil {
-		return w
+	w := book.WorkerAtHand(id)
+	if w == nil {
+		book.workers.Exclusively(func() { w = book.readWorker(id) })
 	}
-	return book.readWorker(id)
+	return w
 }
 
 // readWorker reads the store even if somebody holds the worker, so that what a simulated store sees does not depend on the collector.
@@ -123,13 +124,12 @@ func (l *Ledger) trimWorkers() {
 }
 
 // owner returns one that exists.
-func (book *workerBook) owner(id uint32) *schema.Owner {
+func (book *workerBook) owner(id uint32) (owner *schema.Owner) {
 	key, stored := numberKey(ownerKind, uint64(id)), &schema.Owner{}
-	if value, found := book.find(key); found {
-		mustHaveRead(key, stored.UnmarshalVT(value))
-		return book.ownersInUse.Of(id, stored)
-	}
-	return book.ownersInUse.Held(id)
+	value, _ := book.find(key) // one that is not stored yet is held by its worker
+	mustHaveRead(key, stored.UnmarshalVT(value))
+	book.workers.Exclusively(func() { owner = book.ownersInUse.Of(id, stored) })
+	return owner
 }
 
 func (book *workerBook) loadNotableWorkers() {
@@ -156,7 +156,10 @@ func (book *workerBook) startListingWorkers() {
 
 // WorkersAtHand returns, in no order, those that have voted or joined lately, and all that
 // are vouched for, have a verdict or were ever banned. It reads nothing. No rule may depend on which others it has.
-func (book *workerBook) WorkersAtHand() []*Worker { return book.inMemory }
+func (book *workerBook) WorkersAtHand() (workers []*Worker) {
+	book.workers.Exclusively(func() { workers = book.inMemory })
+	return workers
+}
 
 // WorkerAtHand returns nil unless the worker with an id, which must exist, is among [workerBook.WorkersAtHand].
 func (book *workerBook) WorkerAtHand(id WorkerID) *Worker { return book.workers.Get(int(id - 1)) }
@@ -203,12 +206,12 @@ func (book *workerBook) Workers() []*Worker {
 }
 
 // HasWorker reports whether some worker passes a test, among those that have not left, may run a group's jobs, and
-// whose owner is wanted. It reads no worker of another owner, so a fleet of a few large offices costs little.
-func (book *workerBook) HasWorker(group string, wanted func(owner uint32) bool, test func(*Worker) bool) bool {
+// whose owner and id are wanted. It reads no other worker, so a few large offices or a crowd that left long ago cost little.
+func (book *workerBook) HasWorker(group string, wanted func(owner uint32) bool, wantedID func(WorkerID) bool, test func(*Worker) bool) bool {
 	passes := func(w *Worker) bool {
-		return !w.Left() && (group == "" || group == w.Group()) && wanted(w.Owner()) && test(w)
+		return !w.Left() && (group == "" || group == w.Group()) && wanted(w.Owner()) && wantedID(w.id) && test(w)
 	}
-	if slices.ContainsFunc(book.inMemory, passes) {
+	if slices.ContainsFunc(book.WorkersAtHand(), passes) {
 		return true
 	}
 	prefix := listKey(stayingList, group)
@@ -221,7 +224,7 @@ func (book *workerBook) HasWorker(group string, wanted func(owner uint32) bool, 
 				next = withNumbers(prefix, owner+1)
 				break
 			}
-			if book.WorkerAtHand(id) == nil && passes(book.Worker(id)) {
+			if book.WorkerAtHand(id) == nil && wantedID(id) && passes(book.Worker(id)) {
 				return true
 			}
 		}

@@ -93,7 +93,8 @@ func (b *Block) lacksOwner(owner uint32) bool { return !b.HasHeard(owner) }
 // hasUnheard reports whether a worker of the job's pool passes a test, and has yet to have its say on the block.
 func (b *Block) hasUnheard(test func(*ledger.Worker) bool) bool {
 	j := b.job
-	return j.referee.ledger.HasWorker(j.group, b.lacksOwner, func(w *ledger.Worker) bool { return j.counts(w) && !b.hasVoided(w.ID()) && test(w) })
+	anyID := func(ledger.WorkerID) bool { return true }
+	return j.referee.ledger.HasWorker(j.group, b.lacksOwner, anyID, func(w *ledger.Worker) bool { return j.counts(w) && !b.hasVoided(w.ID()) && test(w) })
 }
 
 // remembersSome is [ledger.Ledger.HasWorker] for the workers of the job's pool that this leader has not forgotten.
@@ -101,7 +102,10 @@ func (j *Job) remembersSome(wanted func(owner uint32) bool, test func(*ledger.Wo
 	r := j.referee
 	passes := func(w *ledger.Worker) bool { return j.counts(w) && r.remembers(w) && test(w) }
 	if r.remembersAll() || r.isRecent(r.lastForgotten) || r.ledger.Spreads(j.job) {
-		return r.ledger.HasWorker(j.group, wanted, passes)
+		mayRemember := func(id ledger.WorkerID) bool {
+			return r.remembersAll() || r.ledger.Cells() > 1 || r.machine(id) != nil || r.isRecent(r.forgotten[id])
+		}
+		return r.ledger.HasWorker(j.group, wanted, mayRemember, passes)
 	}
 	return slices.ContainsFunc(r.machines, func(m *Machine) bool { return m != nil && wanted(m.Owner()) && passes(m.Worker) })
 }
