@@ -103,6 +103,9 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [held-values](held-values.md) | How does the leader keep track of 30,000 maps without going round them? |
 | | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
+| | [reading-kept-files](reading-kept-files.md) | How does a shard prove one of two million files that another job kept? |
+| | [tables-of-cases](tables-of-cases.md) | How does a shard get its own row of a long table? |
+| | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
