@@ -315,6 +315,11 @@ func FuzzRead(f *testing.F) {
 	for _, ambiguous := range exporttest.Unpack(f, archive).Ambiguous() {
 		f.Add(ambiguous)
 	}
+	chain, err := os.ReadFile("../docs/vectors/match/kept-chain.zip")
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(chain)
 	f.Fuzz(checkRead)
 }
 

@@ -52,6 +52,7 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"id;rain\n1;1.250,5\n":      `could misread "1.250,5"`,
 		"id;rain\n1;1\u00a0250\n":   "could misread",
 		"id;rain\n1;1.250\n2;0,5\n": "the point in row 2 may mark thousands",
+		"id;rain\n1;800\n2;1.250\n": "the point in row 3 may mark thousands",
 		"rain\n\xe9\n":              "save the file as UTF-8",
 		"rain\n1\n\"2\n3\n":         "row 3: ",
 	} {

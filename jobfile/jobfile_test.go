@@ -191,6 +191,8 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Add([]byte(sample + "\n[[sweep]]\nrate = [1, 0.5, \"a\"]\nwall = true\n"))
 	f.Add([]byte(strings.Replace(sample, `"data/dem.asc"`, `{ job = "5f0c2a9be1d4773a" }`, 1)))
+	f.Add([]byte("table = 'a.csv'\nworkdir = true\n" + strings.Replace(sample, `"data/dem.asc"`, `{ template = "a" }`, 1)))
+	f.Add([]byte(strings.Replace(sample, `"data/dem.asc"`, `{ export = "a.zip", output = "a", files = "b" }`, 1) + "\n[outputs.made]\nreduce = 'files'\nmax_size = '1MiB'\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		spec, err := parseFile(text, "job.toml")
 		if err == nil {

@@ -21,10 +21,13 @@ type sheet struct {
 	header []string
 	// commaRow is one with a decimal comma, and pointRow one with a number such as 1.250.
 	commaRow, pointRow int
+	// hasDecimalPoint is set by a number such as 0.5, whose point cannot mark thousands.
+	hasDecimalPoint bool
 }
 
 var (
 	separatorLine = regexp.MustCompile(`^"?sep=([,;\t|])"?\n`)
+	withPoint     = regexp.MustCompile(`^[-+]?\d*\.\d+$`)
 	withComma     = regexp.MustCompile(`^[-+]?\d[\d.]*,[\d.,]*\d([eE][-+]?\d+)?$`)
 	grouped       = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?|([ '’\x{a0}\x{202f}]\d{3})+([.,]\d+)?)$`)
 )
@@ -104,9 +107,12 @@ func (s *sheet) eachRow(places []int, use func(cells []string) error) error {
 	cells := make([]string, len(places))
 	for {
 		row, err := s.next()
-		if errors.Is(err, io.EOF) {
+		switch ended := errors.Is(err, io.EOF); {
+		case ended && s.pointRow > 0 && !s.hasDecimalPoint:
+			return fmt.Errorf("in a file with semicolons, the point in row %d may mark thousands: write numbers without such marks, or save the file with commas", s.pointRow)
+		case ended:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		line, _ := s.FieldPos(0)
@@ -141,6 +147,8 @@ func (s *sheet) clean(cell string, line int) (string, error) {
 		s.pointRow = line
 	case isDecimal || isGrouped:
 		return "", fmt.Errorf("a model could misread %q: write numbers with a decimal point, and with no mark between thousands", cell)
+	case withPoint.MatchString(cell):
+		s.hasDecimalPoint = true
 	}
 	if s.commaRow > 0 && s.pointRow > 0 {
 		return "", fmt.Errorf("row %d has a decimal comma, so the point in row %d may mark thousands: write numbers without such marks", s.commaRow, s.pointRow)

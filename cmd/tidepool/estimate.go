@@ -32,6 +32,13 @@ func newEstimateCommand() *cobra.Command {
 			if _, err := pool.Me(cmd.Context()); err != nil {
 				return err
 			}
+			for _, source := range file.Sources { // whose group it inherits
+				earlier, err := pool.Status(cmd.Context(), source.Job)
+				if err != nil {
+					return err
+				}
+				file.Group = cmp.Or(file.Group, earlier.Group)
+			}
 			tried := sample{shards: 1, took: shardTime}
 			if shardTime == 0 {
 				cmd.PrintErrln("timing a few shards on this machine")

@@ -3,8 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,6 +62,12 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 		cmd.PrintErrln("warning: these outputs are screened, not sealed")
 	case job.ProvisionalShards > 0:
 		cmd.PrintErrf("warning: these outputs are provisional, and cover the first %s shards\n", count(job.ProvisionalShards))
+	}
+	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
+		if _, isFiles := job.Outputs[name].Digest(); isFiles && format != ".json" {
+			cmd.PrintErrf("note: %s is left out, since it is kept as files: --files FOLDER saves those\n", name)
+			delete(job.Outputs, name)
+		}
 	}
 	switch {
 	case o.folder != "":

@@ -45,6 +45,11 @@ func NewParts(node *coordinator.Coordinator) *Parts {
 
 // Read returns a part of one of a job's outputs, which must have it.
 func (p *Parts) Read(ctx context.Context, job uint64, output string, part inputs.KeptPart) ([]byte, error) {
+	return p.read(ctx, job, output, part, func([]byte) error { return nil })
+}
+
+// read forgets a tree whose listing fails the check, or one flipped bit would hold its readers up for as long as this node leads.
+func (p *Parts) read(ctx context.Context, job uint64, output string, part inputs.KeptPart, check func(listing []byte) error) ([]byte, error) {
 	if !part.IsListing {
 		return p.node.KeptFile(ctx, job, output, part.Number)
 	}
@@ -53,6 +58,8 @@ func (p *Parts) Read(ctx context.Context, job uint64, output string, part inputs
 		j := l.Job(job)
 		if j == nil || j.Contract() == nil {
 			return ledger.ErrNoSuchJob
+		} else if j.Result() == nil {
+			return coordinator.ErrNoResult
 		}
 		key.root, shards = string(j.Result().GetRoot()), j.Contract().Shards
 		return nil
@@ -70,7 +77,10 @@ func (p *Parts) Read(ctx context.Context, job uint64, output string, part inputs
 		return nil, err
 	}
 	listing, err := tree.Listing(ctx, part.Number)
-	if key.root == "" && err != nil { // the job is being sealed, so what the tree knows may be out of date
+	if err != nil {
+		return nil, err
+	}
+	if err = check(listing); err != nil {
 		p.trees.Forget(key)
 	}
 	return listing, err
@@ -100,7 +110,10 @@ func (p *Parts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer p.sending.Release(weight)
 	var data []byte
 	if err == nil {
-		data, err = p.Read(r.Context(), source, input.Source.Output, part)
+		data, err = p.read(r.Context(), source, input.Source.Output, part, func(listing []byte) error {
+			_, err := inputs.CheckListing(input, part.Number, listing)
+			return err
+		})
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
