@@ -14,6 +14,8 @@ Modellers run one program over a list of cases. Without help, each shard had to 
 The pool sees an ordinary file, in chunks. A shard reads two offsets and its row. In the pool's test, a machine that runs the first rows of a table of 10 MB holds under 3 MiB.
 The index still grows with the table, by 40 bytes for each 256 KiB.
 
+A table of two million rows loads in 0.7 to 0.9 s, with 320 MB of memory. Its shards, which do next to nothing, took 19.1 and 17.0 s of processor time in all, against 16.1 and 16.0 s with no table.
+
 No server parses the rows. One that is not sound fails its shard, on every machine alike.
 
 ## What is refused

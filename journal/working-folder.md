@@ -31,3 +31,7 @@ A cookie that is an index skips entries when a program removes files as it lists
 - A kernel of random calls gave the same answers in Go and on Node over 1,500 shards, or three million calls. Before that it had found one bug: Go added a copy's offset twice to a kept file's inode.
 - Of the 60 programs for preview 1, in C and Rust, of the WASI test suite, 46 pass. Two more failed at first, over errnos and rights of folders, which we changed.
   Of the other 14, seven need links, two sockets, two timestamps or the flag for syncing, and one the dropping of rights. One expects an absolute path to be refused, and one opens `.` as described above.
+
+## Cost
+
+Two million shards that do next to nothing took 21.5 and 22.5 s of processor time with a working folder, and 16.1 and 16.0 s without. So it costs a shard about 3 µs. Release 0.5.0 took 16.1 and 16.7 s.

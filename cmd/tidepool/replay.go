@@ -31,8 +31,7 @@ func newReplayCommand() *cobra.Command {
 	var r replayCommand
 	cmd := command("replay FILE", "Recompute an export, and fail unless the hashes match",
 		"tidepool replay study.zip\ntidepool replay study.zip --part 2/4 --record part2.txt\ntidepool replay study.zip --merge part1.txt part2.txt part3.txt part4.txt", r.run)
-	cmd.Long = `Replay checks an export's parts, and runs every shard again with no pool or network.
-If it is stopped, the same command goes on from where it was.`
+	cmd.Long = "Replay checks an export, and runs every shard again with no pool. If it is stopped, the same command resumes it."
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if r.merge {
 			return cobra.MinimumNArgs(2)(cmd, args)
