@@ -112,6 +112,9 @@ type SubmitOptions struct {
 	ConcatBytes float64 `json:"-"`
 	// FileBytes is the same for its kept files, compressed. With zero the job books their room as they come.
 	FileBytes float64 `json:"-"`
+	// ShardSeconds is how long a shard is expected to take. It is only a hint, with which a large pool starts the job sooner.
+	// With zero the pool goes by the analyst's last job, if that was like this one.
+	ShardSeconds float64 `json:"-"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
@@ -146,7 +149,7 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
-	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes)
+	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","), "concat_bytes", options.ConcatBytes, "file_bytes", options.FileBytes, "shard_seconds", options.ShardSeconds)
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)

@@ -89,11 +89,13 @@ func within(patience time.Duration) func(sample) bool {
 // request asks for the forecast of so many jobs like the sample's, with so many shards in all.
 func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateRequest {
 	return client.EstimateRequest{
-		Shards: shards, ShardSeconds: (s.took / time.Duration(s.shards)).Seconds(), LongestSeconds: s.longest.Seconds(),
+		Shards: shards, ShardSeconds: s.meanSeconds(), LongestSeconds: s.longest.Seconds(),
 		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs*reduce.RoomFor(file.Contract, s.meanConcatBytes()) + uint64(float64(shards)*s.meanFileBytes()),
 		MemoryBytes: file.Contract.MemoryBytes,
 	}
 }
+
+func (s sample) meanSeconds() float64 { return s.took.Seconds() / float64(max(s.shards, 1)) }
 
 // meanConcatBytes is zero only if no shard has ended, so that it can be [client.SubmitOptions.ConcatBytes].
 func (s sample) meanConcatBytes() float64 {
@@ -122,7 +124,7 @@ func (s sample) checkConcats(c *contract.Contract) error {
 }
 
 // declareSizes runs a job that has a concat output or keeps files for a moment, to see whether those can fit, and what a shard writes to them.
-// Any other fault is for the pool to find.
+// Any other fault is for the pool to find. The shards' time goes along as a hint, but would not be worth that wait by itself.
 func declareSizes(ctx context.Context, file *jobfile.Job, options *client.SubmitOptions) error {
 	const patience, hardLimit = time.Second / 2, 3 * time.Second
 	if !slices.ContainsFunc(file.Contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat || o.Reduce == contract.Files }) {
@@ -131,6 +133,6 @@ func declareSizes(ctx context.Context, file *jobfile.Job, options *client.Submit
 	ctx, stop := context.WithTimeout(ctx, hardLimit)
 	defer stop()
 	s, _ := takeSample(ctx, file, within(patience))
-	options.ConcatBytes, options.FileBytes = s.meanConcatBytes(), s.meanFileBytes()
+	options.ConcatBytes, options.FileBytes, options.ShardSeconds = s.meanConcatBytes(), s.meanFileBytes(), s.meanSeconds()
 	return s.checkConcats(file.Contract)
 }

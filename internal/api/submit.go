@@ -23,6 +23,9 @@ const maxOpenJobs = 1000
 // filesRules is the version of the rules from which a job may keep files, or read them.
 const filesRules = 5
 
+// hintRules is the version of the rules from which the log can hold a hint of a job's cost.
+const hintRules = 5
+
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
 func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	terms, badTerms := outline(submission)
@@ -41,6 +44,9 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 		return nil, err
 	}
 	if order.ConcatBytes, err = expectedConcatBytes(c, terms); err != nil {
+		return nil, err
+	}
+	if order.ShardSeconds, err = c.number("shard_seconds", maxShardSeconds); err != nil {
 		return nil, err
 	}
 	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
@@ -117,6 +123,9 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
 	var release func()
 	err := s.check(func(l *ledger.Ledger) (err error) {
+		if l.RulesVersion() < hintRules {
+			order.ShardSeconds = 0
+		}
 		release, err = s.letIn(l, terms, submit)
 		submit.LostPacks = s.lostPacks(l, order)
 		return err

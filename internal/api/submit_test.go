@@ -122,6 +122,7 @@ func TestThePoolItselfChecksASubmission(t *testing.T) {
 			t.Errorf("%.200s: got %d %s, want %q", body, got.StatusCode, got.body, want)
 		}
 	}
+	contains(t, p.analyst.send(http.MethodPost, "/jobs?shard_seconds=NaN", good).body, "shard_seconds is")
 	contains(t, p.analyst.send(http.MethodPut, "/blobs/"+kernel, "other bytes").body, "did it change")
 	if list := must(p.analyst.Jobs(t.Context(), client.JobFilter{})); len(list.Jobs) > 0 {
 		t.Errorf("refusals left %+v", list.Jobs)
@@ -135,7 +136,7 @@ func TestAKeyMakesOneJobAndFilesAreUploadedOnce(t *testing.T) {
 	var racers sync.WaitGroup
 	for range 4 {
 		racers.Go(func() {
-			if _, err := p.analyst.Submit(t.Context(), file, client.SubmitOptions{Key: "once"}); err != nil {
+			if _, err := p.analyst.Submit(t.Context(), file, client.SubmitOptions{Key: "once", ShardSeconds: 0.5}); err != nil {
 				t.Error(err)
 			}
 		})

@@ -158,6 +158,8 @@ func (r *rig) submit(shards uint64, options ...string) error {
 			order.Extends = r.job
 		case "rests-on":
 			order.RestsOn = []uint64{r.job}
+		case "takes-a-minute":
+			order.ShardSeconds = 60
 		case "vouched":
 			order.Vouched = true
 		default:

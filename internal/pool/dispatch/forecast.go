@@ -9,6 +9,8 @@ const (
 	// A lease of unknown cost is overdue within maxBlindPatience seconds, and past that
 	// each copy of it blindBackOff times later, so that a shard of hours gets only a few.
 	minBlindPatience, maxBlindPatience, blindBackOff = 2, 30, 8
+	// No hint makes that longer than maxHintedPatience.
+	maxHintedPatience = 600
 	// What is overdue is expected to need overdueFactor times as long again as it is overdue.
 	overdueFactor = 8
 )
@@ -55,7 +57,7 @@ func (t *task) slack() float64 {
 func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 	t, patience := l.task, expected*l.task.slack()
 	if expected == 0 {
-		patience = max(t.work.blindPatience(), t.work.hintedPatience())
+		patience = t.blindPatience(l.agent)
 	}
 	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {
@@ -70,13 +72,18 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 	return d.ran(l) - patience - latency
 }
 
-// blindPatience goes by whatever times the job has had, though they are too few for a mean.
-// With none, silence on many blocks shows that they are long, but on a few it shows nothing.
-func (w *work) blindPatience() float64 {
-	if w.costs.all.count == 0 && !w.nearlyEmpty() {
+// blindPatience goes by the job's hint, or else by whatever times it has had, though they are too few for a mean.
+// With neither, silence on many blocks shows that they are long, but on a few it shows nothing.
+func (t *task) blindPatience(a *agent) float64 {
+	switch w := t.work; {
+	case w.costs.hint > 0:
+		work := max(w.costs.hint, w.costs.all.value) * float64(t.span.Size()) * t.slowdown()
+		return max(minBlindPatience, min(unknownSlack*work*t.serialShare(a.slots)/a.timedSpeed, maxHintedPatience))
+	case w.costs.all.count == 0 && !w.nearlyEmpty():
 		return maxBlindPatience
+	default:
+		return max(minBlindPatience, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
 	}
-	return max(minBlindPatience, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
 }
 
 // nearlyEmpty reports whether so few of the job's blocks are open that copies of them cost next to nothing.

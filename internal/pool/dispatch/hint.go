@@ -7,16 +7,14 @@ import (
 )
 
 // A hint is what a job's shards are expected to cost before any has been timed. It may be wrong, or a lie, so it
-// does only two things, and each within a bound. It sizes the job's first blocks, and it spares its first runs from
-// being copied. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
+// does only two things, and each within a bound. It sizes the job's first blocks, and it says when a few of its first runs
+// are worth a copy. No share, speed or deadline rests on it. See journal/a-hint-of-the-cost.md.
 
 const (
 	// A hint makes no block larger than mostHintedShards. It holds for hintLife times the time that it gives, since scouts should be back by then.
 	mostHintedShards, hintLife = 32, 2
 	// Scouts of shards that take under leastHint seconds are back so soon that no hint is worth its risk.
 	leastHint = 0.1
-	// A first run has hintSlack times that time, up to mostHintedPatience seconds.
-	hintSlack, mostHintedPatience = 4, 600
 )
 
 // A precedent is the last job of an analyst whose cost was known.
@@ -32,10 +30,12 @@ func (w *work) setPrecedent() {
 	w.analyst.precedent = precedent{w.contract.Kernel, w.contract.Inputs, w.job.Order().Set, w.shardSeconds()}
 }
 
-// takeHint starts a job from the cost of its analyst's last one, if that ran the same kernel on the same inputs, or for the same study or sweep.
+// takeHint prefers the cost of the analyst's last job, if that was of the same study or sweep: it was timed on the fleet itself.
+// Next comes what the analyst has said, and then the cost of a last job that had the same kernel and inputs.
 func (w *work) takeHint() {
-	p, set := &w.analyst.precedent, w.job.Order().Set
-	if p.kernel == w.contract.Kernel && (set != 0 && set == p.set || slices.Equal(p.inputs, w.contract.Inputs)) {
+	p, order := &w.analyst.precedent, w.job.Order()
+	w.costs.hint = order.ShardSeconds
+	if p.kernel == w.contract.Kernel && (order.Set != 0 && order.Set == p.set || order.ShardSeconds == 0 && slices.Equal(p.inputs, w.contract.Inputs)) {
 		w.costs.hint = p.shardSeconds
 	}
 }
@@ -62,5 +62,3 @@ func (a *agent) isFilledBy(w *work) bool {
 	}
 	return shards >= a.slots
 }
-
-func (w *work) hintedPatience() float64 { return min(hintSlack*w.costs.hint, mostHintedPatience) }

@@ -33,7 +33,7 @@ func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
 	case l.running():
 		return l.task.place < minTimings && d.overdueBy(l, a.expects(l.task)) > 0
 	default:
-		return a.isInDoubt() || finish > w.blindPatience()
+		return a.isInDoubt() || finish > l.task.blindPatience(a)
 	}
 }
 

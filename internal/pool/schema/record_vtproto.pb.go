@@ -672,6 +672,7 @@ func (m *Order) CloneVT() *Order {
 	r.Mends = m.Mends
 	r.Set = m.Set
 	r.Place = m.Place
+	r.ShardSeconds = m.ShardSeconds
 	if rhs := m.Contract; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3296,6 +3297,14 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x16
 		i--
 		dAtA[i] = 0xc1
+	}
+	if m.ShardSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ShardSeconds))))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.Readings) > 0 {
 		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
@@ -6436,6 +6445,9 @@ func (m *Order) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ShardSeconds != 0 {
+		n += 10
 	}
 	if m.FileBytes != 0 {
 		n += 10
@@ -12661,6 +12673,17 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ShardSeconds = float64(math.Float64frombits(v))
 		case 360:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileBytes", wireType)
@@ -23615,6 +23638,17 @@ func (m *Order) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ShardSeconds = float64(math.Float64frombits(v))
 		case 360:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileBytes", wireType)
