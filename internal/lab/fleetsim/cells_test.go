@@ -194,6 +194,9 @@ func TestCellsSlowNoSmallJobOrGroup(t *testing.T) {
 		for i := range 30 * len(orders) {
 			took[i%len(orders)] += finish(t, s, s.Submit(orders[i%len(orders)])).Took()
 		}
+		for range 400 { // the sum of 30 single shards differs by a fifth from their costs alone
+			took[0] += finish(t, s, s.Submit(orders[0])).Took()
+		}
 		return took
 	}
 	one, eight := times(Layout{}), times(Layout{Cells: 8})
