@@ -92,7 +92,7 @@ func (d *Dispatcher) settleClaims(a *agent, claims []claim) {
 	for _, c := range claims {
 		switch known := find(a.held, c.Job, c.Span) != nil || find(a.uncounted, c.Job, c.Span) != nil; {
 		case !known && !d.adopt(a, c):
-			if a.attached {
+			if a.Connected() {
 				d.out.Cancel(a.ID(), c.Job, c.Span)
 			}
 		case d.workByID[c.Job] != nil:

@@ -16,14 +16,12 @@ type (
 	Presence = trust.Claims
 )
 
-// An agent is a worker that has been attached to this leader.
+// An agent is a worker that has been attached to this leader. The ledger's worker has its record, and
+// its machine all that a draw depends on: its connection, claims and speed. The rest is its leases and their times.
 type agent struct {
 	trust.Machine
-	Presence
-	attached bool
 	// stoppedAt is when it paused or lost its connection, or never while it works.
 	stoppedAt float64
-	slots     int // that it has when it works
 	workload
 	checkLine
 
@@ -34,14 +32,14 @@ type agent struct {
 	loading      *work // or nil
 	loadingSince float64
 
-	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
-	timedSpeed, speed float64
-	visitedAt         float64
-	lastProbation     ledger.BlockRef
-	restUntil         float64
-	relapses          int // on probation
-	isHungry          bool
-	isListedAsGone    bool
+	// timedSpeed is what its last answers have shown. It is expected to have that, unless it is in doubt.
+	timedSpeed     float64
+	visitedAt      float64
+	lastProbation  ledger.BlockRef
+	restUntil      float64
+	relapses       int // on probation
+	isHungry       bool
+	isListedAsGone bool
 	// offers counts the times that it has connected or changed its capacity, the last at offeredAt.
 	offers    int
 	offeredAt float64
@@ -99,13 +97,12 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	}
 	a := d.heardFrom(w.ID())
 	if a == nil {
-		a = &agent{slots: 1, stoppedAt: never, timedSpeed: d.recordedSpeed(w)}
+		a = &agent{stoppedAt: never, timedSpeed: d.recordedSpeed(w)}
 		d.agents[w.ID()] = a
 	}
-	hadPaused := a.attached && a.Capacity.Slots == 0
-	a.Presence, a.attached = presence, true
+	hadPaused := a.Connected() && a.Offer().Slots == 0
 	d.referee.Connect(&a.Machine, w, presence)
-	a.setSpeed(a.timedSpeed)
+	a.Weigh(a.timedSpeed)
 	d.fit(a, hadPaused)
 	a.forgetSentChecks()
 	d.reconcile(a, held)
@@ -117,10 +114,10 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	d.now = now.Seconds()
 	a := d.agent(id)
-	if a == nil || !a.attached {
+	if a == nil || !a.Connected() {
 		return
 	}
-	a.attached, a.stoppedAt = false, d.now
+	a.stoppedAt = d.now
 	d.referee.Disconnect(&a.Machine)
 	d.noteDeparture(a)
 }
@@ -138,9 +135,8 @@ func (d *Dispatcher) dismiss(a *agent) {
 func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity Capacity) {
 	d.now = now.Seconds()
 	a := d.agent(id)
-	hadPaused := a.Capacity.Slots == 0
-	a.Capacity = capacity
-	a.setSpeed(a.timedSpeed)
+	hadPaused := a.Offer().Slots == 0
+	a.Weigh(a.timedSpeed)
 	d.referee.Offer(&a.Machine, capacity)
 	d.fit(a, hadPaused)
 	if d.pace.overloaded { // its leases must wait for their straggler checks
@@ -152,16 +148,15 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 
 func (d *Dispatcher) fit(a *agent, hadPaused bool) {
 	a.offers, a.offeredAt = a.offers+1, d.now
-	if a.Capacity.Slots == 0 {
+	if a.Offer().Slots == 0 {
 		d.stop(a)
 		return
 	}
-	a.slots = a.Capacity.Slots
 	d.resume(a, hadPaused)
 	d.startNext(a)
 }
 
 // available reports whether the agent can be given anything now.
 func (d *Dispatcher) available(a *agent) bool {
-	return a.attached && a.Capacity.Slots > 0 && !a.Banned() && !a.Left() && (d.now >= a.restUntil || a.MayVote())
+	return a.Connected() && a.Offer().Slots > 0 && !a.Banned() && !a.Left() && (d.now >= a.restUntil || a.MayVote())
 }

@@ -48,7 +48,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	d.wake(job)
 	v := answer.vote()
 
-	a.setSpeed(a.timedSpeed)
+	a.Weigh(a.timedSpeed)
 	l, taken := find(a.held, job, span), false
 	switch {
 	case answer.Abstains:

@@ -50,9 +50,9 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 func (d *Dispatcher) harmlessSize(a *agent, w *work, cost float64) float64 {
 	census := &w.roster.census
 	// Its confirmer may be slower than the median.
-	inTime := w.outlook.horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
+	inTime := w.outlook.horizon * firstVoteShare * min(a.SpeedNow(), census.medianSpeed/2) / cost
 	inTime = max(inTime, min(inTime*d.pace.spread(a), float64(d.tuning.BlockShards)))
-	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.speed/census.medianSpeed)
+	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.SpeedNow()/census.medianSpeed)
 	// The first times to come in are those of the cheapest shards.
 	proven := 1 + w.costs.all.count/float64(max(census.slots, 1))
 	return min(inTime, usual, proven, w.keptSize())

@@ -108,7 +108,7 @@ func (d *Dispatcher) checkCuts(w *work) error {
 }
 
 func (d *Dispatcher) checkAgent(a *agent) error {
-	if a.attached != slices.Contains(d.everyone.Machines(), &a.Machine) {
+	if a.Connected() != slices.Contains(d.everyone.Machines(), &a.Machine) {
 		return fmt.Errorf("worker %d is misfiled", a.ID())
 	}
 	leases := slices.Concat(a.owed, a.held, a.uncounted)

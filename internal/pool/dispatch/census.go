@@ -73,17 +73,17 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
-		capacity := min(a.speed, maxSpeedRatio*cmp.Or(r.census.medianSpeed, 1)) * float64(a.slots) * standsFor
+		capacity := min(a.SpeedNow(), maxSpeedRatio*cmp.Or(r.census.medianSpeed, 1)) * float64(a.Slots()) * standsFor
 		c.capacity += capacity
-		c.platforms[a.Platform] += int(math.Round(standsFor))
+		c.platforms[a.Claims().Platform] += int(math.Round(standsFor))
 		owners[a.Owner()] += capacity
 		machines[a.Owner()]++
-		slots += a.slots
+		slots += a.Slots()
 		if d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}
 		speeds = append(speeds, a.timedSpeed)
-		idle += max(a.slots-a.busySlots, 0)
+		idle += max(a.Slots()-a.busySlots, 0)
 		if i*panelSize/sample != (i+1)*panelSize/sample {
 			d.reweigh(a)
 			c.panel = append(c.panel, a)

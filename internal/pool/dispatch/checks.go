@@ -91,7 +91,7 @@ func (d *Dispatcher) sendChecks(a *agent) {
 	})
 	booked := 0
 	for _, c := range a.checks {
-		if !c.sent && (booked > a.slots || d.checking.paused) {
+		if !c.sent && (booked > a.Slots() || d.checking.paused) {
 			return
 		}
 		if booked += a.widthOf(c.Span); !c.sent {
@@ -116,7 +116,7 @@ func (a *agent) forgetSentChecks() {
 }
 
 func (d *Dispatcher) cancelCheck(c *check) {
-	if c.sent && c.agent.attached {
+	if c.sent && c.agent.Connected() {
 		d.out.Cancel(c.agent.ID(), c.round.id, c.Span)
 	}
 	c.sent = false

@@ -82,7 +82,7 @@ func (d *Dispatcher) recruit(w *work) {
 		return
 	}
 	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2)
-	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.attached || a.loading != w })
+	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.Connected() || a.loading != w })
 
 	fleet := float64(c.from.Size())
 	if len(w.waiting) > 0 || fleet <= minCrew {

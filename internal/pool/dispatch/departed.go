@@ -25,7 +25,7 @@ func (d *Dispatcher) noteDeparture(a *agent) {
 func (d *Dispatcher) forgetDeparted() {
 	if len(d.hungry) > 2*d.everyone.Size()+forgottenPerTick { // on an idle pool no offer goes round them
 		d.hungry = slices.Clone(slices.DeleteFunc(d.hungry, func(a *agent) bool {
-			a.isHungry = a.attached
+			a.isHungry = a.Connected()
 			return !a.isHungry
 		}))
 	}
@@ -36,7 +36,7 @@ func (d *Dispatcher) forgetDeparted() {
 		a := d.departures[0].agent
 		d.departures[0], d.departures, a.isListedAsGone = departure{}, d.departures[1:], false
 		switch isAwaited := len(a.held)+len(a.owed)+len(a.uncounted)+len(a.checks) > 0 || a.Vouched(); {
-		case a.attached:
+		case a.Connected():
 		case isAwaited || d.now < a.stoppedAt+forgetAfter:
 			d.noteDeparture(a)
 		default:

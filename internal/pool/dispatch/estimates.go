@@ -26,7 +26,7 @@ func (d *Dispatcher) believedSeconds(l *lease, claimed float64) float64 {
 		return max(d.ran(l), 0) * width
 	case !l.adopted:
 		claimed = min(claimed, out)
-	case claimed > max(out, maxCostSurprise*l.task.seconds()/l.agent.speed):
+	case claimed > max(out, maxCostSurprise*l.task.seconds()/l.agent.SpeedNow()):
 		return 0
 	}
 	return max(claimed, minShardSeconds*float64(l.span.Size()))
@@ -54,7 +54,7 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 	within("the fleet's capacity", 0, d.everyone.census.capacity)
 	within("the median speed", 1/mostEstimate, d.everyone.census.medianSpeed)
 	for a := range d.agentsOf(d.everyone) {
-		within("an agent's speed", 1/mostEstimate, a.speed)
+		within("an agent's speed", 1/mostEstimate, a.SpeedNow())
 		within("the work that an agent has", 0, math.Abs(a.owedWork+a.waitingWork))
 	}
 	for _, w := range d.work {

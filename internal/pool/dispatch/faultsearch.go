@@ -295,7 +295,7 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 		}
 		s.next = (s.next + 1) % len(d.agents)
 		a := d.agents[s.next]
-		if a == nil || !a.attached || !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
+		if a == nil || !a.Connected() || !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
 			continue
 		}
 		sent := d.probe(s, a, s.span, true)
@@ -310,7 +310,7 @@ func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/sampleOneIn, max(leastSample*d.shareOf(w.job), affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
-	if liar != nil && a.Platform == liar.Platform && w.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.roster.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
 	}
 	return d.random.Float64() < chance
@@ -320,7 +320,7 @@ func (d *Dispatcher) advanceSearches(w *work) {
 	for _, s := range w.searches {
 		// A suspect's probe may be on the very block, so this waits until that is counted.
 		s.suspects = slices.DeleteFunc(s.suspects, func(a *agent) bool {
-			return !a.attached || !a.MayVote() || d.probe(s, a, s.catch.Span, false)
+			return !a.Connected() || !a.MayVote() || d.probe(s, a, s.catch.Span, false)
 		})
 		s.awaited = slices.DeleteFunc(s.awaited, func(t *task) bool { return t.place < 0 })
 		switch {

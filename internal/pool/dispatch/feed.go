@@ -20,7 +20,7 @@ type feeding struct {
 }
 
 func (f *feeding) markHungry(a *agent) {
-	if !a.isHungry && a.attached && a.hasRoom() {
+	if !a.isHungry && a.Connected() && a.hasRoom() {
 		a.isHungry, f.hungry = true, append(f.hungry, a)
 	}
 }

@@ -24,24 +24,24 @@ func (d *Dispatcher) fill(a *agent) {
 	d.markHungry(a)
 }
 
-func (a *agent) isBackedUp() bool { return len(a.uncounted) >= uncountedPerSlot*a.slots }
+func (a *agent) isBackedUp() bool { return len(a.uncounted) >= uncountedPerSlot*a.Slots() }
 
 // hasRoom reports whether the agent should be sent another lease. It needs work for each slot, and
 // enough besides that no slot waits for the network. More would only tie work to it too early.
 func (a *agent) hasRoom() bool {
 	const roundTrips, shardsPerSlot = 4, 3
-	leases := len(a.held) - min(a.aside, 2*a.slots)
-	if leases <= 1 || leases >= 2*a.slots {
+	leases := len(a.held) - min(a.aside, 2*a.Slots())
+	if leases <= 1 || leases >= 2*a.Slots() {
 		return leases <= 1
 	}
 	last := a.held[len(a.held)-1]
-	spare := leases - min(a.slots, 1+(shardsPerSlot*a.slots-1)>>last.span.Level) // a large block fills many slots
+	spare := leases - min(a.Slots(), 1+(shardsPerSlot*a.Slots()-1)>>last.span.Level) // a large block fills many slots
 	return spare <= 0 || float64(spare)*last.work < roundTrips*latency*a.capacity()
 }
 
 // hasUrgentRoom reports whether a full agent is owed an urgent lease, and should be sent it to run ahead of those that wait.
 func (a *agent) hasUrgentRoom() bool {
-	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= 3*a.slots {
+	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= 3*a.Slots() {
 		return false
 	}
 	urgent := 0
@@ -50,13 +50,13 @@ func (a *agent) hasUrgentRoom() bool {
 			urgent++
 		}
 	}
-	return urgent < a.slots
+	return urgent < a.Slots()
 }
 
 // hasMemoryFor reports whether a lease of the job could run beside those that the agent holds, or be the one
 // that waits. Any more would wait for memory too, and keep its slots from smaller work.
 func (a *agent) hasMemoryFor(w *work) bool {
-	if w.contract.MemoryBytes*uint64(a.slots) <= a.Capacity.MemoryBytes {
+	if w.contract.MemoryBytes*uint64(a.Slots()) <= a.Offer().MemoryBytes {
 		return true
 	}
 	var booked uint64
@@ -65,7 +65,7 @@ func (a *agent) hasMemoryFor(w *work) bool {
 			booked += l.memory * uint64(l.width())
 		}
 	}
-	return booked <= a.Capacity.MemoryBytes
+	return booked <= a.Offer().MemoryBytes
 }
 
 // nextLease takes what the agent should run next off its list, or makes it. What the agent was drawn for comes
@@ -82,7 +82,7 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 	}
 	l := a.owed[at]
 	if t, o := l.task, &l.task.work.outlook; o.headStart && hasRoom && t.firstIndex != 0 && !l.urgent && a.MayVote() &&
-		max(a.owedWork/a.capacity(), a.expects(t))+o.shardTime/a.speed < headStartLoad*o.horizon {
+		max(a.owedWork/a.capacity(), a.expects(t))+o.shardTime/a.SpeedNow() < headStartLoad*o.horizon {
 		fresh := d.freshLease(a)
 		if fresh != nil {
 			return fresh
@@ -144,7 +144,7 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	return cost/a.speed <= max(o.horizon*share, cost/w.roster.census.fastSpeed)+d.now-w.lastCut+latency/2
+	return cost/a.SpeedNow() <= max(o.horizon*share, cost/w.roster.census.fastSpeed)+d.now-w.lastCut+latency/2
 }
 
 // fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.
@@ -152,11 +152,11 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	nobodyElse := d.now > w.lastCut+retryInterval
 	switch {
 	case w.outlook.urgent:
-		return a.speed >= w.roster.census.fastSpeed || nobodyElse
+		return a.SpeedNow() >= w.roster.census.fastSpeed || nobodyElse
 	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.roster.Size()) > w.dealt+d.shardsBehind(w):
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
 	}
 	// A shard must not wait behind another while other agents idle.
-	return len(a.held) < a.slots || float64(w.uncut.shards+d.shardsBehind(w)) > float64(w.roster.census.slots)*w.analyst.fraction
+	return len(a.held) < a.Slots() || float64(w.uncut.shards+d.shardsBehind(w)) > float64(w.roster.census.slots)*w.analyst.fraction
 }

@@ -17,11 +17,13 @@ const (
 
 var never = math.Inf(1)
 
-func (a *agent) capacity() float64 { return a.speed * float64(a.slots) }
+func (a *agent) capacity() float64 { return a.SpeedNow() * float64(a.Slots()) }
 
 // expects returns how long the task should take the agent, once it has started.
 // A block's shards spread over the slots, but it lasts as long as its longest.
-func (a *agent) expects(t *task) float64 { return t.seconds() * t.serialShare(a.slots) / a.speed }
+func (a *agent) expects(t *task) float64 {
+	return t.seconds() * t.serialShare(a.Slots()) / a.SpeedNow()
+}
 
 func (t *task) serialShare(slots int) float64 {
 	if t.span.Level == 0 {
@@ -33,7 +35,7 @@ func (t *task) serialShare(slots int) float64 {
 // ran returns how long a lease has run. It is negative if the lease has not started.
 func (d *Dispatcher) ran(l *lease) float64 {
 	a, until := l.agent, d.now
-	if a.attached {
+	if a.Connected() {
 		until = min(until, a.stoppedAt)
 	}
 	if l.standsAside() && l.task.work.outlook.shardTime > 0 { // with no time to go by, a long load must seem overdue too
@@ -78,7 +80,7 @@ func (t *task) blindPatience(a *agent) float64 {
 	switch w := t.work; {
 	case w.costs.hint > 0:
 		work := max(w.costs.hint, w.costs.all.value) * float64(t.span.Size()) * t.slowdown()
-		return max(minBlindPatience, min(unknownSlack*work*t.serialShare(a.slots)/a.timedSpeed, maxHintedPatience))
+		return max(minBlindPatience, min(unknownSlack*work*t.serialShare(a.Slots())/a.timedSpeed, maxHintedPatience))
 	case w.costs.all.count == 0 && !w.nearlyEmpty():
 		return maxBlindPatience
 	default:
@@ -124,7 +126,7 @@ func (a *agent) noteRunning(l *lease, now float64) {
 		a.aside++
 		return
 	}
-	takes := l.work / a.speed / float64(l.width())
+	takes := l.work / a.SpeedNow() / float64(l.width())
 	due := l.startedAt + float64(l.slack)*takes + latency
 	if l.slack == 0 { // its cost was not known
 		takes, due = 0, never
@@ -151,7 +153,7 @@ func (d *Dispatcher) reweigh(a *agent) {
 }
 
 // isStalled reports whether the agent has stopped answering: it is full, and all that it runs is overdue.
-func (d *Dispatcher) isStalled(a *agent) bool { return a.busySlots >= a.slots && d.now > a.overdueAt }
+func (d *Dispatcher) isStalled(a *agent) bool { return a.busySlots >= a.Slots() && d.now > a.overdueAt }
 
 // firstEnd returns how much longer the first of the agent's running leases should take, once it works.
 func (d *Dispatcher) firstEnd(a *agent) float64 {
@@ -161,7 +163,7 @@ func (d *Dispatcher) firstEnd(a *agent) float64 {
 
 // firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
 func (d *Dispatcher) firstFreeSlot(a *agent) float64 {
-	if a.busySlots < a.slots {
+	if a.busySlots < a.Slots() {
 		return d.absence(a)
 	}
 	return d.absence(a) + d.firstEnd(a)
@@ -172,7 +174,7 @@ func (d *Dispatcher) absence(a *agent) float64 {
 	switch gone := d.now - a.stoppedAt; {
 	case gone < 0:
 		return 0
-	case a.attached:
+	case a.Connected():
 		return d.usualPause.left(gone)
 	default:
 		return max(usual{seconds: ReconnectSeconds}.left(gone), gone)
@@ -185,7 +187,7 @@ func (d *Dispatcher) absence(a *agent) float64 {
 // that never answer could each be owed the other's late leases, which would seem about to start for ever.
 func (d *Dispatcher) holdUp(a *agent, w *work) float64 {
 	seconds := d.loadLeft(a, w)
-	if a.busySlots < a.slots && !a.hasSpareMemory(w.contract.MemoryBytes) {
+	if a.busySlots < a.Slots() && !a.hasSpareMemory(w.contract.MemoryBytes) {
 		seconds += d.firstEnd(a)
 	}
 	if a.isBackedUp() {
@@ -200,7 +202,7 @@ func (a *agent) stepsToQueue() float64 { return float64(4 + 2*len(a.held)) }
 // finishOn returns in how many seconds the agent would have done some work of a task. It runs the longest of
 // what it is owed first. So a new lease must be in time itself, and must leave all the others in time too.
 func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
-	wait, own := d.holdUp(a, t.work)+d.firstFreeSlot(a), work*t.serialShare(a.slots)/a.speed
+	wait, own := d.holdUp(a, t.work)+d.firstFreeSlot(a), work*t.serialShare(a.Slots())/a.SpeedNow()
 	if !t.urgent() {
 		return wait + a.waitingWork/a.capacity() + max(own, (a.owedWork+work)/a.capacity())
 	}
@@ -216,8 +218,8 @@ func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
 func (d *Dispatcher) likelySeconds(t *task) float64 {
 	seconds := t.seconds()
 	for _, l := range t.leases {
-		if l.running() && l.agent.attached {
-			done := d.ran(l) * l.agent.speed
+		if l.running() && l.agent.Connected() {
+			done := d.ran(l) * l.agent.SpeedNow()
 			if t.measured > 0 {
 				done = min(done, 2*t.measured)
 			}

@@ -60,5 +60,5 @@ func (a *agent) isFilledBy(w *work) bool {
 			shards += l.width()
 		}
 	}
-	return shards >= a.slots
+	return shards >= a.Slots()
 }

@@ -65,7 +65,7 @@ func (l *lease) running() bool { return l.state == held && l.startedAt != never 
 // width returns how many of its agent's slots the lease can use at once.
 func (l *lease) width() int { return l.agent.widthOf(l.span) }
 
-func (a *agent) widthOf(span reduce.Block) int { return int(min(span.Size(), uint64(a.slots))) }
+func (a *agent) widthOf(span reduce.Block) int { return int(min(span.Size(), uint64(a.Slots()))) }
 
 func (a *agent) hasLease(job uint64, span reduce.Block) bool {
 	return find(a.held, job, span) != nil || find(a.owed, job, span) != nil || find(a.uncounted, job, span) != nil
@@ -127,7 +127,7 @@ func (a *agent) addOwed(at int, l *lease) {
 
 func (a *agent) takeOwed(at int) {
 	a.owedWork -= a.owed[at].work
-	if at == 0 && len(a.owed) > a.slots {
+	if at == 0 && len(a.owed) > a.Slots() {
 		a.owed[0], a.owed = nil, a.owed[1:] // a long line is not moved up for each lease
 		return
 	}
@@ -165,10 +165,10 @@ func (d *Dispatcher) transmit(l *lease) {
 }
 
 // isFull reports whether a further lease would only wait in line.
-func (a *agent) isFull() bool { return a.busySlots >= a.slots && a.loading == nil }
+func (a *agent) isFull() bool { return a.busySlots >= a.Slots() && a.loading == nil }
 
 func (a *agent) hasSpareMemory(bytes uint64) bool {
-	return a.busySlots == 0 || a.booked+bytes <= a.Capacity.MemoryBytes
+	return a.busySlots == 0 || a.booked+bytes <= a.Offer().MemoryBytes
 }
 
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
@@ -183,7 +183,7 @@ func (d *Dispatcher) startNext(a *agent) {
 	for _, l := range a.held {
 		switch {
 		case l.running():
-		case a.busySlots < a.slots && a.hasSpareMemory(l.memory):
+		case a.busySlots < a.Slots() && a.hasSpareMemory(l.memory):
 			l.startedAt = now
 			a.noteRunning(l, now)
 		default:
@@ -199,7 +199,7 @@ func (d *Dispatcher) end(l *lease) {
 		a.takeOwed(slices.Index(a.owed, l))
 		l.charge(0)
 	case held:
-		l.charge(min(l.charged, max(0, d.ran(l))*a.speed*float64(l.width())))
+		l.charge(min(l.charged, max(0, d.ran(l))*a.SpeedNow()*float64(l.width())))
 		a.held = without(a.held, l)
 		d.pace.budget++
 		if l.standsAside() && !slices.ContainsFunc(a.held, func(other *lease) bool { return other.job == l.job }) {
@@ -225,10 +225,10 @@ func (d *Dispatcher) withdraw(l *lease) {
 	if expected := l.agent.expects(l.task); l.running() && !l.task.work.retired && expected > 0 && d.overdueBy(l, expected) > 0 {
 		l.agent.doubt()
 	}
-	if l.state == held && !l.agent.attached {
+	if l.state == held && !l.agent.Connected() {
 		d.expiredShards += l.span.Size()
 	}
-	if l.state == held && l.agent.attached {
+	if l.state == held && l.agent.Connected() {
 		d.out.Cancel(l.agent.ID(), l.task.work.id, l.task.span)
 	}
 	d.end(l)

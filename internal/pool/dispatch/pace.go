@@ -122,4 +122,4 @@ func (p *pace) votesPerSecond() float64 { return p.planned / math.Exp2(p.doublin
 
 // spread returns how many times as large the agent's block may be. A block's shards spread over the
 // slots, so it takes little longer for that. But it is harder to place near a job's end.
-func (p *pace) spread(a *agent) float64 { return min(math.Exp2(p.doublings), float64(a.slots)) }
+func (p *pace) spread(a *agent) float64 { return min(math.Exp2(p.doublings), float64(a.Slots())) }

@@ -142,7 +142,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	for _, w := range holder.work { // or the holder would have the slot again between a vote and its confirmation
 		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun, offers: a.offers}
 	}
-	long.charge(max(long.charged, d.ran(long)*a.speed*float64(long.width())))
+	long.charge(max(long.charged, d.ran(long)*a.SpeedNow()*float64(long.width())))
 	behind := slices.DeleteFunc(slices.Concat(a.owed, a.held), func(l *lease) bool { return l.running() || l.task.work.analyst != holder })
 	for _, l := range append(behind, long) {
 		d.giveBack(l)

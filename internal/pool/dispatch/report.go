@@ -39,16 +39,16 @@ func (d *Dispatcher) Busy() bool {
 // AddToFleet counts a worker, if it is attached. So a caller can count a large fleet in steps.
 func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
 	a := d.agent(id)
-	if a == nil || !a.attached {
+	if a == nil || !a.Connected() {
 		return
 	}
 	fleet.Agents++
-	fleet.Slots += a.Capacity.Slots
-	fleet.BusySlots += min(len(a.held), a.Capacity.Slots)
+	fleet.Slots += a.Offer().Slots
+	fleet.BusySlots += min(len(a.held), a.Offer().Slots)
 	fleet.Standings[d.ledger.Standing(a.Worker)]++
-	fleet.Versions[a.Version]++
-	fleet.Platforms[a.Platform]++
-	if a.MayVote() && a.Capacity.Slots > 0 {
+	fleet.Versions[a.Claims().Version]++
+	fleet.Platforms[a.Claims().Platform]++
+	if a.MayVote() && a.Offer().Slots > 0 {
 		fleet.Capacity += a.capacity()
 		fleet.counted = append(fleet.counted, make([]bool, max(d.ledger.Owners()-len(fleet.counted), 0))...)
 		if !fleet.counted[a.Owner()] {
@@ -60,8 +60,8 @@ func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
 
 // Presence returns what a worker said of itself and how many leases it holds, if it is attached.
 func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int, attached bool) {
-	if a := d.agent(id); a != nil && a.attached {
-		return a.Presence, len(a.held), true
+	if a := d.agent(id); a != nil && a.Connected() {
+		return a.Claims(), len(a.held), true
 	}
 	return Presence{}, 0, false
 }
@@ -137,16 +137,16 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
 			return ""
-		case a.Banned() || a.Capacity.Slots == 0:
+		case a.Banned() || a.Offer().Slots == 0:
 		case !a.MayVote():
 			caught++
-		case w.rests[a.ID()].releases >= unableAfter && a.Capacity.MemoryBytes < compileBytes:
+		case w.rests[a.ID()].releases >= unableAfter && a.Offer().MemoryBytes < compileBytes:
 			cramped++
 		case w.rests[a.ID()].releases >= unableAfter:
 			unable++
 		case w.trust.Suits(m):
 			owners[a.Owner()] = true
-		case a.Capacity.ContractVersion < j.VersionNeeded():
+		case a.Offer().ContractVersion < j.VersionNeeded():
 			tooOld++
 		case !w.trust.HasEngine(m):
 			miscompiling++

@@ -11,7 +11,7 @@ import (
 func (d *Dispatcher) rescue(l *lease, finish float64) {
 	switch t := l.task; {
 	case t.side: // nobody else is drawn for those
-		if d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.attached || !l.running()) {
+		if d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.Connected() || !l.running()) {
 			d.withdraw(l)
 		}
 	case t.span.Start > t.work.runsTo():
@@ -27,7 +27,7 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
 	switch a, w := l.agent, l.task.work; {
 	case w.uncut.shards > 0 || w.job.Order().Abreast && d.shardsBehind(w) > 0: // it is far from its end
-		return !a.attached && d.now-a.stoppedAt > maxBlindPatience
+		return !a.Connected() && d.now-a.stoppedAt > maxBlindPatience
 	case a.stoppedAt != never:
 		return d.now-a.stoppedAt > ReconnectSeconds
 	case l.running():
@@ -63,7 +63,7 @@ func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
 }
 
 func (d *Dispatcher) isGone(a *agent) bool {
-	return !a.attached && d.now-a.stoppedAt > ReconnectSeconds
+	return !a.Connected() && d.now-a.stoppedAt > ReconnectSeconds
 }
 
 func (t *task) retryPeriod(work float64) float64 {
@@ -85,7 +85,7 @@ func (d *Dispatcher) replace(l *lease, within, period float64, choose func(*task
 		t.passOver(other)
 		l.late, l.rescueAt = false, d.now+period/2
 	default:
-		if !l.agent.attached || !l.running() && !l.keepsItsPlace() {
+		if !l.agent.Connected() || !l.running() && !l.keepsItsPlace() {
 			d.withdraw(l)
 			t.passOver(l.grant) // its agent is paid for, and may be idle by the job's end
 		}

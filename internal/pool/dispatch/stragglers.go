@@ -79,7 +79,7 @@ func (d *Dispatcher) visit(a *agent) {
 		switch {
 		case l.running():
 			if l.task.seconds() == 0 {
-				l.charge(max(l.charged, d.ran(l)*a.speed))
+				l.charge(max(l.charged, d.ran(l)*a.SpeedNow()))
 			}
 			d.rescue(l, absence+d.loadLeft(a, l.task.work)+d.remaining(l))
 		case l.state != held && l.state != owed:
@@ -99,7 +99,7 @@ func (d *Dispatcher) visit(a *agent) {
 // It names a block that counts on one of them, long after a machine that works could have had it.
 func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases bool, err error) {
 	a := d.agent(id)
-	if a == nil || a.attached || !d.started {
+	if a == nil || a.Connected() || !d.started {
 		return false, nil
 	}
 	for _, l := range slices.Concat(a.held, a.owed) {

@@ -214,7 +214,7 @@ func (a *agent) holdsTwinOf(t *task) bool {
 
 // preferred reports whether the agent is fast enough to try a task on which others have run out of time.
 func (d *Dispatcher) preferred(a *agent, t *task) bool {
-	return t.trouble.wantedAtOnce() == 0 || a.speed >= t.work.roster.census.medianSpeed
+	return t.trouble.wantedAtOnce() == 0 || a.SpeedNow() >= t.work.roster.census.medianSpeed
 }
 
 func (d *Dispatcher) mostlyTrusted(w *work) bool {
@@ -222,4 +222,4 @@ func (d *Dispatcher) mostlyTrusted(w *work) bool {
 }
 
 // swamped reports whether the agent owes more than it can do before a block has waited too long.
-func (a *agent) swamped() bool { return len(a.owed) >= maxWait*a.slots }
+func (a *agent) swamped() bool { return len(a.owed) >= maxWait*a.Slots() }

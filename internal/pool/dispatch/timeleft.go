@@ -82,7 +82,7 @@ func (d *Dispatcher) likelyWork(w *work) (left, shard float64) {
 		longest := 0.0
 		for _, l := range t.leases {
 			if l.running() && !t.side {
-				ran := max(d.now-l.startedAt, 0) * l.agent.speed * float64(l.width())
+				ran := max(d.now-l.startedAt, 0) * l.agent.SpeedNow() * float64(l.width())
 				longest, left = max(longest, ran), left-min(ran, cmp.Or(t.measured, ran))
 			}
 		}

@@ -39,7 +39,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	l.seconds = float32(seconds)
 	w.throughput.add(t.seconds(), shards)
 
-	speed := a.speed
+	speed := a.SpeedNow()
 	switch {
 	case t.measured > 0:
 		d.learnSpeed(a, t.measured/seconds, knownGain, &d.knownBias)
@@ -47,7 +47,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 		// Sooner, the mean would be that of the cheapest shards, which come in first.
 		d.learnSpeed(a, t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain), &d.unknownBias)
 	}
-	work := seconds * a.speed
+	work := seconds * a.SpeedNow()
 	l.charge(work)
 	if t.side || t.measured > 0 {
 		return
@@ -84,7 +84,7 @@ func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64, bias *float64) {
 		*bias += surprise / float64(biasWindow+d.everyone.Size()/biasWindow)
 		*bias = max(-maxSpeedSurprise, min(*bias, maxSpeedSurprise))
 	}
-	a.setSpeed(a.timedSpeed)
+	a.Weigh(a.timedSpeed)
 }
 
 // recordedSpeed returns a worker's speed in the ledger. A new one is taken to be ordinary.
@@ -97,14 +97,9 @@ func (d *Dispatcher) recordedSpeed(w *ledger.Worker) float64 {
 
 // doubt takes an agent to be slow until it is next heard from. One that has gone
 // without a word would otherwise look idle, and attract the most pressing work.
-func (a *agent) doubt() { a.setSpeed(a.timedSpeed / doubtFactor) }
+func (a *agent) doubt() { a.Weigh(a.timedSpeed / doubtFactor) }
 
-func (a *agent) isInDoubt() bool { return a.speed != a.timedSpeed }
-
-func (a *agent) setSpeed(speed float64) {
-	a.speed = speed
-	a.Weigh(speed)
-}
+func (a *agent) isInDoubt() bool { return a.SpeedNow() != a.timedSpeed }
 
 // stop notes that an agent has paused, or lost its connection. It keeps its leases.
 func (d *Dispatcher) stop(a *agent) { a.stoppedAt = min(a.stoppedAt, d.now) }

@@ -111,7 +111,7 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	trouble.excused = slices.DeleteFunc(trouble.excused, func(owner uint32) bool { return owner == a.Owner() })
 	if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner()), failure
-		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
+		trouble.fastOne = trouble.fastOne || a.SpeedNow() >= t.work.roster.census.medianSpeed
 	}
 	if trouble.retries > 0 {
 		trouble.retryAt = d.now + min(firstPause*math.Pow(4, float64(trouble.retries-1)), longestPause)
@@ -148,7 +148,7 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 	}
 	if len(trouble.abstained) >= quorum.Full {
 		return !slices.ContainsFunc(d.agents, func(a *agent) bool {
-			return untried(a) && (a.attached || d.now-a.stoppedAt < ReconnectSeconds) && t.work.trust.Suits(&a.Machine)
+			return untried(a) && (a.Connected() || d.now-a.stoppedAt < ReconnectSeconds) && t.work.trust.Suits(&a.Machine)
 		})
 	}
 	// So few must not end a job while another owner, who is paused or away, may yet come.

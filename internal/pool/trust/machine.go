@@ -48,16 +48,40 @@ type Machine struct {
 	// slots is the last number above zero that it offered. It has had none since closedAt, unless it is open.
 	slots    int
 	closedAt float64
+	labels   *labels
 	places   [2]int32 // in the roster of all machines, and in its group's
 
 	connected, open, cached, isArbiter, listedInGroup bool
 }
+
+// labels are the claims that only reports read. They lie apart, so that a machine takes few cache lines.
+type labels struct{ platform, maker, version string }
 
 // ID returns its worker's id.
 func (m *Machine) ID() ledger.WorkerID { return m.id }
 
 // Owner returns the number of whoever answers for the machine.
 func (m *Machine) Owner() uint32 { return m.owner }
+
+// Connected reports whether it has a connection now.
+func (m *Machine) Connected() bool { return m.connected }
+
+// Offer returns what it last said that it can take.
+func (m *Machine) Offer() Capacity { return m.capacity }
+
+// Slots returns how many it has when it works.
+func (m *Machine) Slots() int { return max(m.slots, 1) }
+
+// Claims returns all that it last said of itself.
+func (m *Machine) Claims() Claims {
+	return Claims{
+		Capacity: m.capacity, Platform: m.labels.platform, Maker: m.labels.maker, Version: m.labels.version,
+		Cached: m.cached, Engine: m.engine, Engines: m.engines,
+	}
+}
+
+// SpeedNow returns what it was last weighed at. The worker's own speed is that of its whole record.
+func (m *Machine) SpeedNow() float64 { return m.speed }
 
 // Weigh says how fast the scheduler expects the machine to be. A small machine is drawn less, and every other candidate costs more for that.
 func (m *Machine) Weigh(speed float64) { m.speed = speed }
@@ -86,7 +110,7 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	if claims.Maker != "" {
 		m.model.Maker = 1 + numberOf(claims.Maker)%makerNumbers
 	}
-	m.engine, m.engines = claims.Engine, claims.Engines
+	m.engine, m.engines, m.labels = claims.Engine, claims.Engines, &labels{claims.Platform, claims.Maker, claims.Version}
 	r.noteVouched(m)
 	r.Offer(m, claims.Capacity)
 }
