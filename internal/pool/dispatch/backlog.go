@@ -62,8 +62,13 @@ func (q *backlog) startsBefore(shard uint64) bool {
 // readLedger finds this cell's uncut shards of the job, and puts its open blocks in the backlog.
 func (d *Dispatcher) readLedger(w *work) {
 	w.uncut = newUncut(w.contract.Shards, w.job.Page(0).Span().Size())
+	blankFrom := w.job.BlankFrom()
 	for number := range w.job.Pages() {
 		p := w.job.Page(number)
+		if p.Span().Start >= blankFrom {
+			d.takeBlankPages(w, p.Span().Start)
+			return
+		}
 		if d.cuts(w.job, p.Span().Start) {
 			w.takePage(p)
 		}
@@ -74,6 +79,23 @@ func (d *Dispatcher) readLedger(w *work) {
 			if !b.Settled() && d.isHomeOf(b) {
 				w.backlog.add(b.Span())
 			}
+		}
+	}
+}
+
+// takeBlankPages takes this cell's pages from a shard on, and reads none. A job has thousands, and a new leader may find thousands of jobs just begun.
+func (d *Dispatcher) takeBlankPages(w *work, from uint64) {
+	for g := (gap{from, from}); g.start < w.contract.Shards; g.start = g.end {
+		isOwn := d.cuts(w.job, g.start)
+		if !d.ledger.Spreads(w.job) {
+			g.end = w.contract.Shards
+		}
+		for g.end < w.contract.Shards && d.cuts(w.job, g.end) == isOwn {
+			g.end = w.uncut.pageOf(g.end).end
+		}
+		if isOwn {
+			w.dealt += g.end - g.start
+			w.uncut.add(g)
 		}
 	}
 }

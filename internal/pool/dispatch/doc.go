@@ -19,7 +19,7 @@
 //
 // # Late work
 //
-// No lease has a time limit of its own. At each tick a job gets a horizon, which is how long it still
+// No lease has a time limit of its own. Each time that it is tended, a job gets a horizon, which is how long it still
 // needs, and from that a deadline (outlook.go, earlylook.go). A straggler check goes round its leases (stragglers.go),
 // and forecasts when each will end (forecast.go). One that would miss the deadline is
 // moved or copied (rescue.go). So a pause or a lost connection costs nothing until a job needs that work.
@@ -28,7 +28,9 @@
 //
 // Each of these can be read alone, and an ordinary job on a sound pool hardly meets it.
 //
-//   - Many jobs: queue.go has those that wait, reclaim.go takes slots back, retire.go and stopping.go end jobs early.
+//   - Many jobs: queue.go has those that wait, turns.go says which are cut from, and agenda.go which a tick tends.
+//     reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
+//   - Machines that have long gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.

@@ -2,13 +2,14 @@ package dispatch
 
 import (
 	"cmp"
+	"math/bits"
 
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A gap is the shards from start up to end. It lies within one of the job's pages, and so within one region.
+// A gap is the shards from start up to end.
 type gap struct{ start, end uint64 }
 
 func wholeGap(span reduce.Block) gap { return gap{span.Start, span.End()} }
@@ -18,7 +19,9 @@ func wholeGap(span reduce.Block) gap { return gap{span.Start, span.End()} }
 type uncut struct {
 	starts *btreemap.BTreeMap[uint64, uint64] // of the gaps, by their ends
 	shards uint64
-	// inRegion counts them for each run of regionShards.
+	// The job has jobShards, in pages of pageShards but for a few smaller ones at its end.
+	jobShards, pageShards uint64
+	// inRegion counts the uncut shards for each run of regionShards. A gap may span many pages, but only one region.
 	inRegion     []uint64
 	regionShards uint64
 	// Cutting goes on from skipTo, while there are any from there on.
@@ -36,25 +39,50 @@ func newUncut(shards, pageShards uint64) uncut {
 	return uncut{
 		starts:   btreemap.New[uint64, uint64](degree, cmp.Compare),
 		inRegion: make([]uint64, (shards-1)/regionShards+1), regionShards: regionShards,
+		jobShards: shards, pageShards: pageShards,
 	}
 }
 
 func (u *uncut) regionOf(shard uint64) int { return int(shard / u.regionShards) }
 
+// pageOf returns the shards of the page that holds one. Unlike the ledger, it makes no page for that.
+func (u *uncut) pageOf(shard uint64) gap {
+	// A page at the end is as large as the highest bit in which its shards differ from the job's length.
+	size := min(u.pageShards, uint64(1)<<(bits.Len64(shard^u.jobShards)-1))
+	start := shard &^ (size - 1)
+	return gap{start, start + size}
+}
+
 func (u *uncut) add(g gap) {
-	if g.start < g.end {
-		u.starts.ReplaceOrInsert(g.end, g.start)
-		u.shards += g.end - g.start
-		u.inRegion[u.regionOf(g.start)] += g.end - g.start
+	for g.start < g.end {
+		region := u.regionOf(g.start)
+		end := min(g.end, uint64(region+1)*u.regionShards)
+		u.starts.ReplaceOrInsert(end, g.start)
+		u.shards += end - g.start
+		u.inRegion[region] += end - g.start
+		g.start = end
 	}
 }
 
-// from returns the first gap that ends after a shard.
-func (u *uncut) from(shard uint64) (_ gap, found bool) {
+// wholeGapFrom returns the first gap that ends after a shard.
+func (u *uncut) wholeGapFrom(shard uint64) (_ gap, found bool) {
+	if end, start, _ := u.starts.Min(); end > shard { // as it nearly always does
+		return gap{start, end}, true
+	}
 	for end, start := range u.starts.Ascend(btreemap.GT(shard), btreemap.Max[uint64]()) {
 		return gap{start, end}, true
 	}
 	return gap{}, false
+}
+
+// from returns the first part of that gap which is within one page, and ends after the shard. No block may span two pages.
+func (u *uncut) from(shard uint64) (_ gap, found bool) {
+	g, found := u.wholeGapFrom(shard)
+	if !found {
+		return g, false
+	}
+	page := u.pageOf(max(shard, g.start))
+	return gap{max(g.start, page.start), min(g.end, page.end)}, true
 }
 
 // next returns the shard that is next in order. There must be one.
@@ -90,7 +118,7 @@ func (u *uncut) has(span reduce.Block) bool {
 // remove takes out whatever part of span is uncut.
 func (u *uncut) remove(span reduce.Block) {
 	for next := span.Start; next < span.End(); {
-		g, found := u.from(next)
+		g, found := u.wholeGapFrom(next)
 		if !found || g.start >= span.End() {
 			return
 		}
