@@ -22,7 +22,7 @@ its name, and the ledger works its word out again. So a flipped bit in the keepe
 
 Servers handle a cargo whole. Cutting one into parts with their own proofs would have given the ledger blocks that are half stored. Instead a block has at most 128 MiB by the job's stated
 bounds, and about 2 MiB by what has been measured. The default bound of 4 MiB thus allows 32 shards. That costs a job of very short shards: with files of 1 KB on four agents,
-it ran 8,500 shards a second, and 18,000 with `max_size = "2KiB"`.
+100,000 ran at 8,500 a second, and 300,000 at 18,000 a second with `max_size = "2KiB"`. Some of that gap is the shorter job's start.
 
 ## What an object holds
 
@@ -57,6 +57,7 @@ We first treated a screened job as unfinished, since it keeps its votes. A test 
 | `--shards 8000 --faster 5` | 46 MB | 3.245 | 3.655 | 3.274 | 512, 443, 428, 448, 457 MB |
 
 The second run used 2.4 of its 3 cores on average. For each gigabyte the coordinators together spent 11 s of CPU, and the gateways 3 s. A gateway had 156 to 197 MB, and rose through that range in each run.
+To rule out a leak, one pool then took ten jobs of 1 GB in turn, and deleted each. After each, its gateway had 156 to 183 MB and its coordinators 387 to 476 MB, with no trend.
 Agents sent 1.015 times the files' bytes.
 
 At first a cargo had 15 s, as a value has. A file of 8 MB on a link of 100 KB a second was then run again, though the next volunteer's link may be no faster. It now gets a second more for each 64 KiB that has come.

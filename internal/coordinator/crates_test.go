@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -269,6 +270,7 @@ func TestALargeFileOnASlowLinkIsSentOnce(t *testing.T) {
 }
 
 func TestAMenderMayCutItsPagesIntoOtherBlocks(t *testing.T) {
+	tier.Long(t)
 	f := newFilesRig(t, 1, 1, 2, 3)
 	base := f.submit(9001, &schema.Order{})
 	f.wantEndedWithItsFiles(base)
