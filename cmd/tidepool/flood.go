@@ -69,7 +69,7 @@ func newFloodCheckCommand() *cobra.Command {
 type studyRun struct {
 	study  *study.Study
 	dir    string
-	runner flood.Runner
+	runner *studyProgress
 	pool   *flood.Pool // nil for a local run
 }
 
@@ -157,6 +157,7 @@ func (run studyRun) draft(cmd *cobra.Command) error {
 	if run.pool != nil {
 		run.pool.Name = "Draft of " + run.pool.Name
 	}
+	run.runner.ExpectDraft()
 	draft, err := flood.RunDraft(cmd.Context(), run.study, filepath.Join(run.dir, "draft"), run.runner)
 	if err != nil {
 		return err

@@ -60,6 +60,14 @@ func NewTracker(s *study.Study) *Tracker {
 	}
 }
 
+// ExpectDraft makes it follow the study's draft instead. It must come before any job.
+func (t *Tracker) ExpectDraft() {
+	t.study = shortened(t.study)
+	if t.likelyYears, t.fixedFloods = float64(t.study.Years), 1; t.study.Mode == sim.Fast {
+		t.fixedFloods = float64(len(draftPeriods) * len(t.study.Scenarios))
+	}
+}
+
 // Run implements Runner.
 func (t *Tracker) Run(ctx context.Context, job *Job) error {
 	if job.ofBaseline {
@@ -180,7 +188,8 @@ func (r *workRate) add(now time.Time, work float64) {
 
 // pace returns the work of a second, over the latter half of what is done. The start is slower, and a job's first shards end together.
 func (r workRate) pace(now time.Time) float64 {
-	if len(r) == 0 || r[len(r)-1].work == 0 {
+	const leastWork = 3 // one flood's time is mostly that of starting
+	if len(r) == 0 || r[len(r)-1].work < leastWork {
 		return 0
 	}
 	done := r[len(r)-1].work
