@@ -156,7 +156,7 @@ func (d *workday) submitSweep(number int) {
 	d.sim.Do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: set}}})
 	variants := make([]*Job, d.Variants)
 	for i := range variants {
-		variants[i] = d.sim.Submit(Order{Analyst: set.Analyst, Shards: max(d.Shards/2/uint64(d.Variants), 1), Sweep: set.Id, Variant: strconv.Itoa(i + 1)})
+		variants[i] = d.sim.Submit(Order{Analyst: set.Analyst, Shards: max(d.Shards/2/uint64(d.Variants), 1), InputBytes: d.InputBytes, Sweep: set.Id, Variant: strconv.Itoa(i + 1)})
 	}
 	d.sweeps = append(d.sweeps, variants)
 }

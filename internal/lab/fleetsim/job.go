@@ -94,6 +94,14 @@ func (s *Sim) deadline(j *Job) time.Duration {
 
 func (s *Sim) job(id uint64) *Job { return s.jobs[id-1] }
 
+// inputID names the job's input. A sweep's variants share theirs, if those are of one size.
+func (j *Job) inputID() uint64 {
+	if j.Sweep != 0 {
+		return j.Sweep<<32 ^ j.InputBytes
+	}
+	return j.ID
+}
+
 // Done reports whether the job has its result.
 func (j *Job) Done() bool { return j.Ended != 0 }
 

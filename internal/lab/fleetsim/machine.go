@@ -181,18 +181,18 @@ func (m *machine) hasInput(r *run) bool {
 	if j.InputBytes == 0 || !s.config.Fleet.Links.Limited() {
 		return true
 	}
-	if has, begun := m.inputs[j.ID]; begun {
+	if has, begun := m.inputs[j.inputID()]; begun {
 		return has
 	}
 	if m.inputs == nil {
 		m.inputs = map[uint64]bool{}
 	}
-	m.inputs[j.ID] = false
-	s.downloads.Start(m.Seat, j.ID, float64(j.InputBytes), func() {
-		if m.inputs[j.ID] = true; m.frozen() {
+	m.inputs[j.inputID()] = false
+	s.downloads.Start(m.Seat, j.inputID(), float64(j.InputBytes), func() {
+		if m.inputs[j.inputID()] = true; m.frozen() {
 			return
 		}
-		if at := slices.IndexFunc(m.runs, func(r *run) bool { return r.Job == j.ID }); at >= 0 {
+		if at := slices.IndexFunc(m.runs, func(r *run) bool { return s.job(r.Job).inputID() == j.inputID() }); at >= 0 {
 			m.send(loadedMessage, m.runs[at].Lease, nil)
 		}
 		m.fillSlots()

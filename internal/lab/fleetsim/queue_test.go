@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,29 @@ func TestASweepStaysLevelUnderNewLeaders(t *testing.T) {
 	}
 }
 
+func (s *Sim) busyShare() float64 {
+	var busy, slots int
+	for _, m := range s.machines {
+		busy, slots = busy+m.running, slots+m.Slots
+	}
+	return float64(busy) / float64(slots)
+}
+
+func TestASweepWithLargeInputsKeepsTheFleetFull(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for name, growth := range map[string]uint64{"one input": 0, "an input for each variant": 1} {
+		s := steadyPool(3000, 1)
+		first := s.sweepOf(1, 1)[0]
+		for i := range uint64(300) {
+			s.Submit(Order{Analyst: first.Analyst, Sweep: first.Sweep, Variant: fmt.Sprint(i + 2), Shards: 1000, InputBytes: 64<<20 - i*growth})
+		}
+		if s.Run(6 * time.Second); s.busyShare() < 0.9 { // a crew doubles in each shard time
+			t.Errorf("with %s, %.2f of the slots are busy", name, s.busyShare())
+		}
+	}
+}
+
 func TestALongQueueOfTinyJobsKeepsTheFleetFull(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
@@ -73,13 +97,8 @@ func TestALongQueueOfTinyJobsKeepsTheFleetFull(t *testing.T) {
 	for range 3000 {
 		s.Submit(Order{Shards: 1})
 	}
-	s.Run(3 * time.Second)
-	busy := 0
-	for _, m := range s.machines {
-		busy += m.running
-	}
-	if slots := 4 * len(s.machines); busy < slots*9/10 {
-		t.Errorf("%d of %d slots are busy", busy, slots)
+	if s.Run(3 * time.Second); s.busyShare() < 0.9 {
+		t.Errorf("%.2f of the slots are busy", s.busyShare())
 	}
 }
 

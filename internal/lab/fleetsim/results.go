@@ -45,7 +45,7 @@ func contractOf(shards uint64) *contract.Contract {
 func (l *leader) submit(j *Job) {
 	j.contract = contractOf(j.Shards)
 	if j.InputBytes > 0 {
-		hash := contract.HashOf(fmt.Append(nil, "input ", j.ID))
+		hash := contract.HashOf(fmt.Append(nil, "input ", j.inputID()))
 		j.contract.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
 		l.sim.Do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: hash[:]}}})
 	}

@@ -18,6 +18,8 @@ const (
 	minWindow = 32
 	// A load of under minDownload seconds found its data at hand.
 	minDownload = 0.5
+	// To look for newcomers goes through the fleet. An analyst's jobs between them look at one agent in lookSeconds.
+	lookSeconds = 1e-6
 )
 
 // A crew sets how fast a job with large inputs spreads. It keeps the job on as few machines as pays,
@@ -26,8 +28,9 @@ const (
 //
 // A nil crew is that of a light job, which any agent may run.
 type crew struct {
-	from   *roster // of the agents that may see the job
-	loaded map[*agent]bool
+	from     *roster // of the agents that may see the job
+	loaded   map[*agent]bool
+	isShared bool
 	// Agents below the rank entitled may join. Those without a cache must also be below frontier.
 	entitled, frontier float64
 
@@ -41,9 +44,45 @@ type crew struct {
 
 func isHeavy(c *contract.Contract) bool { return c.UploadedBytes() >= heavyBytes }
 
+// isHeavyBeside reports whether a job is heavy even for a machine that has another's inputs.
+func isHeavyBeside(c, other *contract.Contract) bool {
+	lacking := slices.DeleteFunc(slices.Clone(c.Inputs), func(input contract.Input) bool {
+		return slices.ContainsFunc(other.Inputs, func(held contract.Input) bool { return held.Hash == input.Hash })
+	})
+	return isHeavy(&contract.Contract{Inputs: lacking})
+}
+
 func newCrew(from *roster) *crew {
 	return &crew{from: from, loaded: map[*agent]bool{}, window: minWindow, bestSeconds: never}
 }
+
+// findCrew is for a heavy job that begins. A sweep's variants share one if they read the same large inputs, since its members have those already.
+func (d *Dispatcher) findCrew(w *work) {
+	if sibling := w.lastSibling(); sibling != nil && !isHeavyBeside(w.contract, sibling.contract) {
+		w.trust.ShareCrew(sibling.trust)
+		w.crew, w.roster, w.usualLoad = sibling.crew, sibling.roster, sibling.usualLoad
+		w.crew.isShared = true
+		return
+	}
+	w.crew, w.roster = newCrew(w.roster), &roster{Roster: w.trust.Roster()}
+	if d.started {
+		d.recruit(w)
+	}
+	d.takeCensus(w.roster)
+}
+
+// lastSibling returns the last job with a crew to have begun, of those that run abreast with this one, or nil.
+func (w *work) lastSibling() *work {
+	for _, other := range slices.Backward(w.analyst.work) {
+		if other.crew != nil && w.kind.abreastShards > 0 && other.kind == w.kind {
+			return other
+		}
+	}
+	return nil
+}
+
+// hasOwnCrew reports whether the job runs on other machines than the next in its line would.
+func (w *work) hasOwnCrew() bool { return w.crew != nil && !w.crew.isShared }
 
 func (c *crew) mustLoad(a *agent) bool { return c != nil && !c.loaded[a] }
 
@@ -81,8 +120,8 @@ func (d *Dispatcher) recruit(w *work) {
 	if !w.hasTurn && len(w.waiting) == 0 && w.roster.Size() > 0 && w.job.Order().Abreast {
 		return
 	}
-	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2)
-	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.Connected() || a.loading != w })
+	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2, lookSeconds*float64(len(w.analyst.inTurn)*c.from.Size()))
+	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.Connected() || a.loading == nil || a.loading.crew != c })
 
 	fleet := float64(c.from.Size())
 	if len(w.waiting) > 0 || fleet <= minCrew {
@@ -101,13 +140,17 @@ func (d *Dispatcher) recruit(w *work) {
 
 // worthLoading returns how many agents could earn their downloads from the job's uncut shards.
 func (d *Dispatcher) worthLoading(w *work) float64 {
-	agents, load := float64(w.uncut.shards)/crewShards, w.usualLoad.seconds
+	shards := float64(w.uncut.shards)
+	if w.crew.isShared {
+		shards += float64(d.shardsBehind(w))
+	}
+	agents, load := shards/crewShards, w.usualLoad.seconds
 	if load == 0 {
 		return agents
 	}
 	// Until a shard has ended, it is at least as long as the first have run.
 	shardTime := cmp.Or(w.outlook.shardTime, d.now-w.began-load)
-	return max(agents, float64(w.uncut.shards)*shardTime/load)
+	return max(agents, shards*shardTime/load)
 }
 
 func (d *Dispatcher) enrolCrew(w *work) {

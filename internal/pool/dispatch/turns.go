@@ -116,6 +116,10 @@ func (d *Dispatcher) advanceTurn(w *work) {
 		d.queue.leave(w.id)
 	case w.job.Order().Abreast && float64(cut) >= float64(w.rank.lead)+w.turnShards():
 		w.rank.lead = cut
+		if w.hasTurn && w.hasOwnCrew() { // whose members may be in no other, and must not idle
+			slices.SortFunc(w.analyst.inTurn, compareWork)
+			return
+		}
 		d.queue.leave(w.id)
 		d.joinLine(w.job, w.rank, w.uncut.shards)
 	}

@@ -124,11 +124,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.takePlace(w)
 	d.weighAnalysts()
 	if isHeavy(w.contract) {
-		w.crew, w.roster = newCrew(w.roster), &roster{Roster: w.trust.Roster()}
-		if d.started {
-			d.recruit(w)
-		}
-		d.takeCensus(w.roster)
+		d.findCrew(w)
 	}
 	d.count(w)
 	d.assess(w)

@@ -44,6 +44,9 @@ func (c *crew) join(m *Machine) {
 	}
 }
 
+// ShareCrew gives a new job the crew of another of its group, in place of its own.
+func (j *Job) ShareCrew(other *Job) { j.crew, j.roster = other.crew, other.roster }
+
 // Recruit lets machines into the job's crew, and yields each with whether it has a cache. Those with a cache need
 // a rank below withCache. They may skip the line, since an office needs one download between them. Others must be below all too.
 func (j *Job) Recruit(all, withCache float64) iter.Seq2[*Machine, bool] {

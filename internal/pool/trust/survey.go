@@ -37,8 +37,9 @@ type needs struct {
 	contractVersion        int
 }
 
-// A surveyKey is all of a job that [Job.Suits] reads.
+// A surveyKey is the machines that were met, and all of a job that [Job.Suits] reads.
 type surveyKey struct {
+	roster *Roster
 	needs
 	faultyEngines quorum.EngineSet
 }
@@ -52,28 +53,28 @@ func (j *Job) odds() *draw.Odds {
 	if j.referee.isCurrent(&j.survey) {
 		return j.survey.odds
 	}
-	fleet := j.surveyOfFleet()
-	if j.survey = fleet; j.crew != nil {
-		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
-		j.survey = j.takeSurvey(j.roster.machines)
-		j.survey.odds.TakeDominant(fleet.odds)
-		j.survey.engines = fleet.engines
-	}
+	j.survey = j.sharedSurvey(j.roster)
 	return j.survey.odds
 }
 
-func (j *Job) surveyOfFleet() survey {
-	r, key := j.referee, surveyKey{j.needs, j.job.FaultyEngines()}
+func (j *Job) sharedSurvey(roster *Roster) survey {
+	r, key := j.referee, surveyKey{roster, j.needs, j.job.FaultyEngines()}
 	if r.clock() >= r.pruneSurveysAt {
 		maps.DeleteFunc(r.surveys, func(_ surveyKey, s survey) bool { return !r.isCurrent(&s) })
 		r.pruneSurveysAt = r.clock() + surveyLife
 	}
 	s := r.surveys[key]
-	if !r.isCurrent(&s) {
-		s = j.takeSurvey(j.fleet.machines)
+	if r.isCurrent(&s) {
+		return s
+	}
+	if s = j.takeSurvey(roster.machines); roster != j.fleet {
+		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
+		fleet := j.sharedSurvey(j.fleet)
+		s.odds.TakeDominant(fleet.odds)
+		s.engines = fleet.engines
 	}
 	// Among few owners one catch or ban changes the rules, so a new job must look for itself.
-	if s.odds.Owners > 2*draw.FewOwners || j.fleet.Size() >= manyMachines {
+	if s.odds.Owners > 2*draw.FewOwners || roster.Size() >= manyMachines {
 		r.surveys[key] = s
 	}
 	return s
