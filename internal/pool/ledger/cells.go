@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -141,21 +143,36 @@ func (book *workerBook) CellOfPromise(b Block) int {
 // PlanCells returns a table of so many cells, all the leader's, with the weights that the workers at hand give them.
 // A group is spread if it has leastSpread of those.
 func (book *workerBook) PlanCells(cells, leastSpread int) *schema.Cells {
-	table, inGroup := &schema.Cells{}, map[string]int{}
 	members := slices.DeleteFunc(slices.Clone(book.WorkersAtHand()), func(w *Worker) bool { return w.Left() || w.Banned() })
-	for _, w := range members {
-		if inGroup[w.Group()]++; w.Group() != "" && inGroup[w.Group()] == leastSpread {
-			table.SpreadGroups = append(table.SpreadGroups, w.Group())
-		}
-	}
+	table, weights := &schema.Cells{SpreadGroups: groupsToSpread(members, leastSpread)}, make([]float64, cells)
 	for range cells {
 		table.Cells = append(table.Cells, &schema.Cell{})
 	}
 	for _, w := range members {
-		table.Cells[book.cellIn(table, w)].Machines++
+		if spreadsGroup(table, w.Group()) || w.Vouched() {
+			weights[book.cellIn(table, w)]++
+		} else {
+			weights[FirstCell] += 1 / float64(cells) // as in its draws
+		}
 	}
-	for _, cell := range table.Cells {
-		cell.Machines = max(cell.Machines, 1)
+	for i, weight := range weights {
+		table.Cells[i].Machines = uint32(max(weight, 1))
 	}
 	return table
+}
+
+// groupsToSpread keeps only the smallest together. Their machines seldom confirm the jobs of all, which raises everybody else's chance.
+func groupsToSpread(members []*Worker, leastSpread int) []string {
+	const togetherOneIn = 20
+	sizes := map[string]int{}
+	for _, w := range members {
+		if w.Group() != "" {
+			sizes[w.Group()]++
+		}
+	}
+	groups := slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) })
+	for room := len(members) / togetherOneIn; len(groups) > 0 && sizes[groups[0]] <= min(leastSpread-1, room); groups = groups[1:] {
+		room -= sizes[groups[0]]
+	}
+	return groups
 }

@@ -24,11 +24,11 @@ func (r *Referee) inPool(job *ledger.Job, count int) int {
 }
 
 // memberOf draws a small group's machines less for the jobs of all. They are all in the first cell, so colluders who joined one
-// would fill a full quorum more often, by one over that cell's share. The square root of that share undoes it.
+// would fill far more full quorums there. This leaves them the share of that cell's draws that they have of the pool.
 func (j *Job) memberOf(m *Machine) draw.Member {
 	member, l := m.asMember(), j.referee.ledger
 	if l.Cells() > 1 && j.group == "" && !m.isArbiter && l.KeepsGroupTogether(m.Group()) {
-		member.Discount = 1 - math.Sqrt(l.ShareOfCell(ledger.FirstCell))
+		member.Discount = 1 - l.ShareOfCell(ledger.FirstCell)
 	}
 	return member
 }
