@@ -52,6 +52,11 @@ func (d *Dispatcher) shareOf(j *ledger.Job) float64 {
 	return d.ledger.ShareOfCell(d.cell)
 }
 
+// isSeldomDrawn is true of a small group's machine among all. If a census counted on those, all the others would seem late, and get more draws.
+func (d *Dispatcher) isSeldomDrawn(a *agent, among *roster) bool {
+	return d.ledger.Cells() > 1 && among == d.everyone && d.ledger.KeepsGroupTogether(a.Group()) && d.sampler.Float64() > d.ledger.ShareOfCell(d.cell)
+}
+
 // concerning returns the blocks that were counted again, but for those that are wholly other cells'. It reads none of them.
 func (d *Dispatcher) concerning(outcome ledger.Outcome) []ledger.BlockRef {
 	if d.ledger.Cells() == 1 {
