@@ -149,6 +149,7 @@ func newSimStretchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, follower-dies, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
 	cmd.Flags().IntVar(&race.AtOnce, "at-once", 1, "split each job among this many analysts, each with an input of its own")
+	cmd.Flags().Float64Var(&race.MapsPerSecond, "map-rate", 0, "with --maps, how many a second the servers can take in (default: their time is free)")
 	cmd.Flags().Float64Var(&diskGiB, "maps", 0, "have each shard write a flood map, on coordinators with disks of so many `GiB`")
 	cmd.Flags().BoolVar(&race.Screening, "screening", false, "end with one more job, at screening")
 	return cmd

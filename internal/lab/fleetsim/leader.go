@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -44,6 +43,7 @@ type leader struct {
 	// storing is the real time that the store has taken, which a real leader spends outside its lock.
 	storing time.Duration
 	turns   turns
+	servers mapServers
 
 	routing
 	followers []*follower
@@ -89,6 +89,9 @@ func newLeader(s *Sim) *leader {
 	if s.config.MapDiskBytes > 0 {
 		l.shelf = newShelf(s.config.MapDiskBytes)
 		config.Objects, config.Inventory = l.shelf, l.shelf.inventory
+	}
+	if rate := s.config.MapsPerSecond; rate > 0 {
+		config.Tuning.KeeperBytesPerSecond = rate * budgetedBytesPerMap / mapScale
 	}
 	l.core = coordinator.NewCore(config)
 	l.core.SetLog(l)
@@ -281,8 +284,7 @@ func (l *leader) takeTick() {
 	l.core.Spent(onTick, l.turns.spent)
 	l.turns.spent = -onTick // which its turn is about to add
 	for _, chore := range chores {
-		chore.Run(keeper.Keeper{Store: l.store, Objects: l.shelf}.Ask)
-		l.sim.After(l.sim.config.Delays.Fold, func() { l.core.FinishChore(chore) })
+		l.sim.After(l.runChore(chore), func() { l.core.FinishChore(chore) })
 	}
 	if l.shelf != nil {
 		l.shelf.deleteDead()

@@ -16,7 +16,6 @@ import (
 
 // The leader really fetches, checks, merges and stores flood maps. So that a full-sized job fits
 // in memory, the maps and the disk are both mapScale times as small as they are said to be.
-// Links and disks take no time.
 const (
 	mapScale           = 30
 	mapCells, wetCells = kernels.Map / mapScale, kernels.MapWet / mapScale

@@ -45,6 +45,8 @@ type Config struct {
 	Overseen bool
 	// MapDiskBytes, if set, has every shard write a flood map, and is the size of a coordinator's disk.
 	MapDiskBytes uint64
+	// MapsPerSecond, if set, is how many of those the servers can take in. Otherwise their time is free.
+	MapsPerSecond float64
 	// Durable has a new leader load its ledger from the store.
 	Durable bool
 	// Checked has every step check the leader's estimates, and panic on one that has run away. Each check reads the whole fleet.

@@ -24,8 +24,9 @@ type Race struct {
 	AtOnce int
 	// OnJob, if set, hears of each job as it ends. Seeds run at once.
 	OnJob func(seed int64, name string, stretch, runsPerShard float64)
-	// MapDiskBytes is as in [Config].
-	MapDiskBytes uint64
+	// MapDiskBytes and MapsPerSecond are as in [Config].
+	MapDiskBytes  uint64
+	MapsPerSecond float64
 	// VoteTime is [Delays.Vote].
 	VoteTime time.Duration
 	// AnyPairs is as in [ledger.Rules].
@@ -129,7 +130,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 		config.Fleet.Seed, config.Tuning, config.Cancelled, config.Delays.Vote = seed, r.Tuning, ctx.Err, r.VoteTime
 		config.Rules.AnyPairs = r.AnyPairs
 		if config.MapDiskBytes = r.MapDiskBytes; r.MapDiskBytes > 0 {
-			config.Delays.Tick = mapTick
+			config.Delays.Tick, config.MapsPerSecond = mapTick, r.MapsPerSecond
 		}
 		order := Order{Shards: r.Shards, InputBytes: r.InputBytes, Assurance: r.Policy.apply(&config)}
 		config.Lay(r.Layout)
