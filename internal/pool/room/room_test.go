@@ -218,3 +218,13 @@ func TestAJobThatCannotRunGivesItsWorkingRoomToTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueLeavesRoomForWhatLingersInTheLog(t *testing.T) {
+	p := newPool(200*mb, "ann")
+	for short := (*Shortage)(nil); short == nil; {
+		_, short = p.submit("ann", Need{Result: 10 * mb}, 0)
+	}
+	if booked := p.totals.Of("ann").Booked; booked > 110*mb || booked < 90*mb {
+		t.Errorf("the queue has booked %d bytes", booked)
+	}
+}

@@ -6,6 +6,9 @@ const Unknown = 1 << 60
 // setAside is the part of the room that is divided equally among the analysts, so that no queue takes it all: one in four.
 const setAside = 4
 
+// lingeringBytes bounds the copies of small values that stay in the log after their jobs have ended, and in the store until that is compacted.
+const lingeringBytes = 256 << 20
+
 // Disks is how the pool's disks stand: as the fullest of those that a majority needs.
 type Disks struct {
 	// RoomBytes is what they have free beyond their reserves, or [Unknown].
@@ -57,7 +60,12 @@ func (s *Standing) kept(analyst string, jobs int) (forJobs, forOthers uint64) {
 			forOthers += less(share, account.Booked)
 		}
 	}
-	return forJobs + s.Working, forOthers
+	return forJobs + s.beyondResults(forJobs), forOthers
+}
+
+// beyondResults returns what is kept free beside so many booked bytes: for one job to work in, or for what many leave behind.
+func (s *Standing) beyondResults(booked uint64) uint64 {
+	return max(s.Working, min(booked, lingeringBytes))
 }
 
 // A Request asks for room. One for an upload has no jobs, and its bytes as their Result.
