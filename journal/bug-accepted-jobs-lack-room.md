@@ -14,7 +14,8 @@ A sweep of maps that are mostly zero is the worst case. Paused jobs keep their r
 **`concat` outputs.** No contract shows their size, and to book their limit would refuse ordinary sweeps. `submit` already tried some shards of such a job, and now tells the pool their mean. Without that the pool books one row from each shard.
 To scale up a running job's stored bytes was considered, and dropped: they include its sums, so a sweep would book its limit many times over, and shut every upload out.
 
-**Still open.** A job with many rows from each shard is booked too low if its shards are too slow to try, or a script submits it and says nothing. The pool cannot know without running it. `TestKnownBug_accepted_jobs_lack_room` shows it.
+**Rows that nobody declared.** A job with many rows from each shard was still booked too low if its shards were too slow to try, or a script said nothing. Such a job now books more as it goes, or waits: see [booking room](booking-room.md).
+The test of the open bug asked that a third such job be refused before any had run, which no pool can know. `TestJobsThatWriteMoreThanTheyDeclaredKeepToTheQuota` runs the three, and fails without the fix.
 
 **Test.** `TestUnfinishedJobsKeepTheRoomForTheirResults`, `TestRoomIsKeptForOneRowFromEachShard` and `TestRoomIsKeptForTheRowsThatTheSubmitterExpects`. The script now has 3 jobs sealed and 13 refused.
 
