@@ -55,6 +55,32 @@ func TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned(t *testing.T) {
 	}
 }
 
+func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
+	r := vouchedPool(t, "eve")
+	r.answerFor(time.Minute, func(string) string { return "wrong" })
+	if err := r.finish(); err != nil {
+		t.Fatal(err)
+	}
+	const sound = 3
+	for i := range sound {
+		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
+	}
+	caughtAfterAMinute := func() int {
+		for end := r.now + time.Minute; r.now < end; {
+			r.answerRightlyForATick()
+		}
+		return len(slices.DeleteFunc(slices.Clone(r.ledger.Workers()), func(w *ledger.Worker) bool { return r.ledger.Standing(w) != ledger.Caught }))
+	}
+	if caught := caughtAfterAMinute(); caught != sound {
+		t.Fatalf("the checks had %d machines caught", caught)
+	}
+	r.setBanned("ours", true)
+	r.setBanned("eve", true)
+	if caught, dispute := caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
+		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
+	}
+}
+
 func TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard(t *testing.T) {
 	volunteers := []string{"ann", "bob", "cy", "dee", "eve"}
 	r := vouchedPool(t, volunteers...)

@@ -141,6 +141,23 @@ func (book *voteBook) acquit(w *Worker, j *Job, span reduce.Block) {
 	}
 }
 
+// acquitIfArbiterBanned is for a block with no quorum. A faulty vouched machine can have every sound one caught,
+// and then nobody would be left to give the quorum that clears them. If the same answer wins again, they are caught again.
+func (book *voteBook) acquitIfArbiterBanned(j *Job, b *block) {
+	isBannedArbiter := func(v vote) bool {
+		w := book.voter(v)
+		return isRight(b, v) && (v.Vouched || w.Vouched()) && v.Index <= w.record.BannedAt
+	}
+	if len(b.Answers) < 2 || book.RulesVersion() < 5 || !slices.ContainsFunc(b.Votes, isBannedArbiter) {
+		return
+	}
+	for _, v := range b.Votes {
+		if !isRight(b, v) {
+			book.acquit(book.voter(v), j, spanOf(b))
+		}
+	}
+}
+
 func (book *voteBook) liftVerdict(w *Worker, at int) {
 	if at == len(w.record.Verdicts)-1 {
 		w.record.Probation = 0

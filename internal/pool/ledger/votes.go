@@ -226,9 +226,12 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 	}
 	if t.Reached() {
 		book.judge(j, b)
-	} else if t.Contested() {
+		return
+	}
+	if t.Contested() {
 		book.noteQuarrel(b)
 	}
+	book.acquitIfArbiterBanned(j, b)
 }
 
 func (book *voteBook) changeWinner(p *page, b *block, answer uint32) {
