@@ -40,25 +40,31 @@ func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 
 func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"\n":                        "it is empty",
-		"rain\n":                    "no rows",
-		"PK\x03\x04":                "workbook",
-		"Storms of 2026\nrain\n1\n": `args has {rain}, but the table's first row names only ["Storms of 2026"]`,
-		"rain,rain\n1,2\n":          "two of its columns",
-		"id,rain\n1,2\n3\n":         "row 3 has 1 cells",
-		"rain\n1\n1,5\n":            "row 3 has 2 cells",
-		"rain\n\"1,250\"\n":         `row 2, column "rain": a model could misread "1,250"`,
-		"id\train\n1\t2,5\n":        `could misread "2,5"`,
-		"id;rain\n1;1.250,5\n":      `could misread "1.250,5"`,
-		"id;rain\n1;1\u00a0250\n":   "could misread",
-		"id;rain\n1;1.250\n2;0,5\n": "the point in row 2 may mark thousands",
-		"id;rain\n1;800\n2;1.250\n": "the point in row 3 may mark thousands",
-		"rain\n\xe9\n":              "save the file as UTF-8",
-		"rain\n1\n\"2\n3\n":         "row 3: ",
+		"\n":                             "it is empty",
+		"rain\n":                         "no rows",
+		"PK\x03\x04":                     "workbook",
+		"Storms of 2026\nrain\n1\n":      `args has {rain}, but the table's first row names only ["Storms of 2026"]`,
+		"rain,rain\n1,2\n":               "two of its columns",
+		"id,rain\n1,2\n3\n":              "row 3 has 1 cells",
+		"rain\n1\n1,5\n":                 "row 3 has 2 cells",
+		"rain\n\"1,250\"\n":              `row 2, column "rain": a model could misread "1,250"`,
+		"id\train\n1\t2,5\n":             `could misread "2,5"`,
+		"id;rain\n1;1.250,5\n":           `could misread "1.250,5"`,
+		"id;rain\n1;1\u00a0250\n":        "could misread",
+		"id;rain\n1;1.250\n2;0,5\n":      "the point in row 2 may mark thousands",
+		"id;rain\n1;800\n2;1.250\n":      "the point in row 3 may mark thousands",
+		"id,rain\na,1\nb,2\nTotal,3\n\n": "row 4 looks like a row of totals",
+		"rain\n1\n#DIV/0!\n":             `row 3, column "rain": "#DIV/0!" is`,
+		"id;rain\n1;#N/A\n":              "a spreadsheet's error",
+		"rain\n\xe9\n":                   "save the file as UTF-8",
+		"rain\n1\n\"2\n3\n":              "row 3: ",
 	} {
 		if _, err := rowsOf(text, "{rain}"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
 		}
+	}
+	if _, err := rowsOf("loss,rain\ntotal,#1\ntotal loss,#FFF\n", "{rain}"); err != nil {
+		t.Error(err)
 	}
 	if _, err := rowsOf(cleanTable, "{{}rain}", `{"a": 1}`); err == nil || !strings.Contains(err.Error(), "changes nothing") {
 		t.Errorf("got %v", err)

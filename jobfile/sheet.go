@@ -2,6 +2,7 @@ package jobfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type sheet struct {
 
 var (
 	separatorLine = regexp.MustCompile(`^"?sep=([,;\t|])"?\n`)
+	totalLabel    = regexp.MustCompile(`(?i)^(grand )?totals?:?$`)
+	formulaError  = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?])$`)
 	withPoint     = regexp.MustCompile(`^[-+]?\d*\.\d+$`)
 	withComma     = regexp.MustCompile(`^[-+]?\d[\d.]*,[\d.,]*\d([eE][-+]?\d+)?$`)
 	grouped       = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?|([ '’\x{a0}\x{202f}]\d{3})+([.,]\d+)?)$`)
@@ -105,17 +108,21 @@ func (s *sheet) find(name string) []int {
 // eachRow calls use with the cells at some places of each row. It must not keep the slice.
 func (s *sheet) eachRow(places []int, use func(cells []string) error) error {
 	cells := make([]string, len(places))
+	line, label := 0, "" // of the latest row
 	for {
 		row, err := s.next()
 		switch ended := errors.Is(err, io.EOF); {
 		case ended && s.pointRow > 0 && !s.hasDecimalPoint:
 			return fmt.Errorf("in a file with semicolons, the point in row %d may mark thousands: write numbers without such marks, or save the file with commas", s.pointRow)
+		case ended && totalLabel.MatchString(label):
+			return fmt.Errorf("row %d looks like a row of totals: remove it, or if it is a case, move it up or rename it", line)
 		case ended:
 			return nil
 		case err != nil:
 			return err
 		}
-		line, _ := s.FieldPos(0)
+		line, _ = s.FieldPos(0)
+		label = cmp.Or(row...)
 		if len(row) < len(s.header) || !isBlank(row[len(s.header):]) {
 			return fmt.Errorf("row %d has %d cells, but the header has %d. Put a cell that holds %q in quotes", line, len(row), len(s.header), s.Comma)
 		}
@@ -135,6 +142,9 @@ func (s *sheet) eachRow(places []int, use func(cells []string) error) error {
 func (s *sheet) clean(cell string, line int) (string, error) {
 	if !utf8.ValidString(cell) {
 		return "", fmt.Errorf("%.40q has letters of another encoding: save the file as UTF-8", cell)
+	}
+	if strings.HasPrefix(cell, "#") && formulaError.MatchString(cell) {
+		return "", fmt.Errorf("%.40q is a spreadsheet's error, which a model could read as 0", cell)
 	}
 	if s.Comma != ';' && !strings.ContainsAny(cell, ",'’\u00a0\u202f") {
 		return cell, nil
