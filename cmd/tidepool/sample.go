@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -36,6 +37,8 @@ type sample struct {
 	fewestRows map[string]int
 	// concatBytes is what all of them wrote to concat outputs, and fileBytes the size of their kept files as a pool packs them.
 	concatBytes, fileBytes int
+	// scratchBytes is the most memory that the files of any of them took, if that was more than a little.
+	scratchBytes uint64
 	// allSame says that they were several, and all wrote what the first did.
 	allSame bool
 	first   *reduce.Value
@@ -54,6 +57,10 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 			s.fileBytes += len(wire.Pack(data))
 		}
 	}}
+	options.Room = func(bytes uint64) error {
+		s.scratchBytes = max(s.scratchBytes, bytes)
+		return nil
+	}
 	shard := rand.N(file.Contract.Shards)
 	for began := time.Now(); s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
@@ -91,8 +98,16 @@ func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateR
 	return client.EstimateRequest{
 		Shards: shards, ShardSeconds: s.meanSeconds(), LongestSeconds: s.longest.Seconds(),
 		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs*reduce.RoomFor(file.Contract, s.meanConcatBytes()) + uint64(float64(shards)*s.meanFileBytes()),
-		MemoryBytes: file.Contract.MemoryBytes,
+		MemoryBytes: s.memoryBytes(file.Contract),
 	}
+}
+
+// memoryBytes is the least that a machine must offer. A job's limit on scratch space is only a bound, so this counts what was written.
+func (s sample) memoryBytes(c *contract.Contract) uint64 {
+	if s.scratchBytes <= agent.LoneOutBytes {
+		return c.MemoryBytes
+	}
+	return c.MemoryBytes + s.scratchBytes
 }
 
 func (s sample) meanSeconds() float64 { return s.took.Seconds() / float64(max(s.shards, 1)) }

@@ -19,8 +19,8 @@ import (
 // A shard that is refused does not wait with what it holds, or two could wait for each other. It starts
 // again once there is room for the most that it could ask. The kernel never hears of any of this.
 
-// loneOutBytes lets a shard whose limit is the whole cap, and which so runs alone, write and deliver outputs of 7 MiB.
-const loneOutBytes = 8 * contract.MaxOutputValues
+// LoneOutBytes lets a shard whose limit is the whole cap, and which so runs alone, write and deliver outputs of 7 MiB.
+const LoneOutBytes = 8 * contract.MaxOutputValues
 
 const (
 	// outputCopies are what it takes to receive, fold, encode, pack and spool an output, and the garbage of both processes.
@@ -110,7 +110,7 @@ func (a *Agent) isTooLarge(job *Job) bool {
 
 // mostOutBytes is the room for the files of a shard that runs alone. Like all below, it needs the lock held.
 func (a *Agent) mostOutBytes(job *Job) uint64 {
-	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes, job.baseBytes()) - job.baseBytes()
+	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+LoneOutBytes, job.baseBytes()) - job.baseBytes()
 }
 
 // memoryFor gives a suspect all memory, so that it runs alone and its next

@@ -29,7 +29,7 @@ func (s *server) getEstimate(c *call) (any, error) {
 	seconds, badSeconds := c.number("shard_seconds", maxShardSeconds)
 	longest, badLongest := c.number("longest_seconds", maxShardSeconds)
 	resultBytes, badBytes := c.number("result_bytes", math.MaxInt64)
-	memory, badMemory := c.number("memory_bytes", contract.MaxMemoryBytes)
+	memory, badMemory := c.number("memory_bytes", contract.MaxMemoryBytes+contract.MaxScratchBytes)
 	assurance, badAssurance := parseAssurance(c.parameter("assurance"))
 	if err := cmp.Or(badShards, badSeconds, badLongest, badBytes, badMemory, badAssurance); err != nil {
 		return nil, err
