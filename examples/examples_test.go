@@ -2,8 +2,11 @@
 package examples_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/csv"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -25,22 +28,21 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// build builds an example beside a copy of its job file, and returns that file's path.
+// build builds an example in a copy of its folder, and returns the path of its job file.
 func build(t *testing.T, name, file, compiler string, args ...string) string {
 	if _, err := exec.LookPath(compiler); err != nil {
 		t.Skipf("%s is not installed", compiler)
 	}
 	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(name)); err != nil {
+		t.Fatal(err)
+	}
 	build := exec.Command(compiler, append(args, "-o", filepath.Join(dir, name+".wasm"))...)
 	build.Dir, build.Env = name, append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOFLAGS=")
 	if text, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
-	path := filepath.Join(dir, file)
-	if err := os.WriteFile(path, must(os.ReadFile(filepath.Join(name, file))), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	return path
+	return filepath.Join(dir, file)
 }
 
 // firstOutput runs an example's shard 0.
@@ -66,6 +68,30 @@ func TestHeat(t *testing.T) {
 	// One spot alone would have cooled to 1000 ÷ (2π × 200), or 0.8 degrees.
 	if hottest := math.Float64frombits(binary.LittleEndian.Uint64(row)); hottest < 0.79 || hottest > 20*0.8 {
 		t.Errorf("the hottest cell is at %v", hottest)
+	}
+}
+
+// TestPond checks each storm's report against the native build's, and against the volume that must run off.
+func TestPond(t *testing.T) {
+	tier.Long(t)
+	native := filepath.Join(filepath.Dir(build(t, "pond", "job.toml", "clang-19", "pond.c", "-lm")), "pond.wasm")
+	job := must(jobfile.Load(build(t, "pond", "job.toml", must(filepath.Abs("../kit/cc")), "-O2", "pond.c")))
+	runner := must(job.Runner(sandbox.DefaultEngine))
+	defer runner.Close()
+	storms := must(csv.NewReader(bytes.NewReader(must(os.ReadFile("pond/storms.csv")))).ReadAll())[1:]
+	if int(job.Contract.Shards) != len(storms) {
+		t.Fatalf("%d storms make %d shards", len(storms), job.Contract.Shards)
+	}
+	for shard, storm := range storms {
+		report := must(runner.Program.Run(t.Context(), uint64(shard), sandbox.RunOptions{})).Outputs[0]
+		if want := must(exec.Command(native, "pond/pond.cfg", storm[1], storm[2], "/dev/stdout").Output()); !bytes.Equal(report, want) {
+			t.Errorf("the kernel wrote\n%sbut the native build wrote\n%s", report, want)
+		}
+		var rain, hours, runoff, released, spilled, left, depth float64
+		must(fmt.Sscanf(string(report), "Storm of %f mm in %f hours\nrunoff %f m3\nreleased %f m3\nspilled %f m3\nleft %f m3\npeak depth %f", &rain, &hours, &runoff, &released, &spilled, &left, &depth))
+		if want := 400 * rain * rain / (rain + 40); math.Abs(released+spilled+left-want) > 0.2 || (spilled > 0) != (depth > 2) {
+			t.Errorf("%v m3 must run off, but the report is\n%s", want, report)
+		}
 	}
 }
 

@@ -106,6 +106,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [reading-kept-files](reading-kept-files.md) | How does a shard prove one of two million files that another job kept? |
 | | [tables-of-cases](tables-of-cases.md) | How does a shard get its own row of a long table? |
 | | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
+| | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |

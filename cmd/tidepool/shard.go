@@ -28,12 +28,14 @@ type shardReport struct {
 	Failure      string         `json:"failure,omitempty"`
 	Log          string         `json:"log"`
 	Outputs      reduce.Outputs `json:"outputs,omitempty"`
+	Comparison   verdicts       `json:"comparison,omitempty"`
 }
 
 func newShardCommand() *cobra.Command {
 	var local localFlags
 	var keep string
-	cmd := command("shard FILE|JOB INDEX", "Run one shard, and show its seed, log and outputs", "tidepool shard job.toml 88123 --keep files\ntidepool shard study.zip 17 --json",
+	var native nativeCheck
+	cmd := command("shard FILE|JOB INDEX", "Run one shard, and show its seed, log and outputs", "tidepool shard job.toml 88123 --keep files\ntidepool shard job.toml 0 --compare native\ntidepool shard study.zip 17 --json",
 		func(cmd *cobra.Command, args []string) error {
 			shard, err := strconv.ParseUint(args[1], 10, 64)
 			if err != nil {
@@ -49,11 +51,16 @@ func newShardCommand() *cobra.Command {
 				return err
 			}
 			defer runner.Close()
-			return runShard(cmd, runner, shard, keep)
+			if err := native.load(cmd, runner.Contract); err != nil {
+				return err
+			}
+			return runShard(cmd, runner, shard, keep, native)
 		})
 	cmd.Long = "Shard runs one shard of a job file (*.toml), an export or one of your jobs, here and exactly as any agent would. Shards count from 0."
 	local.register(cmd)
 	cmd.Flags().StringVar(&keep, "keep", "", "save the files that the shard leaves in /out in this `folder`, even if it fails")
+	native.register(cmd)
+	cmd.MarkFlagsMutuallyExclusive("keep", "compare") // or one folder for both would lose the native files
 	_ = cmd.Flags().MarkHidden("cores")
 	return cmd
 }
@@ -69,7 +76,7 @@ func keepFile(folder *os.Root, name string, data []byte) error {
 	return folder.WriteFile(name, data, 0o666)
 }
 
-func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep string) error {
+func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep string, native nativeCheck) error {
 	c, opts := runner.Contract, sandbox.RunOptions{Timeout: runner.Timeout}
 	var keepErr error
 	if keep != "" {
@@ -83,11 +90,19 @@ func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep str
 		defer folder.Close()
 		opts.Files = func(name string, data []byte) { keepErr = cmp.Or(keepErr, keepFile(folder, name, data)) }
 	}
+	compared := verdicts{}
+	if native.files != nil {
+		opts.Files = func(name string, data []byte) {
+			if at := c.OutputIndex(name); at >= 0 {
+				compared[name] = native.rules.Files(data, native.files[name], c.Outputs[at].Type)
+			}
+		}
+	}
 	leaf, log, runErr := compute.ShardWithOptions(cmd.Context(), runner.Program, c, shard, opts)
 	report := shardReport{Shard: shard, ContractHash: c.Hash(), JobSeed: c.JobSeed(), Seed: c.ShardSeed(shard), Log: string(log)}
 	switch {
 	case runErr == nil:
-		report.Outputs = leaf.Outputs()
+		report.Outputs, report.Comparison = leaf.Outputs(), compared
 	case isJobsFault(runErr):
 		report.Failure = runErr.Error()
 	default:
@@ -96,7 +111,7 @@ func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep str
 	if err := cli.Print(cmd, report, func(w io.Writer) { report.write(w, c) }); err != nil {
 		return err
 	}
-	return cli.AfterResult(errors.Join(runErr, keepErr))
+	return cli.AfterResult(errors.Join(runErr, keepErr, report.Comparison.err()))
 }
 
 func (r shardReport) write(w io.Writer, c *contract.Contract) {
@@ -112,4 +127,5 @@ func (r shardReport) write(w io.Writer, c *contract.Contract) {
 	if log := strings.TrimRight(r.Log, "\n"); log != "" {
 		fmt.Fprintf(w, "\nLog:\n  | %s\n", strings.ReplaceAll(cli.Lines(log), "\n", "\n  | "))
 	}
+	r.Comparison.write(w, c)
 }

@@ -1,0 +1,3 @@
+#include_next <stdio.h>
+
+#define L_tmpnam 20

@@ -1,0 +1,100 @@
+// Package kit_test builds programs with the kit, and runs them in the sandbox.
+package kit_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func build(t *testing.T, compiler string, args ...string) string {
+	t.Helper()
+	if _, err := exec.LookPath("clang-19"); err != nil {
+		t.Skip("clang-19 is not installed")
+	}
+	program := filepath.Join(t.TempDir(), "program")
+	if text, err := exec.Command(compiler, append(args, "-O2", "-o", program)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	return program
+}
+
+// logOf runs a kernel, which writes no output, and returns what it printed and why its shard failed.
+func logOf(t *testing.T, kernel, arg string, workdir bool) (string, error) {
+	t.Helper()
+	text := fmt.Appendf(nil, "kernel = %q\nargs = [%q]\nworkdir = %v\nseed = 1\nshards = 1\noutputs.none.reduce = 'files'", kernel, arg, workdir)
+	if err := os.WriteFile(kernel+".toml", text, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	job := must(jobfile.Load(kernel + ".toml"))
+	program := must(sandbox.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, nil))
+	defer program.Close()
+	_, err := program.Run(t.Context(), 0, sandbox.RunOptions{})
+	failure, ok := errors.AsType[*sandbox.Failure](err)
+	if !ok {
+		t.Fatal(err)
+	}
+	return string(failure.Log), err
+}
+
+func TestNamesWorkAsOnLinux(t *testing.T) {
+	tier.Long(t)
+	native := exec.Command(build(t, "clang-19", "testdata/files.c"))
+	native.Dir = t.TempDir()
+	want := string(must(native.Output()))
+	if got, err := logOf(t, build(t, "./cc", "testdata/files.c"), "", true); got != want {
+		t.Errorf("the kernel printed\n%s%v\nbut the native build printed\n%s", got, err, want)
+	}
+}
+
+func TestAModelIsRightOrFails(t *testing.T) {
+	tier.Long(t)
+	// It is built in two steps, as by a strict makefile.
+	object := build(t, "./cc", "-Wall", "-Werror", "-c", "testdata/stops.c")
+	kernel := build(t, "./cc", "-std=c89", "-pedantic", "-Wall", "-Wextra", "-Werror", object)
+	for arg, want := range map[string]string{
+		"empty":  "it gave 1\n",
+		"deep":   "it gave 7\n",
+		"deeper": "out-of-bounds",
+		"sum":    "A signed integer overflowed",
+		"jump":   "called longjmp",
+	} {
+		if got := fmt.Sprint(logOf(t, kernel, arg, false)); !strings.Contains(got, want) || strings.Contains(got, "it gave") != strings.Contains(want, "it gave") {
+			t.Errorf("%s: got %q, want %q", arg, got, want)
+		}
+	}
+	if got, err := logOf(t, build(t, "./cc", "-fwrapv", "testdata/stops.c"), "sum", false); got != "it gave -1089934592\n" {
+		t.Errorf("with -fwrapv: got %q and %v", got, err)
+	}
+}
+
+func TestCPlusPlus(t *testing.T) {
+	tier.Long(t)
+	if _, err := os.Stat("/usr/lib/wasm32-wasi/libc++.a"); err != nil {
+		t.Skip("libc++-19-dev-wasm32 is not installed")
+	}
+	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")
+	for arg, want := range map[string]string{
+		"10": "sum 45, threads 1, opens 0\n",
+		"-1": "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
+	} {
+		if got, err := logOf(t, kernel, arg, true); got != want {
+			t.Errorf("%s: got %q and %v, want %q", arg, got, err, want)
+		}
+	}
+}
