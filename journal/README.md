@@ -98,6 +98,8 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
+| | [booking-room](booking-room.md) | Who may take how much of the disks, so that every job can end? |
+| | [smaller-groups-of-maps](smaller-groups-of-maps.md) | Why did maps take longer than sums? |
 | | [keepers](keepers.md) | How is one server's flipped bit kept out of a seal, and the work on values spread? |
 | | [keeping-files](keeping-files.md) | How does a pool keep millions of files without millions of objects? |
 | | [held-values](held-values.md) | How does the leader keep track of 30,000 maps without going round them? |

@@ -151,3 +151,12 @@ func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInAReign(t *testing.T) {
 	m.core.reign.held, m.core.reign.fetching.due = newHoldings(), nil
 	m.wantSealedRight()
 }
+
+func TestOnlyAJobThatIsFarFromItsEndWaitsForLargeGroups(t *testing.T) {
+	const slots = 18_000
+	for unsettled, want := range map[uint64]int{0: 8, 200_000: 8, 16 * slots: 16, 2_000_000: 32} {
+		if got := 1 << patientLevel(unsettled, slots); got != want {
+			t.Errorf("with %d shards left a group has %d, want %d", unsettled, got, want)
+		}
+	}
+}
