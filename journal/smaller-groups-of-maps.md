@@ -45,6 +45,8 @@ At full size, with one seed:
 
 The 3.31 had spent its budget. Larger merges save 14% of the objects, for a higher peak, and gain no time.
 
+On commit 3a99b464, `tidelab sim stretch field --agents 1000 --speed-up 10 --maps 8 --map-rate 400 --seeds 2` gives a warm stretch of 2.76, and 2.96 for the worst of the six jobs.
+
 ## Real processes
 
 One machine of 32 cores ran `tidelab bench field-maps --agents 300 --faster 6 --shards 15000 --jobs 2` on the two commits in turn. Every result equalled its replay. These are the second jobs, but the bytes are of both.
