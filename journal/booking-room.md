@@ -40,13 +40,13 @@ That must be done for each value, since a small job has all its leases out befor
 
 No rule can promise an end to such a job. Either the pool books the limit, and refuses ordinary sweeps, or it may accept more than fits. What is left is to wait or to fail, and waiting loses no work.
 
-`bugs/fixed/accepted-jobs-lack-room.py` submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Each row is one run.
+`bugs/fixed/accepted-jobs-lack-room.py` submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Before, each was run once. After, the table has the worst of two or three runs.
 
 | Values | Before | After |
 |---|---|---|
 | 16 MB | 6 sealed, then 0 MiB free and all work paused | All sealed, 3 or 4 at a time, with at least 34 MiB free |
 | 400 kB | 5 sealed, then the same | The same, with at least 24 MiB free |
-| 32 kB | not run | All sealed, 2 or 3 at a time, with at least 52 MiB free |
+| 32 kB | not run | All sealed, 1 to 3 at a time, with at least 41 MiB free |
 
 Another analyst's small job ends in every round. At first it did not: its 240 bytes of rows were undeclared too, and the large job had taken all the rest. So every job may write 64 KiB more than it declared.
 The script first asked that the reserve of 32 MiB stay untouched, and one run had 31. The log is meant to use the reserve, so it now asks that no disk count as full.
