@@ -89,6 +89,9 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
 | | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
 | | [short-shards](short-shards.md) | How large must blocks be for the servers to keep up, from a job's first second? |
+| | [one-budget-of-votes](one-budget-of-votes.md) | How does overload slow a pool without collapsing it? |
+| | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
+| | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
 | | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |

@@ -1,5 +1,7 @@
 # A busy leader
 
+Since changed: a hard budget now binds all sizes of block. See [one-budget-of-votes](one-budget-of-votes.md).
+
 This follows [the-leaders-lock](the-leaders-lock.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Short shards and large values
 
+Since changed: a hard budget now binds all sizes of block. See [one-budget-of-votes](one-budget-of-votes.md).
+
 This follows [a-busy-leader](a-busy-leader.md).
 
 ## The problem
