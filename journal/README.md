@@ -78,6 +78,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
 | | [parts-of-the-ledger](parts-of-the-ledger.md) | How are the ledger and a leader split by job? |
 | | [sealed-jobs-in-memory](sealed-jobs-in-memory.md) | Why did memory grow with each job? |
+| | [the-past-in-the-store](the-past-in-the-store.md) | How can ended jobs and departed workers leave memory, when a catch must still reach them? |
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
 | The leader's load | [throughput](throughput.md) | What limits durable votes a second? |

@@ -3,7 +3,7 @@
 [An hour's soak](closing-runs.md#an-hour) found this.
 
 **Deleted jobs.** Each kept 1,061 bytes of live heap. The record cannot go: a retry must find its key, and `check-seal` its hash and dispute, years later.
-It now lives in the store alone, as every ended job does. `TestEndedJobsAndDepartedWorkersLeaveMemory` allows 100 bytes.
+It now lives in the store alone, as [every ended job](the-past-in-the-store.md) does. `TestEndedJobsAndDepartedWorkersLeaveMemory` allows 100 bytes.
 
 **Extensions that wait.** An extension got its base's pages when it was submitted, up to 2,000 of them, and they were folded at once.
 The plan was to make them when the job starts. But no command says that a job starts, and the dispatcher must see the inherited blocks before the first vote. Those blocks follow from the base's length.

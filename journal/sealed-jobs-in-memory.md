@@ -1,5 +1,7 @@
 # What a sealed job keeps in memory
 
+The job's own record has since [left memory too](the-past-in-the-store.md).
+
 ## The problem
 
 In [an hour's soak](runaway-speeds.md#the-soak) each coordinator grew by 33 KB for each job. A sealed job kept its votes, so that a later catch can have its blocks checked again.
