@@ -36,7 +36,7 @@ const (
 	joiningAtOnce = 256
 	// The cache holds a few of the largest jobs, and kernels stay compiled for many analysts.
 	cacheBytes  = 16 << 30
-	idleKernels = 128
+	idleKernels = 1024
 )
 
 // Config says which fleet joins which pool.
@@ -63,6 +63,7 @@ type Fleet struct {
 	agents    sync.WaitGroup
 	dir       string
 	kernels   *agent.Kernels
+	turns     kernelTurns
 	network   *agent.Network
 	plot      *conspiracy
 	downloads pacedDownloads

@@ -178,7 +178,9 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if in.seat.Build == WithoutCgo {
 		shard.Engine = cmp.Or(shard.Engine, sandbox.Wazero)
 	}
+	endTurn := in.fleet.turns.take(shard.Job.ContractHash, takes)
 	result, err := in.fleet.kernels.Run(ctx, shard)
+	endTurn()
 	if err == nil && in.seat.LiesOn(shard.Engine) && in.liar.rework(shard, result.Outputs) {
 		takes = 0
 	}
