@@ -1,10 +1,10 @@
 package agent
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +31,8 @@ type programs struct {
 
 	mu    sync.Mutex
 	byKey map[programKey]*program
+	// idle has those of them that no shard uses, the longest unused first.
+	idle list.List
 	// latest is the one in byKey that was last acquired, or nil. Slots that run
 	// short shards would queue for the lock, so they join and leave a busy program without it.
 	latest atomic.Pointer[program]
@@ -51,12 +53,13 @@ type program struct {
 	// users moves to or from zero only under the lock.
 	users     atomic.Int64
 	idleSince time.Time
+	inIdle    *list.Element
 	expiry    *time.Timer
 }
 
 func newPrograms(load func(context.Context, Shard) (sandbox.Runner, error), maxIdle int) *programs {
 	ps := &programs{load: load, maxIdle: maxIdle, byKey: map[programKey]*program{}}
-	time.AfterFunc(startUp, ps.expire)
+	time.AfterFunc(startUp, func() { ps.expire(&program{}) })
 	return ps
 }
 
@@ -72,11 +75,13 @@ func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
 	if p == nil {
 		// Loading outlives this shard, so it must neither end with it nor stop its clock.
 		ctx, stop := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), runKey{}, nil))
-		p = &program{key: key, stop: stop, loaded: make(chan struct{}), expiry: time.AfterFunc(programLinger, ps.expire)}
+		p = &program{key: key, stop: stop, loaded: make(chan struct{})}
+		p.expiry = time.AfterFunc(programLinger, func() { ps.expire(p) })
 		ps.byKey[p.key] = p
 		go ps.fill(ctx, p, shard)
 	}
 	p.users.Add(1)
+	ps.unlist(p)
 	ps.latest.Store(p)
 	return p
 }
@@ -98,10 +103,19 @@ func (p *program) addIfBusy(change int64) bool {
 func (ps *programs) forget(p *program) {
 	delete(ps.byKey, p.key)
 	ps.latest.CompareAndSwap(p, nil)
+	ps.unlist(p)
+}
+
+// unlist needs the lock held.
+func (ps *programs) unlist(p *program) {
+	if p.inIdle != nil {
+		ps.idle.Remove(p.inIdle)
+		p.inIdle = nil
+	}
 }
 
 func (ps *programs) fill(ctx context.Context, p *program, shard Shard) {
-	ps.closeIdle(ps.maxIdle, func(*program) bool { return true })
+	ps.closeIdle(ps.maxIdle)
 	p.Runner, p.err = ps.load(ctx, shard)
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -158,45 +172,57 @@ func (ps *programs) release(p *program) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p.users.Add(-1) == 0 {
-		p.idleSince = time.Now()
+		if p.idleSince = time.Now(); ps.byKey[p.key] == p {
+			p.inIdle = ps.idle.PushBack(p)
+		}
 		p.expiry.Reset(p.linger())
 	}
 }
 
-// expire closes the programs that have lingered, and shrinks the process once none is left.
-func (ps *programs) expire() {
-	if left := ps.closeIdle(0, func(p *program) bool { return time.Since(p.idleSince) >= p.linger() }); left == 0 {
+// expire closes a program if it has lingered, and shrinks the process once none is left.
+func (ps *programs) expire(p *program) {
+	ps.mu.Lock()
+	hasLingered := p.inIdle != nil && time.Since(p.idleSince) >= p.linger()
+	if hasLingered {
+		ps.forget(p)
+	}
+	left := len(ps.byKey)
+	ps.mu.Unlock()
+
+	if hasLingered {
+		p.unload()
+	}
+	if left == 0 {
 		shrink()
 	}
 }
 
-func (ps *programs) close() { ps.closeIdle(0, func(*program) bool { return true }) }
+func (ps *programs) close() { ps.closeIdle(0) }
 
-// closeIdle closes the idle programs that are due, but for the keep newest of them. It returns how many programs are left.
-func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
+// closeIdle closes the idle programs, but for the keep newest of them.
+func (ps *programs) closeIdle(keep int) {
+	var oldest []*program
 	ps.mu.Lock()
-	var idle []*program
-	for _, p := range ps.byKey {
-		if p.users.Load() == 0 && due(p) {
-			idle = append(idle, p)
-		}
-	}
-	slices.SortFunc(idle, func(a, b *program) int { return b.idleSince.Compare(a.idleSince) })
-	idle = idle[min(keep, len(idle)):]
-	for _, p := range idle {
+	for ps.idle.Len() > keep {
+		p := ps.idle.Front().Value.(*program)
 		ps.forget(p)
-		p.expiry.Stop()
-		p.stop()
+		p.stop() // at once, since another may be waiting behind it to compile
+		oldest = append(oldest, p)
 	}
-	left = len(ps.byKey)
 	ps.mu.Unlock()
 
-	for _, p := range idle {
-		if <-p.loaded; p.err == nil {
-			p.Close()
-		}
+	for _, p := range oldest {
+		p.unload()
 	}
-	return left
+}
+
+// unload is for a program that has been forgotten.
+func (p *program) unload() {
+	p.expiry.Stop()
+	p.stop()
+	if <-p.loaded; p.err == nil {
+		p.Close()
+	}
 }
 
 // shrink gives the system back the memory that loading kernels and folding shards left behind.

@@ -8,11 +8,8 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-const (
-	// A job's first runsInTurn go one at a time. None waits for over half of its shard's time, or for longestTurnWait.
-	runsInTurn      = 4096
-	longestTurnWait = 200 * time.Millisecond
-)
+// A job's first runsInTurn go one at a time. None waits for over half of its shard's time.
+const runsInTurn = 4096
 
 // kernelTurns keeps each small job to one instance of its kernel.
 //
@@ -39,7 +36,7 @@ func (all *kernelTurns) take(job contract.Hash, lasts time.Duration) (end func()
 		select {
 		case turn.taken <- struct{}{}:
 			return func() { <-turn.taken }
-		case <-time.After(min(lasts/2, longestTurnWait)):
+		case <-time.After(lasts / 2):
 		}
 	}
 	return func() {}
