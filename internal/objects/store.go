@@ -60,8 +60,10 @@ type Store struct {
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
-	pace      Pace
-	streak    streak
+	// robbed says that an object has gone from the shelf since it was last listed. What took one may have taken more.
+	robbed atomic.Bool
+	pace   Pace
+	streak streak
 
 	claim         claim
 	proof         proof
@@ -336,6 +338,9 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) (data []byt
 		s.Logger.Warn("an object is damaged, and will be fetched again", "error", err)
 		s.Inventory.setDamaged(name)
 	case errors.Is(err, ErrNotFound):
+		if s.Inventory.isHeld(name) && s.Inventory.isWanted(name) {
+			s.robbed.Store(true)
+		}
 		s.Inventory.SetHeld(false, name)
 	case ctx.Err() == nil:
 		s.noteTrouble(reading, err)

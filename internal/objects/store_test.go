@@ -213,6 +213,27 @@ func TestNotFoundTakesAMajority(t *testing.T) {
 	eventually(t, "it was reported lost", func() bool { return holders[0].Report().Lost == 1 && holders[0].Report().Missing == 0 })
 }
 
+func TestOneReadThatMissesFindsAllThatIsLost(t *testing.T) {
+	holders := startHolders(t, 3, nil)
+	var names []Name
+	for _, data := range []string{"depths", "losses", "levels"} {
+		names = append(names, keepEverywhere(t, holders, []byte(data)))
+	}
+	time.Sleep(2 * roundPause) // for the first listing
+	for _, h := range holders {
+		for _, name := range names {
+			if err := os.Remove(h.Folder.path(name)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	_, _ = holders[0].Get(t.Context(), names[0])
+	eventually(t, "any were reported lost", func() bool { return holders[0].Report().Lost > 0 })
+	if report := holders[0].Report(); report.Lost+report.Missing != len(names) {
+		t.Errorf("it knows that it lacks %d of %d", report.Lost+report.Missing, len(names))
+	}
+}
+
 func TestOnlyTheDeadAreDeleted(t *testing.T) {
 	v := NewInventory()
 	wanted, dropped, pinned, underWay := NameOf(1, []byte("a")), NameOf(1, []byte("b")), NameOf(1, []byte("c")), NameOf(2, []byte("b"))

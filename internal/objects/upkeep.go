@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	lostRetry = 30 * time.Second
 	// surveyInterval is how often the shelf is listed, to find what was taken from it.
 	surveyInterval = 10 * time.Minute
+	// A read that misses an object has it listed sooner, but for at most one part in surveyShare of the time.
+	surveyShare = 10
 )
 
 // Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
@@ -68,6 +71,22 @@ func (s *Store) survey(ctx context.Context) error {
 	return err
 }
 
+// findWhatIsGone takes nothing for held, since a bucket may list an object that it has just denied.
+func (s *Store) findWhatIsGone(ctx context.Context) {
+	held := s.Inventory.Held()
+	if listed, err := s.list(ctx); err == nil { // or the next survey reports it
+		s.Inventory.SetHeld(false, slices.DeleteFunc(held, setOf(listed).has)...)
+	}
+}
+
+func (s *Store) list(ctx context.Context) ([]Name, error) {
+	if s.Bucket == nil {
+		return s.Folder.List(ctx)
+	}
+	keys, err := s.Bucket.keys(ctx, s.Bucket.folder())
+	return namesAmong(keys), err
+}
+
 func each(names []Name, do func(Name)) {
 	var transfers errgroup.Group
 	transfers.SetLimit(transfersAtOnce)
@@ -97,7 +116,7 @@ func (s *Store) delete(ctx context.Context, dead []Name) {
 // A mender fetches what the shelf is missing.
 type mender struct {
 	*Store
-	surveyed, soughtLost time.Time
+	surveyed, soughtLost, recountDue time.Time
 }
 
 func (m *mender) round(ctx context.Context) {
@@ -111,6 +130,9 @@ func (m *mender) round(ctx context.Context) {
 			return
 		}
 		m.surveyed = time.Now()
+	} else if began := time.Now(); began.After(m.recountDue) && m.robbed.Swap(false) {
+		m.findWhatIsGone(ctx)
+		m.recountDue = began.Add(surveyShare * time.Since(began))
 	}
 	lostToo := time.Since(m.soughtLost) > lostRetry
 	if lostToo {
