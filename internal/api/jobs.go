@@ -126,13 +126,14 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	job := viewRecord(l, j, reader)
 	switch job.State {
 	case client.Running:
-		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], s.lostFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j))
+		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], s.lostFiles(l, j), lostKeptFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j))
 		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
 			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
 		}
 	case client.Paused:
 		job.Waiting = d.Waiting(j.ID())
 	}
+	job.Waiting = hideSource(l, reader, job.Waiting)
 	if reader != job.Analyst {
 		job.Waiting = hideSource(l, reader, job.Waiting)
 	}
@@ -211,7 +212,7 @@ func (s *server) lostFiles(l *ledger.Ledger, j *ledger.Job) string {
 	return "the pool has lost some of its files, so it may not finish: submit it again, which uploads them for both jobs"
 }
 
-var namedSource = regexp.MustCompile(`rests on job ([0-9a-f]{16})`)
+var namedSource = regexp.MustCompile(`(?:rests on|reads the files of) job ([0-9a-f]{16})`)
 
 // hideSource makes a message that was written for a job's analyst fit for another reader.
 func hideSource(l *ledger.Ledger, reader, message string) string {

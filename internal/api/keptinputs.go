@@ -78,6 +78,23 @@ func checkMayReadFiles(l *ledger.Ledger, analyst string, sources ...uint64) erro
 	return nil
 }
 
+// lostKeptFiles says so if some of the files that a job reads must be made again. Its agents would only say that they cannot fetch them.
+func lostKeptFiles(l *ledger.Ledger, j *ledger.Job) string {
+	for _, id := range j.Order().KeptBy {
+		if id == 0 {
+			continue
+		}
+		if mender := l.MenderOf(l.Job(id)); mender != nil {
+			why := "it reads the files of job " + l.SourceName(j.Order().Analyst, id) + ", and the pool has lost some of those: "
+			if stateOf(mender) == client.Running {
+				return why + "it makes them again"
+			}
+			return why + "that job's analyst must resume or delete the job that makes them again"
+		}
+	}
+	return ""
+}
+
 // getOutputPart lets an analyst's own machine read the files that a job has kept, as a later job's shards would.
 func (s *server) getOutputPart(c *call) (any, error) {
 	all, err := s.keptFiles(c)

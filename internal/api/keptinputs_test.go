@@ -126,7 +126,7 @@ func TestReadingKeptFilesNeedsAccessAndStaysInTheirGroup(t *testing.T) {
 func TestAReaderWaitsWhileItsSourceIsSealedAndFailsIfThatIsCancelled(t *testing.T) {
 	tier.Long(t)
 	p := startPool(t, smallPool(0))
-	u, leave := p.analyst, p.join(fleet.Profile{Agents: 4}, "")
+	u, other, leave := p.analyst, p.addAccount("other"), p.join(fleet.Profile{Agents: 4}, "")
 	for size, end := range []string{"resume", "cancel"} {
 		source := u.job("submit", writeRelay(t, 400, size, "assurance = 'screening'"), "--wait")
 		leave()
@@ -134,10 +134,13 @@ func TestAReaderWaitsWhileItsSourceIsSealedAndFailsIfThatIsCancelled(t *testing.
 		must(u.Seal(t.Context(), source.ID))
 		must(u.Change(t.Context(), source.ID, client.Change{Paused: new(true)}))
 		contains(t, u.job("status", reader.ID).Waiting, "reads the files of job "+source.ID) // and so wants no machine
+		u.run("job", "share", reader.ID, "other")
+		contains(t, other.job("status", reader.ID).Waiting, "reads the files of job (another analyst's)")
 		leave = p.join(fleet.Profile{Agents: 4}, "")
 		u.run("job", end, source.ID)
 		if end == "cancel" {
 			contains(t, must(u.Wait(t.Context(), reader.ID, nil)).Failure, "no longer has them")
+			contains(t, must(other.Wait(t.Context(), reader.ID, nil)).Failure, "reads the files of job (another analyst's)")
 			continue
 		}
 		u.run("wait", reader.ID)

@@ -111,6 +111,8 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	secret := []byte("confidential terrain")
 	job := p.analyst.finish(kernels.Job{Shards: 8, Input: secret})
 	job = must(p.analyst.AttachReport(ctx, job.ID, []byte("<p>report")))
+	keeping := p.analyst.finish(kernels.Job{Shards: 2, FileBytes: 100})
+	keptFile := strings.NewReplacer("{output}", kernels.FileOutput, "{shard}", "1", "{part}", "file-1")
 
 	// each asks about the job, and about one that never existed, on every route that takes a job.
 	each := func(check func(route api.Route, known, unknown reply)) {
@@ -118,11 +120,15 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 		for _, route := range api.Routes() {
 			if strings.Contains(route.Path, "{job}") {
 				ask := func(id string) reply {
-					got := other.send(route.Method, wildcard.ReplaceAllString(route.Path, id), "{}")
+					got := other.send(route.Method, wildcard.ReplaceAllString(keptFile.Replace(route.Path), id), "{}")
 					got.body = strings.ReplaceAll(got.body, id, "ID")
 					return got
 				}
-				check(route, ask(job.ID), ask(unknown))
+				known := job
+				if strings.Contains(route.Path, "{output}") {
+					known = keeping
+				}
+				check(route, ask(known.ID), ask(unknown))
 			}
 		}
 	}
@@ -142,14 +148,17 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	hidden()
 	p.analyst.refused(`no analyst "rivl"`, "job", "share", job.ID, "rivl")
 	p.analyst.run("job", "share", job.ID, "rival")
+	p.analyst.run("job", "share", keeping.ID, "rival")
 	each(func(route api.Route, known, _ reply) {
-		reads := route.Method == http.MethodGet && !strings.Contains(route.Path, "/files/") // which could be those of the analyst's other jobs
+		isInput := strings.Contains(route.Path, "/files/") || strings.Contains(route.Path, "/inputs/") // which could be those of the analyst's other jobs
+		reads := route.Method == http.MethodGet && !isInput
 		if want := map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[reads]; known.StatusCode != want {
 			t.Errorf("%+v on a shared job: got %d, want %d", route, known.StatusCode, want)
 		}
 	})
 	contains(t, other.run("job", "list"), job.ID)
 	p.analyst.run("job", "unshare", job.ID, "rival")
+	p.analyst.run("job", "unshare", keeping.ID, "rival")
 	hidden()
 	now := must(p.analyst.Status(ctx, job.ID))
 	// Idle machines change the first three, and any command the receipt.
