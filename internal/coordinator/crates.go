@@ -153,6 +153,9 @@ func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made ke
 	if sound == nil {
 		return
 	}
+	for _, g := range sound {
+		r.sealerOf[j.ID()].countFiles(g.values[0], made.Object.Size/uint64(len(sound)))
+	}
 	add.Word = made.CrateWord[:]
 	r.noteStoring(j.ID(), nil)
 	if len(votes.Votes) > 0 {

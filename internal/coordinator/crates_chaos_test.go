@@ -71,8 +71,12 @@ func (f *filesRig) restart() {
 	}
 }
 
+func (f *filesRig) listedJobs() []*ledger.Job {
+	return slices.DeleteFunc(slices.Clone(f.core.ledger.Jobs()), func(j *ledger.Job) bool { return j.Deleted() || j.ID() == testJob })
+}
+
 func (f *filesRig) doAnything(random *rand.Rand) {
-	jobs := slices.DeleteFunc(slices.Clone(f.core.ledger.Jobs()), func(j *ledger.Job) bool { return j.Deleted() || j.ID() == testJob })
+	jobs := f.listedJobs()
 	if len(jobs) == 0 || random.IntN(7) == 0 {
 		f.submit(1+random.Uint64N(100), &schema.Order{Assurance: schema.Assurance(random.IntN(4))})
 		return
@@ -86,6 +90,7 @@ func (f *filesRig) doAnything(random *rand.Rand) {
 		f.lastID++
 		terms.Shards += 1 + random.Uint64N(50)
 		order := &schema.Order{Id: f.lastID, Analyst: "ana", Contract: terms.Encode(), SubmittedKernel: terms.Kernel[:], Extends: j.ID(), Assurance: schema.Assurance(random.IntN(4))}
+		order.RestsOn, order.KeptBy, order.Readings = j.Order().RestsOn, j.Order().KeptBy, j.Order().Readings
 		f.try(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 	case 2:
 		f.try(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}})

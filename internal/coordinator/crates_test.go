@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -235,7 +237,7 @@ func TestAJobWhoseFilesFindNoRoomWaitsAndSaysSo(t *testing.T) {
 			if lack == "disks" {
 				f.diskBytes, bytes = bytes, 0
 			}
-			f.do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", QuotaBytes: bytes, TokenHash: make([]byte, 32)}}})
+			f.setQuota(bytes)
 		}
 		allow(room)
 		f.fileBytes = 10_000
@@ -248,6 +250,33 @@ func TestAJobWhoseFilesFindNoRoomWaitsAndSaysSo(t *testing.T) {
 			t.Errorf("it took %d uploads", f.uploads)
 		}
 	}
+}
+
+func (f *filesRig) setQuota(bytes uint64) {
+	f.do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", QuotaBytes: bytes, TokenHash: make([]byte, 32)}}})
+}
+
+func TestSumsThatComeWithFilesDoNotCountAsFiles(t *testing.T) {
+	f := newFilesRig(t, 1000, 1, 2, 3)
+	f.contract.Outputs[1].Type, f.contract.Outputs[1].Reduce = contract.I64, contract.Max
+	f.sums = make([]byte, f.contract.Outputs[1].RowBytes())
+	_, _ = rand.NewChaCha8([32]byte{}).Read(f.sums)
+	j := f.submit(400, &schema.Order{MaxBlock: 1, FileBytes: 300})
+	f.setQuota(j.Need().Result)
+	f.wantEndedWithItsFiles(j)
+}
+
+func TestLostFilesAreMadeAgainWithinAFullQuota(t *testing.T) {
+	f := newFilesRig(t, 1, 1, 2, 3)
+	f.fileBytes = 10_000
+	j := f.submit(200, &schema.Order{})
+	f.wantEndedWithItsFiles(j)
+	f.setQuota(j.StoredBytes())
+	f.pass(time.Minute)
+	for shard := range j.Contract().Shards {
+		f.loseCrateOf(j, shard)
+	}
+	f.until("they were back", func() bool { return f.now%time.Second == 0 && f.wrongFiles(j, 200) == 0 })
 }
 
 func TestALargeFileOnASlowLinkIsSentOnce(t *testing.T) {
@@ -278,4 +307,46 @@ func TestAMenderMayCutItsPagesIntoOtherBlocks(t *testing.T) {
 	f.wantEndedWithItsFiles(j)
 	f.until("the mender had gone", f.awaitMender(j, 9000).Deleted)
 	f.wantEndedWithItsFiles(j)
+}
+
+// screenThenOverturn returns a job that was screened with a lie about one shard. A late answer has since taken that lie's place.
+func (f *filesRig) screenThenOverturn(shards, lie uint64) *ledger.Job {
+	f.wantEndedWithItsFiles(f.submit(600, &schema.Order{MaxBlock: 1})) // so that all are trusted
+	f.pass(time.Minute)
+	var late *wire.Lease
+	f.delays = func(lease *wire.Lease) bool {
+		if late == nil && lease.Block.Start == lie {
+			late = lease
+		}
+		return lease == late
+	}
+	var liar uint64
+	f.lies = func(session, shard uint64) bool {
+		if shard == lie && liar == 0 {
+			liar = session
+		}
+		return shard == lie && session == liar
+	}
+	j := f.submit(shards, &schema.Order{Assurance: schema.Assurance_ASSURANCE_SCREENING, MaxBlock: 1})
+	if f.until("it was screened", func() bool { return !j.Running() }); f.wrongFiles(j, shards) != 1 {
+		f.Fatal("the lie was found too soon")
+	}
+	f.delays = holdBack(shards)
+	f.pass(time.Second)
+	f.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(liar), Banned: true}}})
+	if f.pass(time.Minute); j.Overturns() != 1 {
+		f.Fatalf("%d blocks were overturned", j.Overturns())
+	}
+	return j
+}
+
+func TestAScreenedJobKeepsTheFilesOfItsOutputsUntilItIsSealed(t *testing.T) {
+	f := newFilesRig(t, 1, 1, 2, 3, 4, 5)
+	j := f.screenThenOverturn(40, 31)
+	if f.reload(); j.Snapshot().CratedShards != 40 || f.wrongFiles(j, 40) != 1 {
+		t.Errorf("its outputs cover 40 shards' files, with one lie, but it has %d, with %d wrong", j.Snapshot().CratedShards, f.wrongFiles(j, 40))
+	}
+	f.do(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}})
+	f.wantEndedWithItsFiles(j)
+	f.delete(j)
 }

@@ -23,6 +23,8 @@ type filesRig struct {
 	lastID uint64
 	// fileBytes bounds the larger file.
 	fileBytes int
+	// sums, if set, is each shard's row in place of zeros.
+	sums []byte
 	// sends may replace a cargo, or return nil to send nothing.
 	sends func(session uint64, cargo []byte) []byte
 }
@@ -67,7 +69,9 @@ func (f *filesRig) outputsOf(shard uint64) [][]byte {
 	random := rand.NewChaCha8([32]byte{byte(shard), byte(shard >> 8), byte(shard >> 16)})
 	cells := make([]byte, random.Uint64()%uint64(f.fileBytes)*min(shard%5, 1))
 	_, _ = random.Read(cells)
-	return [][]byte{cells, make([]byte, f.contract.Outputs[1].RowBytes()), {byte(shard)}}
+	sums := make([]byte, f.contract.Outputs[1].RowBytes())
+	copy(sums, f.sums)
+	return [][]byte{cells, sums, {byte(shard)}}
 }
 
 func (f *filesRig) run(session uint64, lease *wire.Lease) {

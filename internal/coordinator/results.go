@@ -126,6 +126,9 @@ func (c *Coordinator) EachSubtreeDigest(ctx context.Context, id uint64, name str
 			}
 			return err
 		})
+		if errors.Is(err, keeper.ErrLost) { // as when a screened job's block is overturned. The crates have the digests too.
+			err = nil
+		}
 	}
 	return err
 }

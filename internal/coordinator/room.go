@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // Package room decides what each job may have of the disks. The leader tells it how things stand, and holds the jobs to what it says.
@@ -164,7 +165,7 @@ func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 	span := ledger.SpanOf(vote)
 	bytes, shards := room.RowBytesIn(s.job.Contract(), span, uint64(len(value))), span.Size()
 	if s.job.KeepsFiles() {
-		shards = 0 // they count when their files come
+		bytes, shards = 0, 0 // they count when their files come
 	}
 	return (s.Pressure == room.Ample || len(value) < fileBytes && vote.Start < s.runsTo) && r.rooms.tenants.Write(&s.Tenant, bytes, shards)
 }
@@ -176,8 +177,8 @@ func (r *sealing) findRoomFor(v *heldValue) bool {
 		return true
 	}
 	v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes)
-	if s.job.KeepsFiles() { // whose size shows only when they come
-		v.countedBytes = s.packedBytes
+	if s.job.KeepsFiles() { // whose size shows only in their crate
+		v.countedBytes += max(s.job.MeanCratedBytes()*v.span().Size(), 1)
 	}
 	v.counted = r.rooms.tenants.Write(&s.Tenant, v.countedBytes, v.span().Size())
 	return v.counted
@@ -186,10 +187,19 @@ func (r *sealing) findRoomFor(v *heldValue) bool {
 // noteSizeOf is for a value that has come whole.
 func (s *sealer) noteSizeOf(v *heldValue) {
 	s.packedBytes = max(v.size, s.packedBytes-s.packedBytes/16)
-	if v.counted && s.job.KeepsFiles() {
+	if s.job.KeepsFiles() {
+		// A cargo ends with its value, which is added to others and so takes no room for long.
+		leastFileBytes := v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
+		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), leastFileBytes), v.size))
+	}
+}
+
+// countFiles corrects what a cargo's files were taken to need. It does nothing to a nil sealer.
+func (s *sealer) countFiles(v *heldValue, bytes uint64) {
+	if s != nil && v.counted {
 		s.Uncount(v.countedBytes, 0)
-		s.Count(v.size, 0)
-		v.countedBytes = v.size
+		v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes) + bytes
+		s.Count(v.countedBytes, 0)
 	}
 }
 

@@ -57,7 +57,7 @@ var plantedBugs = []plantedBug{
 		{File: "keeper/crates.go", Sound: "contract.JoinAll(digests[i]) != value.Digest(place)", Broken: "len(digests[i]) < 0 && value.Digest(place).Size > 0"},
 	}},
 	{"a liar's files kept after an overturn", "promise 2: .* 2 crates", []mutant.Edit{
-		{File: "pool/ledger/crates.go", Sound: "return span == spanOf(b)", Broken: "return false"},
+		{File: "pool/ledger/crates.go", Sound: "return uint64(pack(span)) == outvoted", Broken: "return false"},
 	}},
 	{"a sum taken on one keeper's word", "promise 1", []mutant.Edit{
 		{File: "keeper/agree.go", Sound: "answered[len(answered)-1])", Broken: "answered[0])"},

@@ -137,13 +137,9 @@ func (l *Ledger) raise(j *Job) {
 	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
+	l.dropOutvotedFiles(j)
 	l.recount(j, &schema.Recount{Raised: true})
 	l.awaitSources(j)
 	l.announce(j)
 	l.tellFileReaders(j)
-	for _, source := range j.restsOn {
-		if source.neverSeals() {
-			l.noteEnded(source)
-		}
-	}
 }

@@ -33,6 +33,9 @@ func (j *Job) KeepsFiles() bool { return j.contract != nil && j.contract.KeepsFi
 // CrateBytes returns what the job's kept files take of a disk. It is part of [Job.StoredBytes].
 func (j *Job) CrateBytes() uint64 { return j.record.CrateBytes }
 
+// MeanCratedBytes returns what one shard's files have taken so far, or zero.
+func (j *Job) MeanCratedBytes() uint64 { return j.record.CrateBytes / max(j.record.CratedShards, 1) }
+
 // MostShardsForFiles returns the size of the largest block that suits a job which keeps files.
 func (j *Job) MostShardsForFiles() uint64 {
 	most := min(mostBlockFileBytes/j.contract.FileBytes(), mostBlockFiles/uint64(len(j.contract.Outputs)))
@@ -45,7 +48,7 @@ func (j *Job) MostShardsForFiles() uint64 {
 // needsFiles reports whether a vote is for an answer whose files are not kept.
 func (book *valueBook) needsFiles(v *schema.Vote) bool {
 	j := book.Job(v.Job)
-	if !book.mayBringValue(j, v) || !j.KeepsFiles() {
+	if !book.mayBringValue(j, v) || !j.KeepsFiles() || j.isScreened() {
 		return false
 	}
 	b, _ := j.lookup(SpanOf(v))
@@ -86,7 +89,7 @@ func CrateWord(terms contract.Hash, pieces []Piece, object *schema.Object) contr
 
 // addCrate takes the files of those of a crate's blocks that still lack them.
 func (book *valueBook) addCrate(j *Job, add *schema.AddCrate) error {
-	if !j.Open() || !book.admits(add.Object) {
+	if !j.Open() || j.isScreened() || !book.admits(add.Object) {
 		return ErrStale
 	}
 	pieces := make([]Piece, len(add.Blocks))
@@ -162,16 +165,26 @@ func crateWith(crate *schema.Crate, wanted func(reduce.Block) bool) *schema.Crat
 
 func every[T any](T) bool { return true }
 
-// uncrate is for a block whose winner is being replaced.
+// uncrate is for a block whose winner is being replaced. A late vote can do that in a screened job too,
+// whose outputs stay as they are until it is sealed. So then do the files that those cover.
 func (book *valueBook) uncrate(j *Job, b *block) {
 	if winner := winnerOf(b); j.KeepsFiles() && winner.Failure == nil && !winner.Uncrated {
-		winner.Uncrated = true
+		winner.Uncrated, j.record.OutvotedSpans = true, append(j.record.OutvotedSpans, uint64(pack(spanOf(b))))
+		if !j.isScreened() {
+			book.dropOutvotedFiles(j)
+		}
+	}
+}
+
+func (book *valueBook) dropOutvotedFiles(j *Job) {
+	for _, outvoted := range j.record.OutvotedSpans {
 		lists := func(crate *schema.Crate) bool {
-			_, found := slices.BinarySearch(crate.Spans, uint64(pack(spanOf(b))))
+			_, found := slices.BinarySearch(crate.Spans, outvoted)
 			return found
 		}
-		book.unlistCrated(j, lists, func(span reduce.Block) bool { return span == spanOf(b) })
+		book.unlistCrated(j, lists, func(span reduce.Block) bool { return uint64(pack(span)) == outvoted })
 	}
+	j.record.OutvotedSpans = nil
 }
 
 // dropCrates lets a job's files go with its result.

@@ -86,7 +86,7 @@ func (book *valueBook) tellFileReaders(source *Job) {
 	for _, reader := range book.readersOf(source) {
 		switch {
 		case !reader.Unfinished() || !reader.readsFilesOf(source):
-		case source.isLive():
+		case source.isLive() && (source.Result() != nil || !source.Deleted()):
 			book.announce(reader)
 		default:
 			book.failFor(reader, fmt.Sprintf("it reads the files of job %s, which no longer has them: submit that job again, and read the new one's",

@@ -104,12 +104,20 @@ func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool)
 			l.inheritBlock(mender, span)
 		}
 	}
-	order.FileBytes *= 1 - float64(mender.record.Accepted)/float64(j.contract.Shards)
+	order.FileBytes = l.cratedBytes(j, func(span reduce.Block) bool { return spoilt[mender.pageOf(span.Start).number] }) / float64(j.contract.Shards)
 	mender.record.Bulky = j.Bulky()
 	j.record.MendedBy = id
 	l.saveJob(j)
 	l.start(mender)
 	return nil
+}
+
+// cratedBytes returns about what some of a job's blocks take of its crates. Its order may have declared nothing, or far too little for these.
+func (book *valueBook) cratedBytes(j *Job, which func(reduce.Block) bool) (bytes float64) {
+	for _, crate := range book.crates[j.ID()] {
+		bytes += float64(crate.Object.Size * uint64(len(crateWith(crate, which).Spans)) / uint64(len(crate.Spans)))
+	}
+	return bytes
 }
 
 func (l *Ledger) finishOrMend(j *Job, finish *schema.Finish) error {

@@ -112,6 +112,9 @@ func (book *voteBook) awaitSources(j *Job) {
 		if source.inDoubt() {
 			book.recountSince(source, 0)
 		}
+		if source.neverSeals() { // which it was not told while it did not run
+			book.noteEnded(source)
+		}
 	}
 }
 

@@ -3035,6 +3035,8 @@ type Job struct {
 	CratedShards uint64 `protobuf:"varint,361,opt,name=crated_shards,json=cratedShards,proto3" json:"crated_shards,omitempty"`
 	// The last job that was started to make its lost files again.
 	MendedBy uint64 `protobuf:"fixed64,362,opt,name=mended_by,json=mendedBy,proto3" json:"mended_by,omitempty"`
+	// The packed spans of the blocks that were overturned since it was screened. Its crates still list their old files.
+	OutvotedSpans []uint64 `protobuf:"varint,363,rep,packed,name=outvoted_spans,json=outvotedSpans,proto3" json:"outvoted_spans,omitempty"`
 	// Counts the blocks whose winner has been replaced, so that a stale merge is refused.
 	Overturns uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
 	// It failed for lack of time, not for its answers, and can be resumed.
@@ -3317,6 +3319,13 @@ func (x *Job) GetMendedBy() uint64 {
 		return x.MendedBy
 	}
 	return 0
+}
+
+func (x *Job) GetOutvotedSpans() []uint64 {
+	if x != nil {
+		return x.OutvotedSpans
+	}
+	return nil
 }
 
 func (x *Job) GetOverturns() uint64 {
@@ -5125,7 +5134,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xad\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xd5\x0f\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5159,7 +5168,8 @@ const file_record_proto_rawDesc = "" +
 	"\vcrate_bytes\x18\xe8\x02 \x01(\x04R\n" +
 	"crateBytes\x12$\n" +
 	"\rcrated_shards\x18\xe9\x02 \x01(\x04R\fcratedShards\x12\x1c\n" +
-	"\tmended_by\x18\xea\x02 \x01(\x06R\bmendedBy\x12\x1c\n" +
+	"\tmended_by\x18\xea\x02 \x01(\x06R\bmendedBy\x12&\n" +
+	"\x0eoutvoted_spans\x18\xeb\x02 \x03(\x04R\routvotedSpans\x12\x1c\n" +
 	"\toverturns\x18! \x01(\x04R\toverturns\x12\x1b\n" +
 	"\twork_kept\x18( \x01(\bR\bworkKept\x12+\n" +
 	"\x11first_shards_kept\x18\xea\x01 \x01(\bR\x0ffirstShardsKept\x12\x18\n" +
