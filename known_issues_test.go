@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,10 +28,10 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	}
 	addNames(listed, listedIssue, "README.md")
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
-		if name := path.Base(file); strings.HasSuffix(name, "known_bugs_test.go") {
+		if strings.HasSuffix(file, "known_bugs_test.go") {
 			addNames(tested, failingTest, file)
-		} else if path.Dir(file) == "bugs" && path.Ext(name) == ".py" {
-			tested[strings.TrimSuffix(name, ".py")] = true
+		} else if script, ok := strings.CutPrefix(file, "scenarios/known-bug-"); ok {
+			tested[strings.TrimSuffix(script, ".py")] = true
 		}
 		return err
 	})

@@ -10,4 +10,4 @@
 
 **Cost.** `GET /pool/keys` reads every seal. A deleted job's seal is not among them, so it can still fall outside if a clock was wrong and was set right between the two steps.
 
-**Test.** `TestTheKeysPeriodsCoverTheSealsWhateverTheAdminHostsClock`, and `bugs/fixed/admins-clock-disowns-seals.py`.
+**Test.** `TestTheKeysPeriodsCoverTheSealsWhateverTheAdminHostsClock`, and `scenarios/admins-clock-disowns-seals.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Those runs. A backup of 0.4.0 has no mark, so it still needs a disk that holds all of it.
 
-**Test.** `TestInterimObjectsComeLastInAnArchive`, and the tester's script, `bugs/fixed/backup-outgrows-its-disks.py`, which failed without the fix.
+**Test.** `TestInterimObjectsComeLastInAnArchive`, and the tester's script, `scenarios/backup-outgrows-its-disks.py`, which failed without the fix.

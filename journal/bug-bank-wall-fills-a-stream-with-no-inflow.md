@@ -8,4 +8,4 @@
 
 **Fix.** [Walls now lie on the faces between cells](flood-walls.md), and that check is gone.
 
-**Test.** `bugs/fixed/bank-wall-fills-a-stream-with-no-inflow.py`, with and without `--sea`, failed before and passes now.
+**Test.** `scenarios/bank-wall-fills-a-stream-with-no-inflow.py`, with and without `--sea`, failed before and passes now.

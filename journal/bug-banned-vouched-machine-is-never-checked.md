@@ -10,4 +10,4 @@
 
 **Cost.** Those runs. Volunteers who agree with the seal do not end the recheck, which waits for a vouched machine.
 
-**Tests.** `TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned`, and `bugs/fixed/banned-vouched-machine-is-never-checked.py` on real processes.
+**Tests.** `TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned`, and `scenarios/banned-vouched-machine-is-never-checked.py` on real processes.

@@ -10,4 +10,4 @@
 
 **Cost.** During a move to a bucket, an object whose only copy is on a coordinator that is down is called lost. It is still sought every 30 s, and taken in once that one is back.
 
-**Test.** `TestWhatTheBucketLacksIsLostWhileAMinorityIsDownButStillSought`, in `internal/objects`, and `bugs/fixed/bucket-loses-input-while-one-is-down.py`.
+**Test.** `TestWhatTheBucketLacksIsLostWhileAMinorityIsDownButStillSought`, in `internal/objects`, and `scenarios/bucket-loses-input-while-one-is-down.py`.

@@ -11,4 +11,4 @@ Open.
 **Why it is open.** Two cures were weighed, and no code was tried. A second reading from the cache would clear one whose own link to the gateway is sick, since it has that chunk by then too. Timing the gateway on the next chunk fails whenever another agent is a little ahead.
 The fix that caused it stays, as the old bug held jobs up, and this one costs only traffic.
 
-**Test.** `bugs/cold-gateway-condemns-sound-cache.py` is expected to fail.
+**Test.** `scenarios/known-bug-cold-gateway-condemns-sound-cache.py` is expected to fail.

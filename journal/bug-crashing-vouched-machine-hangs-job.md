@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard`, and `bugs/fixed/crashing-vouched-machine-hangs-job.py` on real processes.
+**Tests.** `TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard`, and `scenarios/crashing-vouched-machine-hangs-job.py` on real processes.

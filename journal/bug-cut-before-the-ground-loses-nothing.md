@@ -19,4 +19,4 @@ Using the later depths as the answer was weighed. It would ignore a duration tha
 
 **Cost.** Floods that have not settled take as long as they do without `duration_hours`. At Muncie a study takes 1.3 to 1.5 times the processor time, with [the split floods](bug-loss-moves-with-the-cells.md), in one run each, and its losses are unchanged. A flows job has a second row of depths.
 
-**Test.** `TestAPolderThatHasYetToReachItsHouseStopsTheStudy`, and `bugs/fixed/cut-before-the-ground-loses-nothing.py`.
+**Test.** `TestAPolderThatHasYetToReachItsHouseStopsTheStudy`, and `scenarios/cut-before-the-ground-loses-nothing.py`.

@@ -12,4 +12,4 @@ A gateway that reached only followers never counted as cut off, so it kept its a
 
 **Cost.** If a whole pool has no leader for 30 s, its agents lose their connections too. They work on, and are back within 16 s of a new leader.
 
-**Test.** `TestAGatewayThatIsCutOffAnswers503UntilItHasALeader`, `TestAGatewayThatIsCutOffLetsItsAgentsGo`, `TestAGatewayThatHasLongHadNoLeaderKeepsNoRequestWaiting` and `bugs/fixed/cut-off-gateway-behind-nginx.py`.
+**Test.** `TestAGatewayThatIsCutOffAnswers503UntilItHasALeader`, `TestAGatewayThatIsCutOffLetsItsAgentsGo`, `TestAGatewayThatHasLongHadNoLeaderKeepsNoRequestWaiting` and `scenarios/cut-off-gateway-behind-nginx.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One damaged disk beside one dead host is also the usual reason for a restore that is meant, so no sign could tell. A restore now waits for `tidepool recover`, and there are no rivals. See [timeline.md](timeline.md).
 
-**Test.** `bugs/fixed/damaged-rival-lets-restore-take-over.py`, and `TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne` in `internal/node`.
+**Test.** `scenarios/damaged-rival-lets-restore-take-over.py`, and `TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne` in `internal/node`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `source-deleted-in-small-pool.txt`, and `bugs/fixed/deleted-source-strands-its-reader.py` on real processes.
+**Tests.** `source-deleted-in-small-pool.txt`, and `scenarios/deleted-source-strands-its-reader.py` on real processes.

@@ -12,4 +12,4 @@ Blocks that have one stay open, so they no longer take up the room that a leader
 **Cost.** One more field in a stored closing. The source's votes stay in memory until a third owner comes. A closing that 0.4.0 stored stays as it is, since nothing says whether it came before the seal.
 Two trusted owners still end the recheck of a job that is large enough to have a risk budget, as they are its ordinary quorum.
 
-**Tests.** `recheck-outlasts-extension.txt`, `waiver-ends.txt`, `TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce`, and `bugs/fixed/extension-lets-two-owners-end-a-recheck.py` on real processes.
+**Tests.** `recheck-outlasts-extension.txt`, `waiver-ends.txt`, `TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce`, and `scenarios/extension-lets-two-owners-end-a-recheck.py` on real processes.

@@ -10,4 +10,4 @@
 
 **Cost.** [The bug that the rule was for](bug-few-owners-make-a-quorum.md) stays open.
 
-**Test.** `TestFiveLiarsDoNotOutvoteLabs`, and `bugs/fixed/five-liars-outvote-two-labs.py`, on real processes.
+**Test.** `TestFiveLiarsDoNotOutvoteLabs`, and `scenarios/five-liars-outvote-two-labs.py`, on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** No epoch is a date any more. The ledger keeps how many keys were retired when its epoch began, and only their receipts are void. See [timeline.md](timeline.md).
 
-**Test.** `bugs/fixed/future-epoch-voids-old-receipts.py`, and `TestARetiredKeysReceiptsCountUntilTheNextEpoch` in `internal/api`.
+**Test.** `scenarios/future-epoch-voids-old-receipts.py`, and `TestARetiredKeysReceiptsCountUntilTheNextEpoch` in `internal/api`.

@@ -13,4 +13,4 @@ We had first ended the streak only when the machine comes back. That helps no ne
 
 **Cost.** One more field in an owner's record. An owner whose only trusted machine is banned needs a third owner to earn trust again.
 
-**Tests.** `two-owners-change-machines.txt`, `FuzzSmallPools`, which passed 20,000 seeds, and `bugs/fixed/leaving-machine-strands-two-owners.py` on real processes.
+**Tests.** `two-owners-change-machines.txt`, `FuzzSmallPools`, which passed 20,000 seeds, and `scenarios/leaving-machine-strands-two-owners.py` on real processes.

@@ -30,4 +30,4 @@ Breaches stay shut in those floods. The split cells also showed [a flood that ne
 
 **Cost.** The time of 24 floods in place of 4, where fast mode has about 90, and four times one flood's memory.
 
-**Test.** `TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver`, `TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives`, and `bugs/fixed/loss-moves-with-the-cells.py`.
+**Test.** `TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver`, `TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives`, and `scenarios/loss-moves-with-the-cells.py`.

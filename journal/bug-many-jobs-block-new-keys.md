@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheLeaderShowsLifeWhileItReadsSealsAndStopsWithItsCaller` failed without the fix. `bugs/fixed/many-jobs-block-new-keys.py` shows it on 35,000 jobs. A first test, of the client alone, passed without the fix, and was dropped.
+**Test.** `TestTheLeaderShowsLifeWhileItReadsSealsAndStopsWithItsCaller` failed without the fix. `scenarios/many-jobs-block-new-keys.py` shows it on 35,000 jobs. A first test, of the client alone, passed without the fix, and was dropped.

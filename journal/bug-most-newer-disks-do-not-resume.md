@@ -17,4 +17,4 @@ Those rounds showed another cause. A newer folder that ran for a moment without 
 
 **Cost.** The tally has 57 more bytes, and each sync of the log writes to it twice. If the tallies went back too, with their hosts or by a power cut, nothing shows that a folder is the last. The pool then still waits, and says to restore from the newest folder, which loses nothing. To cover a power cut would take a second sync for every write.
 
-**Test.** `TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted`, `TestANewerDiskThatRunsAloneStillCountsAsReturned` and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost`, in `internal/replica`. The tester's script is in `bugs/fixed/`.
+**Test.** `TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted`, `TestANewerDiskThatRunsAloneStillCountsAsReturned` and `TestTwoOldCopiesWaitWhenTheThirdDiskIsLost`, in `internal/replica`. The tester's script is in `scenarios/`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more endpoint, `GET /authority`. A file from before the first step must still be fetched again, as after the second.
 
-**Test.** `TestAPoolsKeysAreReplacedInMidJob` checks each gateway against what the command prints, after each step. The script is `bugs/fixed/new-keys-shut-out-curl.py`.
+**Test.** `TestAPoolsKeysAreReplacedInMidJob` checks each gateway against what the command prints, after each step. The script is `scenarios/new-keys-shut-out-curl.py`.

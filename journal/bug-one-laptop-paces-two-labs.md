@@ -10,4 +10,4 @@
 
 **Cost.** [The bug that the rule was for](bug-few-owners-make-a-quorum.md) stays open.
 
-**Test.** `TestOneLaptopDoesNotSetThePace`, and `bugs/fixed/one-laptop-paces-two-labs.py`, on real processes.
+**Test.** `TestOneLaptopDoesNotSetThePace`, and `scenarios/one-laptop-paces-two-labs.py`, on real processes.

@@ -14,4 +14,4 @@
 
 **Cost.** Two new commands in the log. `leave` waits up to 20 s for a pool that does not answer, and then says that it was not told. Such an owner, or one who only switches off, counts for three days or until a ban.
 
-**Tests.** `owners-leave.txt`, `TestOnlyAWorkersOwnFreshFarewellCounts`, `TestJoinWorkPauseAndLeave`, and `bugs/fixed/owners-who-left-count-for-ever.py` on real processes.
+**Tests.** `owners-leave.txt`, `TestOnlyAWorkersOwnFreshFarewellCounts`, `TestJoinWorkPauseAndLeave`, and `scenarios/owners-who-left-count-for-ever.py` on real processes.

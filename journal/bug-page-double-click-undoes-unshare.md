@@ -10,4 +10,4 @@
 
 **Cost.** A click waits for those before it, up to 10 s for each request that gets no answer.
 
-**Test.** `TestAClickThatWaitsItsTurnIsNotOvertaken`, and `bugs/fixed/page-double-click-undoes-unshare.py`.
+**Test.** `TestAClickThatWaitsItsTurnIsNotOvertaken`, and `scenarios/page-double-click-undoes-unshare.py`.

@@ -12,4 +12,4 @@ Two simpler ways lost. Reusing the id for the next equal click would, after a ch
 
 **Cost.** While a change is in doubt, the page sends no other, and says why. A pool whose coordinators are not all upgraded ignores ids, as it does for the commands.
 
-**Test.** `TestThePagesLateChangeUndoesNoLaterOne` in Chromium, and `bugs/fixed/page-late-share-undoes-unshare.py`.
+**Test.** `TestThePagesLateChangeUndoesNoLaterOne` in Chromium, and `scenarios/page-late-share-undoes-unshare.py`.

@@ -15,5 +15,5 @@ Reading the same rule showed two more faults, which transcripts confirmed.
 
 **Cost.** A vouched machine that is gone for good delays a dispute by three days, unless the operator bans or unvouches it. `check-seal` shows the doubt meanwhile.
 
-**Tests.** `vouched-machine-away.txt`, `vouched-machine-replaced.txt`, `vouched-recheck-has-witnesses.txt`, and `bugs/fixed/paused-vouched-machine-lets-volunteers-dispute.py` on real processes.
+**Tests.** `vouched-machine-away.txt`, `vouched-machine-replaced.txt`, `vouched-recheck-has-witnesses.txt`, and `scenarios/paused-vouched-machine-lets-volunteers-dispute.py` on real processes.
 In `dispute-vouched.txt`, job 1 is now disputed only once its last vouched machine is gone.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAReplayThatIsCutOffInItsOwnPauseResumesItsJob` starts from such a note, and failed without the fix. `bugs/fixed/pool-replay-pauses-itself.py` cuts a real link.
+**Test.** `TestAReplayThatIsCutOffInItsOwnPauseResumesItsJob` starts from such a note, and failed without the fix. `scenarios/pool-replay-pauses-itself.py` cuts a real link.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `bugs/fixed/proof-never-ends-beside-bucket.py`.
+**Test.** `scenarios/proof-never-ends-beside-bucket.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [A leader is judged by its real work](judging-a-leader.md), which includes gateways' requests and the storing of objects.
 
-**Test.** `bugs/fixed/quiet-leader-loses-large-packets.py`. `--firewall` shows the second fault.
+**Test.** `scenarios/quiet-leader-loses-large-packets.py`. `--firewall` shows the second fault.

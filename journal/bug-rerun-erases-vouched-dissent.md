@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `rerun-keeps-dissent.txt`, and `bugs/fixed/rerun-erases-vouched-dissent.py`, on real processes.
+**Test.** `rerun-keeps-dissent.txt`, and `scenarios/rerun-erases-vouched-dissent.py`, on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** That rule is deleted. [The word is now `--replace-pool`](bug-emptied-coordinator-joins-drill.md), and belongs to the restore, so the order of restarts does not matter.
 
-**Test.** `TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan`, in `internal/node`. The tester's script is in `bugs/fixed/`, with that flag.
+**Test.** `TestGatewaysFollowARestoreOnNewHostsThatTheyListedWhileThePoolRan`, in `internal/node`. The tester's script is in `scenarios/`, with that flag.

@@ -10,4 +10,4 @@
 
 **Cost.** None. Two of three that find damage at the same moment can still both give up their votes, which is more faults than the pool promises to survive.
 
-**Test.** `bugs/fixed/scrub-counts-a-learner.py` failed without the fix.
+**Test.** `scenarios/scrub-counts-a-learner.py` failed without the fix.

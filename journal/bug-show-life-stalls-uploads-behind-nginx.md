@@ -10,4 +10,4 @@ Open.
 
 **Why it is open.** No fix was built. The gateway could hold back 102 until it has the whole body. But those signs are what keeps a client on a slow link from giving up while its buffers drain, so that would trade this fault for another.
 
-**Test.** `bugs/show-life-stalls-uploads-behind-nginx.py` is expected to fail.
+**Test.** `scenarios/known-bug-show-life-stalls-uploads-behind-nginx.py` is expected to fail.

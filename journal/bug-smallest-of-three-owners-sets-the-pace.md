@@ -10,4 +10,4 @@
 
 **Cost.** [Two machines that share a bug](bug-two-faulty-machines-agree.md) can still win in such a pool. Among five or more owners of one class every block needs a third owner, so two large ones still wait for the small ones. That is the price of withstanding two who are wrong.
 
-**Test.** `TestOneLaptopDoesNotSetThePace`, and `bugs/fixed/smallest-of-three-owners-sets-the-pace.py`, on real processes.
+**Test.** `TestOneLaptopDoesNotSetThePace`, and `scenarios/smallest-of-three-owners-sets-the-pace.py`, on real processes.

@@ -8,4 +8,4 @@
 
 **Fix.** [A drill now has certificates that the pool's nodes refuse](bug-emptied-coordinator-joins-drill.md), and gives no receipts. That entry has the cost.
 
-**Test.** `TestNoGatewayOrKeeperOfThePoolFollowsADrill`, in `internal/node`. The tester's script is in `bugs/fixed/`, and now does what the restore's refusal says.
+**Test.** `TestNoGatewayOrKeeperOfThePoolFollowsADrill`, in `internal/node`. The tester's script is in `scenarios/`, and now does what the restore's refusal says.

@@ -8,4 +8,4 @@
 
 **Fix.** The ledger now stops [the whole set](sets-of-jobs.md) in one entry, and records which job holds each variant's place. At the length of a base it cancels the extension, and gives the place back to the base. A variant's progress is that of its furthest extension, and that is the one that is cut.
 
-**Test.** `bugs/fixed/sweep-stop-refused-at-base.py` failed on 0.5.0. `TestStoppingASweepAtTheLengthOfABaseTakesThatBase` and the two tests after it cover the rules.
+**Test.** `scenarios/sweep-stop-refused-at-base.py` failed on 0.5.0. `TestStoppingASweepAtTheLengthOfABaseTakesThatBase` and the two tests after it cover the rules.

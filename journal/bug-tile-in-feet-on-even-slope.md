@@ -26,4 +26,4 @@ So a tile still passes where the ground along its edge varies by little more tha
 
 **Cost.** Three times as many sweeps, which now skip open land, so the check takes as long as it did.
 
-**Test.** `TestATileOnAnEvenSlopeIsFoundThoughItsEdgeIsBlurred`, `TestAChannelOrATerraceOnAnEvenSlopeIsNoTile`, and `bugs/fixed/tile-in-feet-on-even-slope.py`.
+**Test.** `TestATileOnAnEvenSlopeIsFoundThoughItsEdgeIsBlurred`, `TestAChannelOrATerraceOnAnEvenSlopeIsNoTile`, and `scenarios/tile-in-feet-on-even-slope.py`.

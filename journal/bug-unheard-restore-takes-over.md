@@ -12,4 +12,4 @@ Found by a tester of the operator's tools, a model, in trying [the fix for unuse
 
 **Fix.** A restore admits nobody until the operator runs `tidepool recover`, which refuses while a coordinator is silent or has data, unless that is named as lost. See [timeline.md](timeline.md).
 
-**Test.** `bugs/fixed/unheard-restore-takes-over.py`, and `TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne` in `internal/node`.
+**Test.** `scenarios/unheard-restore-takes-over.py`, and `TestARestoreThatHasHeardNoSoundDiskTakesNoEmptyOne` in `internal/node`.

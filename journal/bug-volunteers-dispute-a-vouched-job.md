@@ -11,4 +11,4 @@ If a vouched job's vouched vote is void, a dispute needs another while a vouched
 
 **Cost.** A faulty vouched machine's seal is disputed only by another vouched machine, or once it is banned or caught.
 
-**Tests.** `dispute-vouched.txt`, and `bugs/fixed/volunteers-dispute-a-vouched-job.py` on real processes.
+**Tests.** `dispute-vouched.txt`, and `scenarios/volunteers-dispute-a-vouched-job.py` on real processes.

@@ -10,4 +10,4 @@
 
 **Cost.** A long wait asks one more question every 3 s.
 
-**Test.** `TestTheLocalProxyGetsPastAFrozenGatewayAndAwaitsASlowOne`, and `bugs/fixed/web-hangs-on-frozen-gateway.py`.
+**Test.** `TestTheLocalProxyGetsPastAFrozenGatewayAndAwaitsASlowOne`, and `scenarios/web-hangs-on-frozen-gateway.py`.

@@ -24,7 +24,7 @@ The rule first missed the very fault that it was made for. Its tests of the log 
 
 ## What was measured
 
-The time from the fault until a new job was sealed, in `bugs/fixed/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 1 to 11 s.
+The time from the fault until a new job was sealed, in `scenarios/quiet-leader-loses-large-packets.py`, one run each, on a busy machine. Without a fault on the leader it took 1 to 11 s.
 
 | Fault on the leader's host | Before | After |
 |---|---|---|

@@ -1,0 +1,46 @@
+"""All coordinators run on earlier copies until a receipt halts the pool. Two of the three newer folders are put back, and all are restarted together.
+The pool should resume with its sealed job. With --control, all three are put back."""
+import shutil
+import time
+
+from harness.accounts import analyst
+from harness.jobs import integer_job
+from harness.machines import volunteers
+from harness.nodes import THREE, data, new_pool, start_apart
+from harness.script import CONTROL, WORK, need, stop, until, verdict
+from harness.status import all_up
+
+new_pool(apart=True)
+volunteers(3)
+analyst.must("submit", integer_job("first"), "--wait")
+stop(*THREE)
+for name in THREE:
+    shutil.copytree(data(name), WORK / f"{name}.copy")
+start_apart(*THREE)
+need(all_up(3), "the pool did not start again")
+sealed = analyst.must("submit", integer_job("second", seed=2), "--wait")["job"]
+time.sleep(1)
+stop(*THREE)
+for name in THREE:
+    data(name).rename(WORK / f"{name}.newer")
+    (WORK / f"{name}.copy").rename(data(name))
+start_apart(*THREE)
+need(all_up(3), "the copies did not resume")
+need("halted" in str(analyst.call("status", sealed).get("error")), "the receipt did not halt the pool")
+for name in THREE:
+    stop(name)
+    start_apart(name)
+    need(all_up(3), f"{name} did not come back")
+
+stop(*THREE)
+for name in THREE if CONTROL else THREE[:2]:
+    data(name).rename(WORK / f"{name}.rolled-back")
+    (WORK / f"{name}.newer").rename(data(name))
+start_apart(*THREE)
+if not CONTROL and not until(20, lambda: analyst.call("status", sealed).get("state") == "sealed"):
+    print("with c3 on its earlier copy:", analyst.call("status", sealed).get("error"), flush=True)
+    stop(*THREE)
+    shutil.rmtree(data("c3"))
+    start_apart(*THREE)
+resumed = until(30, lambda: analyst.call("status", sealed).get("state") == "sealed")
+verdict(bool(resumed), "the pool resumed with the job" if resumed else f"two of the three newer disks are back, and the pool does not resume, even with c3 emptied: {analyst.call('status', sealed).get('error')!r}")
