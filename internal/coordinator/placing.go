@@ -154,6 +154,9 @@ func (r *reign) chooseHolders(cells []*schema.Cell, now time.Duration) (moved bo
 			cells[i].Holder, cells[i].Run, moved = to.name, to.run, true
 			load[from], load[to] = load[from]-1, load[to]+1
 		}
+		if roster := r.roster(); cells[i].Holder != "" && cells[i].Roster != roster {
+			cells[i].Roster, moved = roster, true
+		}
 	}
 	return moved
 }

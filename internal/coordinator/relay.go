@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"fmt"
+	"hash/fnv"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -126,10 +128,20 @@ func (c *Core) HearRelay(message *schema.Relay) {
 	}
 	c.reign.noteFollower(message)
 	for _, news := range message.Cells {
-		if row := c.ledger.Cell(int(news.Cell)); row != nil && row.Since == news.Since {
+		if row := c.ledger.Cell(int(news.Cell)); row != nil && row.Since == news.Since && row.Roster == c.roster() {
 			c.reign.takeNews(row, news)
 		}
 	}
+}
+
+// roster changes with the coordinators' disks and their votes, and every follower's cell must then begin anew. Its commands may have
+// waited for long, and name objects that are no longer on a majority: an emptied disk can have caught up without them.
+func (c *Core) roster() uint64 {
+	hash := fnv.New64a()
+	for _, member := range c.log.Status().Members {
+		fmt.Fprintln(hash, member.ID, member.Voter)
+	}
+	return hash.Sum64()
 }
 
 // takeNews logs the commands that are next. The ledger would refuse all others, but they would fill the log.

@@ -66,7 +66,7 @@ func (f *fullPool) lacksCells() string {
 func (s *sim) relay(from *process, message *schema.Relay) {
 	for _, to := range s.members {
 		p, stormy := to.process, s.net.storms > 0
-		if p == nil || !p.watch.leading || !from.running() || !s.open(from.name, to.name) || stormy && s.chance(0.15) {
+		if p == nil || s.net.losesRelay != nil && s.net.losesRelay(message) || !p.watch.leading || !from.running() || !s.open(from.name, to.name) || stormy && s.chance(0.15) {
 			continue
 		}
 		deliver := func() { p.core().HearRelay(message) }

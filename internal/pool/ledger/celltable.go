@@ -47,7 +47,7 @@ func (l *Ledger) setCells(table *schema.Cells) error {
 		slices.Equal(old.SpreadGroups, table.SpreadGroups) && old.StripeLevel == table.StripeLevel
 	for i, cell := range table.Cells {
 		cell.Since, cell.Commands, cell.ObjectFloor = l.index, 0, l.pool.ObjectFloor
-		if sameLayout && cell.Holder == old.Cells[i].Holder && cell.Run == old.Cells[i].Run {
+		if sameLayout && cell.Holder == old.Cells[i].Holder && cell.Run == old.Cells[i].Run && cell.Roster == old.Cells[i].Roster {
 			table.Cells[i] = old.Cells[i]
 		}
 	}

@@ -632,6 +632,8 @@ type Cell struct {
 	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	// A random number that the holder draws whenever it loads its ledger, so that it takes up no cell from before that.
 	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// For a named holder, a hash of the coordinators' disks and votes when it got the cell.
+	Roster uint64 `protobuf:"fixed64,7,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Its weight among the cells.
 	Machines uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
 	// The rest is the ledger's: the log index at which the holder got it, and its commands since.
@@ -683,6 +685,13 @@ func (x *Cell) GetHolder() string {
 func (x *Cell) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *Cell) GetRoster() uint64 {
+	if x != nil {
+		return x.Roster
 	}
 	return 0
 }
@@ -4916,10 +4925,11 @@ const file_record_proto_rawDesc = "" +
 	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
 	"\rspread_groups\x18\x02 \x03(\tR\fspreadGroups\x12!\n" +
 	"\fstripe_level\x18\x03 \x01(\rR\vstripeLevel\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x04R\x05since\"\xa1\x01\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\"\xb9\x01\n" +
 	"\x04Cell\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06roster\x18\a \x01(\x06R\x06roster\x12\x1a\n" +
 	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bcommands\x18\x05 \x01(\x04R\bcommands\x12!\n" +

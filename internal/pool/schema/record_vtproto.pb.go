@@ -138,6 +138,7 @@ func (m *Cell) CloneVT() *Cell {
 	r := new(Cell)
 	r.Holder = m.Holder
 	r.Run = m.Run
+	r.Roster = m.Roster
 	r.Machines = m.Machines
 	r.Since = m.Since
 	r.Commands = m.Commands
@@ -1754,6 +1755,12 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Roster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Roster))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.ObjectFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectFloor))
@@ -5795,6 +5802,9 @@ func (m *Cell) SizeVT() (n int) {
 	if m.ObjectFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectFloor))
 	}
+	if m.Roster != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8372,6 +8382,16 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+			m.Roster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Roster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19378,6 +19398,16 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+			m.Roster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Roster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
