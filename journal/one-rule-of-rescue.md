@@ -35,7 +35,7 @@ Two more came from reading the lives of each job's last blocks:
 - **A small job's late lease keeps its place in line** (3af03a67). On a busy pool a block could move seven times, and lose its place each time. The p99 of jobs of ten shards went from 10.4 shard times to 9.6, over 12 seeds or more.
 - **An agent stays a candidate when its lease moves** (71ab8c53). The last blocks had often used up all six. That gained 0.03 to 0.05 on three kinds of `field`, which is within chance, and nothing on `brisk`.
 
-On 20,000 simulated agents, one job of the first column took 2.76. At full size, one new pool with its liars took 3.32, 2.73 and 2.72. `desktops` on 1,500 to 2,000 agents took about 3.4, and 2.45 at `paired`.
+On 20,000 simulated agents, one job of the first column took 2.76. At full size, one new pool with its liars took 3.32, 2.73 and 2.72, where 73b69fef took 4.07, 2.77 and 2.78. `desktops` on 1,500 to 2,000 agents took about 3.4, and 2.45 at `paired`.
 What is left is the last ten-thousandth of a job: shards of five to ten times the mean, whose confirmers must be found among six machines. Only more candidates would mend that.
 
 On one machine of 32 cores, a build without the hint took 3.03 and 2.93 for that `field` on 20,000 real agents. Its `brisk` took 5.0 to 6.1, but there the machine was the limit: its quickest job took 276 CPU-seconds, and the stand-ins 179 of them.
