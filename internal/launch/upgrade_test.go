@@ -45,7 +45,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.insist(new(any), launch.OperatorFile, "backup", backup)
 	before := p.workers()
 
-	// One agent and one gateway are never upgraded.
+	// One agent is never upgraded, and one gateway only for one job.
 	for _, name := range []string{"a1", "a2", "a3", "g1"} {
 		p.inMidJob("upgrading "+name, func() { p.restart(name, today) })
 	}
@@ -118,6 +118,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 
 	p.restart("g2", today) // or the agents behind it could not help
 	p.finish(p.submit(keeping))
+	p.restart("g2", old)
 
 	p.inMidJob("going back to the release, which must refuse", func() {
 		p.restart("c2", old)
