@@ -155,4 +155,5 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
 | | [quick-tests](quick-tests.md) | Where does the time of the tests go? |
+| | [scenarios](scenarios.md) | How are the scripts of past bugs kept short, and run? |
 | | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |
