@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -87,5 +88,45 @@ func TestJobsThatLackWorkingRoomRunOneAfterTheOther(t *testing.T) {
 	m.until("both were sealed", func() bool { return m.job().Sealed() && urgent.Sealed() })
 	if order = slices.Compact(order); len(order) != 2 {
 		t.Errorf("the jobs had leases in the order %v", order)
+	}
+}
+
+// blockedLine returns two jobs of maps of a second analyst, which lack working room until the rig's own job ends. That one's leases are never answered.
+func blockedLine(t *testing.T) (m *mapsRig, first, second *ledger.Job) {
+	m = newMapsRig(t, 100)
+	m.diskBytes, m.delays = 15<<20, func(lease *wire.Lease) bool { return lease.Block.Job == testJob }
+	m.newLeader()
+	m.until("the disks were looked at", func() bool { return m.health != nil })
+	return m, m.submitForBea(testJob+1, mapColumns), m.submitForBea(testJob+2, mapColumns)
+}
+
+func (m *mapsRig) submitForBea(id uint64, columns uint32) *ledger.Job {
+	order, terms := m.job().Order().CloneVT(), *m.contract
+	terms.Outputs = []contract.Output{{Name: "sums", Type: contract.F64, Length: columns, Reduce: contract.Sum}}
+	order.Id, order.Analyst, order.Contract = id, "bea", terms.Encode()
+	m.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	return m.core.Ledger().Job(id)
+}
+
+func TestAJobThatNeedsLittleRoomPassesThoseThatWaitForTheirs(t *testing.T) {
+	m, _, _ := blockedLine(t)
+	little, leased := m.submitForBea(testJob+3, 1), map[uint64]bool{}
+	m.delays = func(lease *wire.Lease) bool {
+		leased[lease.Block.Job] = true
+		return true
+	}
+	m.add(1, 2, 3, 4, 5, 6)
+	m.until("the little job had a lease", func() bool { return leased[little.ID()] })
+	if leased[testJob+1] || leased[testJob+2] {
+		t.Errorf("jobs without working room had leases: %v", leased)
+	}
+}
+
+func TestAJobInLineBehindOneThatLacksRoomHasTheSameHindrance(t *testing.T) {
+	m, first, second := blockedLine(t)
+	m.add(1, 2, 3)
+	m.until("the first job was held back", func() bool { return m.health.Hindrances[first.ID()] != "" })
+	if why := m.health.Hindrances[m.core.reign.dispatcher.AsksForRoom(second.ID())]; !strings.Contains(why, "working room") {
+		t.Errorf("the second job says %q", why)
 	}
 }

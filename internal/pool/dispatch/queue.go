@@ -6,6 +6,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -24,6 +25,8 @@ type kind struct {
 	assurance            schema.Assurance
 	vouched              bool
 	contractVersion      int
+	faultyEngines        quorum.EngineSet
+	needsLittleRoom      bool
 	// abreastShards is the size of jobs that keep level with each other, and otherwise zero.
 	abreastShards uint64
 	// recheckLine counts from 1, and is all that the kind of a sealed job has.

@@ -98,6 +98,14 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	return w.waitsFor
 }
 
+// AsksForRoom returns the job that must get its room before one can go on. That is the job itself, unless it waits in line behind one that has none.
+func (d *Dispatcher) AsksForRoom(job uint64) uint64 {
+	if line := d.queue.lineOf(job); line != nil && line.first != nil && line.first.confinedTo == 0 && d.workByID[job] == nil {
+		return line.first.id
+	}
+	return job
+}
+
 func (d *Dispatcher) waitsForRecheck(j, source *ledger.Job) string {
 	why := fmt.Sprintf("it rests on job %s, and waits for %d shards of that to be checked again", d.ledger.SourceName(j.Order().Analyst, source.ID()), source.Unsettled())
 	w := d.workByID[source.ID()]

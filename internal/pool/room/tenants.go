@@ -83,7 +83,10 @@ type Tenant struct {
 }
 
 func (t *Tenant) booked() uint64 { return less(t.result(), t.Stored) }
-func (t *Tenant) little() bool   { return t.result()+t.working() <= littleBytes }
+func (t *Tenant) little() bool   { return t.Need.with(t.excess()).Little() }
+
+// Little reports whether a job with this need never waits for working room.
+func (n Need) Little() bool { return n.Result+n.Working <= littleBytes }
 
 // Tenants hands out working room. Only the leader has one, and a new leader starts afresh.
 //
