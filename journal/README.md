@@ -55,6 +55,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [tickets](tickets.md) | How do leases outlast a leader, unlogged? |
 | | [block-sizing](block-sizing.md) | How large is a block? |
 | | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
+| | [many-jobs](many-jobs.md) | How does a leader keep up with thousands of jobs? |
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
 | | [long-blocks-first](long-blocks-first.md) | Which blocks go first at a job's end, and who confirms in a lopsided group? |
