@@ -29,17 +29,17 @@ func (d *Dispatcher) referIfStuck(t *task) {
 	}
 }
 
-// referIfHeldUp is for a confirmation that is long overdue, in a cell with so few owners that nobody may be left to rescue it.
+// referIfHeldUp is for a task that has been open for too long, in a cell with so few owners that nobody may be left to rescue it.
 // That ends its leases, so each cell gives it twice as long as the last.
 func (d *Dispatcher) referIfHeldUp(t *task) {
 	const patience = 4 // times the expected time
 	w := t.work
-	if !d.ledger.Spreads(w.job) || len(t.leases) == 0 || !w.trust.HasFewOwners() {
+	if !d.ledger.Spreads(w.job) || t.side || len(t.leases) == 0 || !w.trust.HasFewOwners() {
 		return
 	}
-	growth := math.Exp2(float64(w.job.Block(t.span).Referrals()))
+	growth := math.Exp2(float64(w.job.Block(t.span).Referrals() + w.pagesRefused))
 	mayYetAnswer := func(l *lease) bool {
-		return !l.running() || d.ran(l) < growth*(valuePatience+patience*l.agent.expects(t))
+		return !l.running() || d.now-t.openedAt < growth*(valuePatience+patience*l.agent.expects(t))
 	}
 	if !slices.ContainsFunc(t.leases, mayYetAnswer) {
 		t.referSoon()
@@ -86,6 +86,9 @@ func (d *Dispatcher) nextReferral(w *work) *schema.Referral {
 		}
 		return true
 	})
+	if len(referral.GetPages()) > 0 {
+		w.pagesRefused++
+	}
 	return referral
 }
 
