@@ -97,6 +97,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
 | | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |
+| | [cells](cells.md) | How can several dispatchers share one log, and give colluders nothing? |
 | | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
 | | [ten-times-the-fleet](ten-times-the-fleet.md) | What grows faster than the job? |
 | | [field-on-many-machines](field-on-many-machines.md) | What limits `field` on separate machines? |

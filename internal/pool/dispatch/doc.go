@@ -1,5 +1,5 @@
-// Package dispatch decides who runs what. Only the leader has a [Dispatcher], and loses it with its
-// leadership. It reads the ledger's views and proposes commands, and package trust draws every
+// Package dispatch decides who runs what. Only the holder of a cell has a [Dispatcher], and loses it with
+// that cell. It reads the ledger's views and proposes commands, and package trust draws every
 // agent that checks a vote. So a mistake here can waste time, but cannot change an answer.
 //
 // # The records
@@ -32,6 +32,7 @@
 //     reclaim.go takes slots back, and retire.go and stopping.go end jobs early.
 //   - Machines that have long gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
+//   - Several cells, each with a dispatcher: cell.go picks out this one's part, and referral.go passes work on.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.
 //   - Few owners: closing.go and pairing.go.
