@@ -136,6 +136,8 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
 | | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |
 | | [flood-weighted-years](flood-weighted-years.md) | How does a study solve far fewer floods, with no bias and a true error? |
+| | [flood-shared-work](flood-shared-work.md) | What can floods and scenarios share, with the same bits? |
+| | [flood-first-answers](flood-first-answers.md) | What can a study say before it has run? |
 | | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |

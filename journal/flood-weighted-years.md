@@ -80,6 +80,37 @@ With one peak and nothing else, the replicates stated four times the true error,
 
 **Not tried.** If the replicates were blocks of one longer Sobol sequence, their mean should be far better than their scatter says. But then a replicate depends on the number of years, and nothing proves the error.
 
+## Sites that nobody tuned to
+
+`TestTheErrorsHoldOnSitesWhoseFloodsAreSolved` runs real studies on five later sites, with 200 seeds each, against 131,072 years. Nothing was changed after it. The table has the figure that held least often, and the average's bias where a precision stopped.
+
+| Site | 256 years | Where a precision stopped | Bias |
+|---|---|---|---|
+| Eight reaches | 97.5% | 97% | −0.11% |
+| A rare breach | 94.5% | 96.5% | 0.12% |
+| Three peaks | 97.5% | 96% | 0.16% |
+| A correlation of 0.93 | 98.5% | 97% | −0.11% |
+| Nearly always dry | 90% | 99% | 0.18% |
+
+## With floods that share their first hours
+
+Over eight seeds by turns, 1,024 years took 216 CPU-seconds, and 0.5.0's 1,000 took 201. The scatters were 1.8% against 13.6% for the average, 3.0% against 20.4% for the 100-year loss, and 8.7% against 136% for the median building.
+The 10-year map's median cell had 1.39 cm against 1.48, which is about level at equal time.
+
+With `precision = 0.02`, six seeds of the small town took 3,072 to 6,144 years, and 3,925 on average. The baseline alone took 565 CPU-seconds for 4,096, which makes about 540.
+With its scenario, two seeds took 613 and 1,298. Five took 947 to 1,275 on a machine whose 32 threads were all busy.
+
+The large town was stopped there after 8,140 CPU-seconds and 1,680 years, with one seed, at ±3.7%. So it misses two hours.
+
+I then fitted a small network to each town's years, the large one on a sub-grid of 8, and tried other draws on those. None was built, since each needs all of the coverage measured again.
+
+| Stated error with 2,048 years | Small | Large |
+|---|---|---|
+| As it is | 0.94% | 0.89% |
+| Other shares of the years for each peak | 1.16 to 1.34% | 0.69% |
+| Each replicate tilts only one peak, before allowing for fewer degrees of freedom | 0.76% | 0.70% |
+| Ranges and strengths on other coordinates | 0.95% | 0.77% |
+
 ## Sums
 
 | Way to weight exactly | Why not |
