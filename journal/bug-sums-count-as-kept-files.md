@@ -6,6 +6,6 @@ Fixed before any release had it.
 
 **Cause.** A cargo ends with its block's value, and the leader counted all of it as files. A mender took its booking from the first job's order, which declares nothing if no shard ends within 3 s.
 
-**Fix.** A cargo counts as the job's mean so far, within the bounds that its size sets, and then as its share of its crate. A mender books what its shards' crates took.
+**Fix.** A cargo counts as the job's mean so far, within the bounds that its size sets, and then as its share of its crate. Past what the job declared, one that is yet to come counts as the largest of late. With the mean alone, a job that outgrew a 300 MiB disk went on running shards that it could not store, in five runs of eight, and with this in one of six. So files that cannot fit also hold a job to its lowest 256 unfinished shards. A mender books what its shards' crates took.
 
 **Test.** `TestSumsThatComeWithFilesDoNotCountAsFiles` and `TestLostFilesAreMadeAgainWithinAFullQuota`.

@@ -266,6 +266,18 @@ func TestSumsThatComeWithFilesDoNotCountAsFiles(t *testing.T) {
 	f.wantEndedWithItsFiles(j)
 }
 
+func TestOnlyFilesThatNothingHasBookedPressOnAJob(t *testing.T) {
+	for _, declared := range []float64{0, 10_000} {
+		f := newFilesRig(t, 1, 1, 2, 3)
+		f.fileBytes = 10_000
+		j := f.submit(1000, &schema.Order{FileBytes: declared})
+		f.until("some were done", func() bool { return j.Accepted() > 20 })
+		if rest := f.core.reign.reportOn(j).Rest; rest > 1<<20 != (declared == 0) {
+			t.Errorf("with %v bytes declared for a shard, %v are yet to find room", declared, rest)
+		}
+	}
+}
+
 func TestLostFilesAreMadeAgainWithinAFullQuota(t *testing.T) {
 	f := newFilesRig(t, 1, 1, 2, 3)
 	f.fileBytes = 10_000

@@ -125,6 +125,8 @@ func (r *sealing) reportOn(j *ledger.Job) room.Report {
 	}
 	if done := min(j.ValueShards(), j.Contract().Shards); done > 0 && !j.Bulky() {
 		report.Rest = float64(j.ValueBytes()) / float64(done) * float64(j.Contract().Shards-done)
+		// Files that nothing has booked are yet to come too. If they cannot fit, the job must not run far ahead of them.
+		report.Rest += max(float64(j.MeanCratedBytes()*j.Contract().Shards)-float64(max(j.Need().Rows, j.CrateBytes())), 0)
 	}
 	return report
 }
@@ -178,10 +180,20 @@ func (r *sealing) findRoomFor(v *heldValue) bool {
 	}
 	v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes)
 	if s.job.KeepsFiles() { // whose size shows only in their crate
-		v.countedBytes += max(s.job.MeanCratedBytes()*v.span().Size(), 1)
+		v.countedBytes += s.expectedFileBytes(v)
 	}
 	v.counted = r.rooms.tenants.Write(&s.Tenant, v.countedBytes, v.span().Size())
 	return v.counted
+}
+
+// expectedFileBytes errs upwards once a job has passed what it declared. So it is told to wait before
+// the disks refuse a crate, which would leave it running shards whose files cannot be stored.
+func (s *sealer) expectedFileBytes(v *heldValue) uint64 {
+	mean := max(s.job.MeanCratedBytes()*v.span().Size(), 1)
+	if s.job.CrateBytes() < s.Need.Rows {
+		return mean
+	}
+	return max(mean, s.fileBytes)
 }
 
 // noteSizeOf is for a value that has come whole.
@@ -190,6 +202,7 @@ func (s *sealer) noteSizeOf(v *heldValue) {
 	if s.job.KeepsFiles() {
 		// A cargo ends with its value, which is added to others and so takes no room for long.
 		leastFileBytes := v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
+		s.fileBytes = max(leastFileBytes, s.fileBytes-s.fileBytes/16)
 		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), leastFileBytes), v.size))
 	}
 }

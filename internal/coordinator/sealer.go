@@ -53,8 +53,8 @@ type sealer struct {
 	busyAt time.Duration
 	// merging has the spans of the merges among them.
 	merging []reduce.Block
-	// packedBytes is about the size of the largest of its recent uploads.
-	packedBytes uint64
+	// packedBytes is about the size of the largest of its recent uploads, and fileBytes that of the kept files in one.
+	packedBytes, fileBytes uint64
 	// triedPages is how many first pages the last trial added up.
 	triedPages int
 	overflow   *overflow
