@@ -11,4 +11,14 @@ Going on holds the last row, which would make up a flood if the series was cut o
 
 A longer series for the made-up town would have hidden the fault, which any long polder has.
 
-**Test.** `TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled`.
+**The first rule for "fallen" made up floods.** It measured each series against its own lowest value, and did not look at the tide. Three small studies that had been refused then gave wrong losses.
+
+| Series | Loss | With the series continued | Cause |
+|---|---|---|---|
+| a hydrograph of 85, 100 and 86 | 71,704 | 19,143 | It ends near its own lowest, so 86% of the peak was held for four days. |
+| a hydrograph of 0 and 100 | 142,415 | not run | Two rows from zero passed for a steady flow's ramp. |
+| a tide that ends high, before a lagoon | 0 | 1,364 | High tide was held until the lagoon was full, on the calm day too, so the house was left out as standing in the water. |
+
+A flow must now end under a quarter of its peak, so the first two are refused again. Refusing the third would refuse the large town too, so its tide ebbs to the middle of its range instead.
+
+**Tests.** `TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled`, `TestAHydrographThatIsCutOffIsNotHeld` and `TestASeriesThatEndsAtHighTideLosesWhatOneWithMoreTidesDoes`.

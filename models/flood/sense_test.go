@@ -3,6 +3,7 @@ package flood
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -233,6 +234,52 @@ func TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled(t *testing.T) {
 	const centimetre = 1000 // of water in the house. A flood that has settled may still creep up by about that
 	if got, want := loss(nil), loss(new(48.0)); got < 5*centimetre || math.Abs(got-want) > 1.5*centimetre {
 		t.Errorf("the house loses %v, and %v in floods of two days", got, want)
+	}
+}
+
+func TestAHydrographThatIsCutOffIsNotHeld(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for _, rows := range []string{"0,85\n1.5,100\n3,86\n", "0,0\n3,100\n", "0,100\n3,90\n"} {
+		site := longPolder().Replace("series.csv", "0,10\n1.5,100\n3,12\n", rows)
+		if _, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{}); err == nil || !strings.Contains(err.Error(), "have not settled") {
+			t.Errorf("%q: %v", rows, err)
+		}
+	}
+}
+
+// houseByALagoon is below high tide, but a culvert lets too little of that in to reach it. The tide is high every 12 hours.
+func houseByALagoon(hours int) brook.Site {
+	series := "hours,tide_m,storm_m\n"
+	for hour := range hours + 1 {
+		tide := 1.5 * math.Cos(math.Pi*float64(hour)/6)
+		series += fmt.Sprintf("%d,%.3f,%.3f\n", hour, tide, tide+math.Exp(-float64((hour-12)*(hour-12))/9))
+	}
+	return madeUp(12, 8, 100, func(x, _ float64) float64 {
+		switch {
+		case x > 1000:
+			return -4
+		case x > 900:
+			return 6
+		case x < 100:
+			return 1.1
+		}
+		return (900 - x) / 5000
+	}, "house,50,450,RES,0,1000000,0\n", `years = 2000
+hydraulics = { series = "series.csv" }
+sea = { edge = "east", level = "storm_m", tide = "tide_m", location = 2.0, scale = 0.4, shape = -0.1, sizes = 10, extra_sizes = 4, cut_off = "dry" }
+culvert = [{ ends = [[1050, 450], [850, 450]], diameter = 2, barrels = 3, length = 20 }]
+`).Append("series.csv", series)
+}
+
+func TestASeriesThatEndsAtHighTideLosesWhatOneWithMoreTidesDoes(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	loss := func(hours int) float64 {
+		return run(t, load(t, houseByALagoon(hours), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
+	}
+	if got, want := loss(24), loss(54); !(math.Abs(got/want-1) < 0.05) {
+		t.Errorf("the house loses %v, and %v with more tides", got, want)
 	}
 }
 
