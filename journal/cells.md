@@ -104,7 +104,7 @@ Without `huddle`, the counts add up to 80, 91 and 97. That is within chance, but
 ## What the simulators found
 
 The fleet simulator's `oversight` reads every ticket, acknowledgement and log entry, and checks the trust rules from outside. `FuzzCellsUnderFaults` has followers crash, hang, lag, be cut off and unseated.
-`TestPlantedFaultsOfCellsAreCaught` plants 14 faults. `tidelab sim pool --cells` gives each coordinator a cell of one to four agents, under all of that simulator's faults. Over 18,000 of its seeds and 2,400 of the fleet simulator's found these:
+`TestPlantedFaultsOfCellsAreCaught` plants 14 faults. `tidelab sim pool --cells` gives each coordinator a cell of one to four agents, under all of that simulator's faults. Sweeps of up to 9,000 of its seeds, and 1,500 of the fleet simulator's, found the faults below. After the last fix, 3,000 seeds had none.
 
 - **A value on too few disks**, in 1 seed of 6,000. A follower's command waited through an election. Meanwhile a disk with its object was emptied, and caught up without it. Now any change of the disks fences the followers' cells.
 - **A block that waited for ever**, in 5 seeds of 3,000. Its lease was with an agent that had dropped it, and no rescue found anybody else in that cell. Now it is referred.
