@@ -99,13 +99,13 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 	}
 	for i := range scenarios {
 		scenario := &scenarios[i]
-		key, _, _ := floodKeys(scenario)
+		_, key, _ := floodKeys(scenario)
 		solve := floods.once(key, func() ([]*Job, error) {
 			if p.study.Mode == sim.Full {
 				yearly := slices.Index(sim.LikeliestPeriods(sim.Full), draftPeriods[0])
 				return p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, yearly, yearly+1)
 			}
-			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study))
+			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study, scenario))
 		})
 		prepare[i] = func() (err error) { plan.Scenarios[i].Flows, err = solve(); return err }
 	}
@@ -114,11 +114,11 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 	return prepare
 }
 
-// draftSizes returns those of the draftPeriods, as far as they rise. A GEV can put a river's common flows below zero.
-func draftSizes(s *study.Study) (sizes []float64) {
+// draftSizes returns those of the draftPeriods in a scenario, as far as they rise. A GEV can put a river's common flows below zero.
+func draftSizes(s *study.Study, scenario *study.Scenario) (sizes []float64) {
 	for _, period := range draftPeriods {
 		size, _ := s.SizeOfPeriod(period) // a study that solves floods has a distribution
-		sizes = append(sizes, max(size, s.Ladder.Size(0)))
+		sizes = append(sizes, meanFactor(scenario)*max(size, s.Ladder.Size(0)))
 	}
 	return slices.Compact(sizes)
 }

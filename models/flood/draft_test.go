@@ -46,3 +46,17 @@ func TestADraftIsNearTheStudyForATenthOfItsFloods(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftsFloodsFollowAScenariosFlowFactor(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := windingRiver(1, 0.8).Replace("study.toml", "log_mean = 2.1", "log_mean = 2.4")
+	s := load(t, site.Append("study.toml", "[[scenario]]\nname = 'dam'\nflow_factor = 0.5"), nil)
+	draft, err := RunDraft(t.Context(), s, t.TempDir(), Local{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := draft.Scenarios[1].AverageAnnualLoss, run(t, s, t.TempDir(), nil).Scenarios[1].AverageAnnualLoss; math.Abs(got-want) > want/5 {
+		t.Errorf("the draft has %v, and the study %v", got, want)
+	}
+}

@@ -108,9 +108,13 @@ func sortedBalances(jobs []*Job) []sizedBalance {
 
 // chances returns the function that gives the chance of a scenario's year passing a size, with its mean factor.
 func chances(s *study.Study, scenario *study.Scenario) func(size float64) float64 {
-	fitted, factor := s.Ladder.Gauge.Fitted(), scenario.Peaks.Factor
-	unit := s.Ladder.Gauge.Unit * (factor.Min + factor.Mode + factor.Max) / 3
+	fitted, unit := s.Ladder.Gauge.Fitted(), s.Ladder.Gauge.Unit*meanFactor(scenario)
 	return func(size float64) float64 { return fitted.Exceedance(size / unit) }
+}
+
+func meanFactor(scenario *study.Scenario) float64 {
+	factor := scenario.Peaks.Factor
+	return (factor.Min + factor.Mode + factor.Max) / 3
 }
 
 func deepestIn(s *study.Study, flood solved) string {
