@@ -60,6 +60,8 @@ type Coordinator struct {
 	removing sync.Mutex
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
+	// revoked is a copy of the ledger's names of revoked gateways and keepers.
+	revoked atomic.Value
 	// mu guards the core. No socket is waited for under it, and the disk only for what the ledger keeps in the store.
 	mu       timedLock
 	core     *Core
@@ -144,7 +146,12 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 }
 
-func (c *Coordinator) locked(do func()) { c.stepper.do(func() { c.core.guard(do) }) }
+func (c *Coordinator) locked(do func()) {
+	c.stepper.do(func() {
+		c.core.guard(do)
+		c.publishRevoked()
+	})
+}
 
 func (c *Coordinator) follow() {
 	c.core.Follow()

@@ -21,10 +21,18 @@ const RevokedPath = "/revoked/1"
 const confirmPatience = 3 * time.Second
 
 // GatewayRevoked reports whether an operator has shut a gateway or keeper out, as far as this coordinator knows.
+// It takes no lock, since every open connection asks several times a second.
 func (c *Coordinator) GatewayRevoked(name string) bool {
-	c.mu.lockAhead() // every request asks
-	defer c.mu.unlockAhead()
-	return slices.Contains(c.core.ledger.Pool().RevokedGateways, name)
+	revoked, _ := c.revoked.Load().([]string)
+	return slices.Contains(revoked, name)
+}
+
+// publishRevoked ends each step that may have changed the ledger.
+func (c *Coordinator) publishRevoked() {
+	published, _ := c.revoked.Load().([]string)
+	if revoked := c.core.ledger.Pool().RevokedGateways; !slices.Equal(revoked, published) {
+		c.revoked.Store(slices.Clone(revoked))
+	}
 }
 
 // ConfirmKeeper fails unless the keeper was unrevoked at some moment of the call. It asks the
