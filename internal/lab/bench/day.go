@@ -114,12 +114,16 @@ func (d *day) watch(ctx context.Context) error {
 		name   string
 		endsAt float64
 	}{{"morning", leaderDiesAt}, {"after the leader's death", eveningAt}, {"night", eveningAt + nightTakes}, {"after the return", dayEndsAt}} {
+		before, began := d.rig.FleetReport().Waits, time.Now()
 		spent, err := d.watchSlots(ctx, part.endsAt)
 		if err != nil {
 			return err
 		}
 		whole.busy, whole.offered = whole.busy+spent.busy, whole.offered+spent.offered
 		d.note("busy share, "+part.name, spent.busy/spent.offered)
+		waits := d.rig.FleetReport().Waits.Plus(-1, before)
+		d.note("votes a second, "+part.name, float64(waits.Count())/time.Since(began).Seconds())
+		d.note("median seconds to ack one, "+part.name, waits.Quantile(0.5).Seconds())
 	}
 	d.note("busy share, all day", whole.busy/whole.offered)
 	coordinators := Run{Usage: usage()}.usageOf(launch.Coordinator)
