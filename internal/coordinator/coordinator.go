@@ -130,11 +130,12 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			if err := c.core.checkPeers(); err != nil {
 				group.Go(func() error { return err })
 			}
+			before := c.mu.soFar()
 			c.core.Tick()
 			chores = c.core.Chores()
-			inTick := time.Since(c.mu.since)
-			c.core.Spent(inTick, max(c.mu.total-told, 0))
-			told = c.mu.total + inTick
+			after := c.mu.soFar()
+			c.core.Spent(after-before, max(before-told, 0))
+			told = after
 		})
 		for _, chore := range chores {
 			group.Go(func() error {

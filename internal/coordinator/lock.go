@@ -12,8 +12,8 @@ import (
 //
 // It has a short queue for requests. On a busy leader every gateway's link, the log and the
 // ticks all wait for their turns, and a request would wait for one step of each. So requests take
-// the reading side of a [sync.RWMutex], which lets all of them in after the step that is under way,
-// and then lets the next step in. They still go one at a time, since a request may fill a cache.
+// the reading side of a [sync.RWMutex], which lets all of them in after the stepper's turn,
+// and then lets its next turn in. They still go one at a time, since a request may fill a cache.
 type timedLock struct {
 	turns    sync.RWMutex
 	requests sync.Mutex
@@ -47,3 +47,6 @@ func (l *timedLock) unlockAhead() {
 	l.turns.RUnlock()
 	l.held.Observe(held.Seconds())
 }
+
+// soFar returns how long it has been held in all. Only its holder may ask.
+func (l *timedLock) soFar() time.Duration { return l.total + time.Since(l.since) }

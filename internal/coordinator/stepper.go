@@ -4,7 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
+
+// Steps keep the lock for stepsShare times as long as they have waited for it, but start none after longestTurn.
+const stepsShare, longestTurn = 3, 100 * time.Millisecond
 
 // A stepper takes steps under a lock, in the order that they come, and all on one goroutine.
 //
@@ -90,11 +94,29 @@ func (s *stepper) serve(done <-chan struct{}) {
 	for {
 		select {
 		case <-s.wake:
-			s.take(s.next)
+			s.takeTurn(done)
 		case <-done:
 			return
 		}
 	}
+}
+
+// takeTurn takes one step, and more if others have kept the lock from it. All waiting requests go between
+// two turns. With one step in each, a thousand clients who wait for their jobs would starve those very jobs.
+func (s *stepper) takeTurn(done <-chan struct{}) {
+	asked := time.Now()
+	s.take(func() {
+		ends := time.Now().Add(min(stepsShare*time.Since(asked), longestTurn))
+		for s.next(); time.Now().Before(ends); s.next() {
+			select {
+			case <-s.wake:
+			case <-done:
+				return
+			default:
+				return
+			}
+		}
+	})
 }
 
 // next takes the oldest step, if there is one. The caller holds the lock.
