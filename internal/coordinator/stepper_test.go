@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestStepsAreTakenOnceAndInOrderWhileAStepperStartsAndStops(t *testing.T) {
@@ -53,4 +55,28 @@ func TestOtherStepsAreTakenWhileOneWorksAside(t *testing.T) {
 	if s.run(ctx); !other {
 		t.Error("the other step was lost")
 	}
+}
+
+// A crowdedLock is one that requests have for a while before each turn.
+type crowdedLock struct{ turns int }
+
+func (l *crowdedLock) Lock() { l.turns++; time.Sleep(20 * time.Millisecond) }
+func (*crowdedLock) Unlock() {}
+
+func TestStepsGetMostOfTheTimeBesideACrowdOfRequestsButNotAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const steps = 600
+		lock := new(crowdedLock)
+		s := newStepper(lock)
+		go s.run(t.Context())
+		synctest.Wait()
+		for range steps {
+			s.post(func() { time.Sleep(time.Millisecond) })
+		}
+		s.do(func() {
+			if lock.turns < 9 || lock.turns > 12 {
+				t.Errorf("%d steps of 1 ms took %d turns, want about 10", steps, lock.turns)
+			}
+		})
+	})
 }
