@@ -192,6 +192,9 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 		for _, v := range b.Votes {
 			l.noteVote(p, v)
 		}
+		for _, run := range b.Trial.GetRuns() {
+			l.noteVote(p, vote{Worker: run.Worker, Index: run.Index})
+		}
 	}
 }
 

@@ -116,7 +116,7 @@ func (book *voteBook) concerns(r *schema.Recount, p *page) bool {
 	}
 	w := book.Worker(WorkerID(r.Worker))
 	if book.evictable(p.job) {
-		return slices.ContainsFunc(p.blocks(), func(b *block) bool { return voteBy(b, w) != nil })
+		return slices.ContainsFunc(p.blocks(), func(b *block) bool { return hasRun(w, b) })
 	}
 	_, voted := slices.BinarySearch(w.sortedPages(), refOf(p))
 	return voted
@@ -132,7 +132,7 @@ func (book *voteBook) recountPage(r *schema.Recount, p *page) int {
 		book.findPairs(p)
 	case r.Worker != 0:
 		w := book.Worker(WorkerID(r.Worker))
-		book.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })
+		book.reviewInPage(p, prefetchBlocks, func(b *block) bool { return hasRun(w, b) })
 	default:
 		book.reviewInPage(p, book.prefetchCounts, func(b *block) bool { return !b.Settled || !book.tally(p.job, b).settled })
 	}

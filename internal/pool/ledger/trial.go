@@ -38,6 +38,11 @@ func (book *workerBook) runStands(j *Job, r *schema.TrialRun) bool {
 	return book.stands(vote{Worker: r.Worker, Index: r.Index, Slipped: r.Slipped}) && !j.Distrusts(quorum.Engine(r.Engine))
 }
 
+// hasRun reports whether the worker has a vote on the block, or a run in its trial. A catch voids either.
+func hasRun(w *Worker, b *block) bool {
+	return voteBy(b, w) != nil || slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return WorkerID(r.Worker) == w.id })
+}
+
 // recordRun adds a run to its block's trial, unless it is there. The one ticket of a draw gives one run.
 func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (isNew bool) {
 	isRepeat := func(r *schema.TrialRun) bool {
@@ -54,6 +59,7 @@ func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (is
 		j.record.EarlySampleShards += spanOf(b).Size()
 	}
 	b.Trial.Runs = append(b.Trial.Runs, run)
+	book.noteVote(j.pageOf(b.Start), vote{Worker: run.Worker, Index: run.Index})
 	return true
 }
 
