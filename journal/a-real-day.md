@@ -40,7 +40,7 @@ I had expected those two changes to end it. The first gains nothing that this ru
 **So the day's target is not met on real processes beyond about 1,500 agents at five times the pace.** One large job gets over 50,000 votes a second from the same leader. The leads, from a profile of that last run:
 
 - A variant of a thousand shards has a page for each shard. So every block is one shard, and every shard is folded by two keepers in a call of its own or with a few others. Those calls and their plans took a fifth of the leader's CPU time.
-- Each log entry is one step, and the next is posted only when that has ended. So entries that are not votes may be what votes queue behind. I did not show that.
+- Each log entry is one step, and the next is posted only when that has ended. So every entry waits behind a tick and a frame from each gateway. In 30 of 40 samples the log was waiting for such a step, and a ballot took a second to be applied. **This is the best lead:** the log should apply all that it has in one turn. The disk is not the cause, since a pool in memory was as slow. One run in which a turn waited up to 1 ms for its next step was 66% busy, against 49%, but the machine's other load had fallen too, so I did not keep that.
 - An agent holds spare work for only a few round trips of an idle leader.
 - Each poll of `wait` checks its receipts' signatures twice, which took 5 to 10% of the leader's CPU time.
 - In the worst run the leader ran out of file descriptors, minutes into the overload. I do not know what held them.
