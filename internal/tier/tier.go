@@ -10,3 +10,12 @@ func Long(t testing.TB) {
 		t.Skip("a long test: run it with -tags long")
 	}
 }
+
+// Numerical is [Long] for a test of figures alone. The run under the race detector, which passes -short, leaves it out:
+// there it would take minutes, and other tests run the same goroutines.
+func Numerical(t testing.TB) {
+	t.Helper()
+	if Long(t); testing.Short() {
+		t.Skip("a long numerical test: run it without -short")
+	}
+}

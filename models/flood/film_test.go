@@ -51,7 +51,7 @@ func TestRainDoesNotDryAHouseInShallowRiverWater(t *testing.T) {
 }
 
 func TestRainDoesNotDryTheMapsOfASubgrid(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	wetCells := func(mode, rain string) (counts [3]float64) {
 		site := madeUp(24, 20, 20, func(x, y float64) float64 {

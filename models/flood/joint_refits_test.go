@@ -85,7 +85,7 @@ func trueRanges(companions []sim.Companion, loss lossByPeaks) [2]Range {
 }
 
 func TestCorrelatedPeaksKeepTheirRange(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for name, loss := range map[string]lossByPeaks{
 		"the river":   func(river, _, _ float64) float64 { return river },

@@ -501,7 +501,7 @@ scenario = [{ name = "wall", levee = [{ line = [[%v, 1], [%[1]v, 179]], crest = 
 }
 
 func TestALeveeHoldsOnASubgridUntilItIsTopped(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	draw := rand.New(rand.NewPCG(9, 10))
 	for range 12 {

@@ -163,7 +163,7 @@ func seldomTopped() brook.Site {
 }
 
 func TestTheErrorCoversFloodsThatNoYearHasMet(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	dir, site := t.TempDir(), seldomTopped().Append("study.toml", "[[scenario]]\nname = 'higher'\nlevee = [{ line = [[50, 550], [1550, 550]], raise = 5 }]\n")
 	truth := run(t, load(t, site, study.WithYears(200_000)), dir, nil).Scenarios

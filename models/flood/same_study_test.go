@@ -157,7 +157,7 @@ func twoWritings(seed uint64) [2]writing {
 }
 
 func TestOneStudyWrittenTwoWaysHasOneLoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for seed := range uint64(*valleys) {
 		v, ways := randomValley(seed), twoWritings(seed)

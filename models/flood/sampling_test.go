@@ -102,7 +102,7 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 }
 
 func TestTheErrorOfTheWorstYearHoldsTheTruth(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	dir, site, held := t.TempDir(), oneHouse(275, 0, "years = 100"), 0
 	hundredYear := func(adjust func(*study.File)) PeriodLoss {

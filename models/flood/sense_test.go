@@ -34,7 +34,7 @@ func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
 }
 
 func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	tidal := func() brook.Site {
 		return brook.New().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")

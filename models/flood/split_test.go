@@ -43,7 +43,7 @@ func splitMuncie(t *testing.T, parts int) *study.Study {
 }
 
 func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	loss := func(parts int) (average float64) {
 		s, shares, flows := splitMuncie(t, parts), []float64{0.3, 0.14, 0.06}, []float64(nil)
@@ -100,7 +100,7 @@ outflow = [{ edge = "east", from = 0, to = 450, slope = 0.001 }]
 }
 
 func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for _, levee := range []float64{0, 0.8} {
 		whole, thirds := run(t, load(t, windingRiver(1, levee), nil), t.TempDir(), nil), load(t, windingRiver(3, levee), nil)

@@ -35,10 +35,7 @@ func onBothCells(t *testing.T, town town) (coarse, fine *Results, err error) {
 
 // A benefit agrees if it is within a quarter of the other, and a twentieth of the town's loss.
 func TestAWallsBenefitHoldsOnCellsAFifthOfTheSizeOrIsNotStated(t *testing.T) {
-	tier.Long(t)
-	if testing.Short() {
-		t.Skip("its floods on small cells take minutes under the race detector")
-	}
+	tier.Numerical(t)
 	t.Parallel()
 	unsure := 0
 	for seed := range uint64(*towns) {
