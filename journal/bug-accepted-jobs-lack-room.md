@@ -32,3 +32,8 @@ Each had the leader take the size of decided blocks, and book more room or fail 
 | Let a guess only hold a job back behind others, and check the quota | The tester's small job and quota passed. With 500 shards a job, the fourth sealed job then filled the disks, since small values are in the log and the store three times over. It still failed jobs on one look at the disks. |
 
 One part stayed. The applied log kept 128 MiB, four times the reserve of such a disk, and so stopped the pool by itself. It now keeps less on a disk under 4 GiB that runs short, where a coordinator that was away then needs a snapshot sooner. `TestTheLogKeepsLessOfASmallDiskThatRunsShort` fails without that.
+
+## Why it is still listed
+
+With [booking as a job goes](booking-room.md), the script passed several times, with 24 MiB or more free. Then it ran beside two dozen other scenarios, and one of the three disks had nothing free after the fourth round. Twelve of the sixteen jobs had been sealed, and the others waited with the right reason.
+The cause is not known. The leader goes by the disks that a majority needs, so a coordinator that lags in compacting its store may be left out of the count. The script keeps its limits, and passes on most runs.
