@@ -65,20 +65,21 @@ func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
 	for i := range sound {
 		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
 	}
-	caughtAfterAMinute := func() int {
-		for end := r.now + time.Minute; r.now < end; {
-			r.answerRightlyForATick()
-		}
-		return len(slices.DeleteFunc(slices.Clone(r.ledger.Workers()), func(w *ledger.Worker) bool { return r.ledger.Standing(w) != ledger.Caught }))
-	}
-	if caught := caughtAfterAMinute(); caught != sound {
+	if caught := r.caughtAfterAMinute(); caught != sound {
 		t.Fatalf("the checks had %d machines caught", caught)
 	}
 	r.setBanned("ours", true)
 	r.setBanned("eve", true)
-	if caught, dispute := caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
+	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
 		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
 	}
+}
+
+func (r *rig) caughtAfterAMinute() int {
+	for end := r.now + time.Minute; r.now < end; {
+		r.answerRightlyForATick()
+	}
+	return len(slices.DeleteFunc(slices.Clone(r.ledger.Workers()), func(w *ledger.Worker) bool { return r.ledger.Standing(w) != ledger.Caught }))
 }
 
 func TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard(t *testing.T) {
