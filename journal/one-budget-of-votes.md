@@ -57,3 +57,20 @@ Growth now fades in eight shard times, and not in a fixed 30 s, so a busy moment
 ## The losers' code
 
 The rules without a budget are in 6bd92a14. The other rows were trials that were never committed.
+
+## It helps colluders on a leader that is short of votes
+
+A second reader, a model, found this after the counts above.
+
+```sh
+tidelab sim trust plotter --tactics tail-wave --fleet brisk --max-block 16 --classes 1,1,1,1,1,1,1,1 \
+  --agents 500 --shards 10000 --share 0.12 --votes-per-second 750 --as-if-shards 2000000 --seed 800000 --jobs 50
+```
+
+| Commit | Wrong jobs of 50 | Still undisputed after the checks | Runs a shard | Odds of a pair, added up |
+|---|---|---|---|---|
+| 4a3966b2 | 14 | 6 | 4.42 | 89 |
+| 6bd92a14, just before the budget | 7 | 5 | 4.47 | 96 |
+| 3f6ebb85, the budget | 36 | 17 | 3.36 | 93 |
+
+Over 300 jobs the colluders spoilt 76 before, and 202 with all of the later changes too. Their odds in the draws have not risen. My guess is that the extra run of each shard, which the budget has ended, used to catch them by the way. That is not shown, and the rise is not mended.
