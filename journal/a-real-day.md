@@ -23,7 +23,7 @@ The first small test also found [a collapse in the clients' connections](a-crowd
 
 The simulator met the day's targets at full size, and 500 real agents were 99.7% busy. Then 20,000 real agents with shards of 2 s were 5% busy. Three causes came to light, one behind the other. These are single runs.
 
-1. **A fleet's process ended.** I did not keep its message. Each small job got an instance of its kernel for each of 32 cores, so I take it to have run out of mappings or threads. Since dc0a24e7 a small job's runs take turns, and it has not happened again.
+1. **A fleet's process ended.** I did not keep its message. Each small job got an instance of its kernel for each of 32 cores, so I take it to have run out of mappings or threads. Since dc0a24e7 a small job's runs take turns. That may not have ended it: a later run of 20,000 agents at twice the pace left what looks like another crash, and gave no figures.
 2. **Stand-ins queued for the agent's list of loaded kernels,** which each load sorted under its lock. With 1,500 agents, 2,680 of 6,000 slots were waiting there. With a list in order of use (4eb9ccd0) they were 94% busy. 20,000 agents with shards of 2.5 s were then 21% busy.
 3. **Waiting clients starved the votes.** The leader lets all waiting requests have its lock between any two steps. With 5,000 agents it was taken 7,100 times a second, a gateway got 3 frames a second through, and a vote took 6 s to be acknowledged. Slots idle meanwhile, jobs take longer, and so more clients wait.
 
