@@ -11,7 +11,8 @@ import (
 )
 
 var (
-	listedIssue = regexp.MustCompile(`(?m)^- \[([a-z0-9-]+)\]\(journal/bug-`)
+	// An issue's name follows its heading. A heading without one lists "", which has no test.
+	listedIssue = regexp.MustCompile(`(?m)^### .*\n\n[\w ]+: \[([a-z0-9-]+)\]\(\.\./journal/bugs/|^### `)
 	failingTest = regexp.MustCompile(`(?m)^func TestKnownBug_(\w+)\(`)
 )
 
@@ -26,7 +27,7 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 			to[strings.ReplaceAll(match[1], "_", "-")] = true
 		}
 	}
-	addNames(listed, listedIssue, "README.md")
+	addNames(listed, listedIssue, "docs/known-issues.md")
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(file, "known_bugs_test.go") {
 			addNames(tested, failingTest, file)
@@ -39,6 +40,6 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, tested) {
-		t.Errorf("the README lists\n%v\nbut there are tests of\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+		t.Errorf("docs/known-issues.md lists\n%q\nbut there are tests of\n%q", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
 	}
 }

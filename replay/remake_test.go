@@ -41,3 +41,40 @@ func TestFilesThatDoNotFitMemoryAreKeptOnDiskAndCheckedThere(t *testing.T) {
 		t.Error("the files were left on disk")
 	}
 }
+
+func TestFilesThatAnEarlierReplayMadeAreNotMadeAgain(t *testing.T) {
+	export, err := bundle.Open("../docs/vectors/match/kept-folder.zip", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer export.Close()
+	made, source := &Made{folder: t.TempDir()}, export.Sources[0]
+	replay := func() (sourcesRun int, err error) {
+		w := newWorkshop(sandbox.DefaultEngine)
+		defer w.close()
+		w.before = made
+		if w.reader, err = w.load(&export.Recipe); err != nil {
+			t.Fatal(err)
+		}
+		defer w.reader.Close()
+		err = Check(t.Context(), w.reader, export.Subtrees, nil)
+		return len(w.loaded), err
+	}
+	earlier, err := newWorkshop(sandbox.DefaultEngine).load(source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer earlier.Close()
+	keep := made.Keep(source.Contract)
+	for _, extra := range []string{"", "not the file that was read"} {
+		earlier.Keep = func(output string, shard uint64, file []byte) error {
+			return keep(output, shard, []byte(string(file)+extra))
+		}
+		if _, err := earlier.Job(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if sourcesRun, err := replay(); sourcesRun > 0 || (err == nil) != (extra == "") {
+			t.Errorf("with %q added, %d sources were run: %v", extra, sourcesRun, err)
+		}
+	}
+}

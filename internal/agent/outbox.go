@@ -57,7 +57,7 @@ func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 			quiet.Reset(heartbeat)
 			select {
 			case <-s.wake:
-				pacer.Wait(ctx)
+				pacer.Wait(ctx, wire.FrameGap)
 				continue
 			case <-quiet.C:
 				frame = new(wire.FromAgent)

@@ -111,8 +111,9 @@ func (u user) finish(job kernels.Job) client.Job {
 func (u user) await(id string, condition func(client.Job) bool) (job client.Job) {
 	u.t.Helper()
 	pooltest.Eventually(u.t, "the job met the condition", func() bool {
-		job, _ = u.Status(u.t.Context(), id)
-		return condition(job)
+		var err error
+		job, err = u.Status(u.t.Context(), id)
+		return err == nil && condition(job)
 	})
 	return job
 }

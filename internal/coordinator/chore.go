@@ -26,18 +26,17 @@ func (c *Core) Chores() []*Chore {
 		return nil
 	}
 	var chores []*Chore
-	for r := range c.reigns() {
+	for r := range c.runners() {
 		chores = append(chores, r.chores()...)
 	}
 	return chores
 }
 
-func (r *reign) chores() []*Chore {
-	chores := append(r.batchingChores(), r.storingChores()...)
+func (r *cellRunner) chores() []*Chore {
 	if r.cell != ledger.FirstCell {
-		return chores
+		return r.batchingChores()
 	}
-	return append(chores, r.dueSealingChores()...)
+	return slices.Concat(r.batchingChores(), r.storingChores(), r.dueSealingChores())
 }
 
 func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {
@@ -50,11 +49,11 @@ func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []kee
 		chore.panel.Writer = r.log.Status().Name
 	}
 	if product.MayPut() {
-		spare := r.coordinatorToSpare(product)
+		exempt := r.coordinatorToExempt(product)
 		for i, plan := range plans {
 			// What is kept with the result is on every disk, so that any one of them can restore the pool.
 			if product != keeper.Crate && (product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span()) {
-				plans[i].Spare = spare
+				plans[i].Spare = exempt
 			}
 		}
 		chore.permit = new(r.takePermit())

@@ -234,3 +234,59 @@ func TestAFullGatewayTurnsAgentsAway(t *testing.T) {
 	_ = first.conn.CloseNow()
 	pooltest.Eventually(t, "the place was freed", func() bool { return r.get(wire.AgentPath).status != http.StatusServiceUnavailable })
 }
+
+func TestAnswersOvertakeARushOfNewcomers(t *testing.T) {
+	const atOnce, rush = gateway.NewcomersAtOnce, gateway.NewcomersAtOnce + 20
+	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.StretchTurnWait(15) })
+	working, j := r.join(l), newJob(7, 8)
+	for range rush {
+		a := r.dial()
+		hello := a.hello()
+		hello.KeyRequest = &wire.KeyRequest{}
+		a.send(&wire.FromAgent{Hello: hello})
+	}
+	var reported []*wire.Delivery
+	for range atOnce {
+		reported = append(reported, &wire.Delivery{Session: l.event().Session, Frame: &wire.ToAgent{Welcome: &wire.Welcome{}}})
+	}
+	working.answer(j.answer(1))
+	if event := l.event(); len(event.Answers) == 0 {
+		t.Fatalf("got %v before the answer", event)
+	}
+	l.send(&wire.ToGateway{Deliveries: reported})
+	for range rush - atOnce {
+		if event := l.event(); event.Attach == nil {
+			t.Fatalf("got %v", event)
+		}
+	}
+}
+
+func TestFramesOfEachLengthReachAnAgent(t *testing.T) {
+	r, _, l := withLeader(t)
+	a := r.join(l)
+	for _, limit := range []int{126, 20 << 10, 1 << 16} {
+		var all wire.ToGateway
+		for size := limit - 20; size <= limit; size++ {
+			frame := &wire.ToAgent{Leases: []*wire.Lease{{Ticket: make([]byte, size)}}}
+			all.Deliveries = append(all.Deliveries, &wire.Delivery{Session: a.session, Frame: frame})
+		}
+		l.send(&all)
+		for _, delivery := range all.Deliveries {
+			wantProto(t, a.next(), delivery.Frame)
+		}
+	}
+}
+
+// Agents give up after 15 s. If they waited that long for a turn, a long rush would enrol many and connect none.
+func TestANewcomerDoesNotWaitLongForItsTurn(t *testing.T) {
+	r, _, l := withLeader(t)
+	var last *agent
+	for range gateway.NewcomersAtOnce + 1 {
+		last = r.dial()
+		hello := last.hello()
+		hello.KeyRequest = &wire.KeyRequest{}
+		last.send(&wire.FromAgent{Hello: hello})
+		last.session = l.event().Session
+	}
+	l.welcome(last, time.Hour) // which fails unless the agent is still there to hear it
+}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,18 +34,28 @@ var errSecondAddress = errors.New("already linked under another address")
 
 // dialAll keeps dialling the coordinators that are known, and no others. The caller holds g.mu.
 func (g *Gateway) dialAll() {
-	wanted := g.pool.Addresses()
-	for address, stop := range g.dialers {
+	g.dial(g.first, g.pool.Addresses())
+	var linked []string
+	for _, l := range g.first.links {
+		linked = append(linked, l.address)
+	}
+	for _, c := range g.cells[1:] {
+		g.dial(c, linked)
+	}
+}
+
+func (g *Gateway) dial(c *cell, wanted []string) {
+	for address, stop := range c.dialers {
 		if !slices.Contains(wanted, address) {
 			stop()
-			delete(g.dialers, address)
+			delete(c.dialers, address)
 		}
 	}
 	for _, address := range wanted {
-		if g.dialers[address] == nil {
+		if c.dialers[address] == nil {
 			ctx, stop := context.WithCancel(g.ctx)
-			g.dialers[address] = stop
-			g.dialling.Go(func() { g.keepLink(ctx, address) })
+			c.dialers[address] = stop
+			g.dialling.Go(func() { g.keepLink(ctx, c, address) })
 		}
 	}
 }
@@ -53,12 +64,12 @@ func (g *Gateway) dialAll() {
 func (g *Gateway) whyNoLeader() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.links) == 0 {
+	if len(g.first.links) == 0 {
 		return "the gateway finds no leader, as it reaches none of the coordinators that it knows of: they are down or cut off, " +
 			"or were all replaced while it was away, and then its node.toml needs the new ones"
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
-	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
+	for _, l := range slices.SortedFunc(maps.Values(g.first.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
 		if refusal := g.pool.Check(l.timeline); l.leading && refusal != nil {
 			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
 		} else if l.why != "" {
@@ -69,18 +80,18 @@ func (g *Gateway) whyNoLeader() string {
 }
 
 // keepLink dials one address again and again until ctx ends.
-func (g *Gateway) keepLink(ctx context.Context, address string) {
+func (g *Gateway) keepLink(ctx context.Context, c *cell, address string) {
 	pause, complained := firstRedial, false
 	for {
 		began := uptime()
-		err := g.runLink(ctx, address)
+		err := g.runLink(ctx, c, address)
 		if ctx.Err() != nil {
 			return
 		}
 		if uptime()-began > dialTimeout+wire.LinkHeartbeat {
 			pause, complained = firstRedial, false
 		}
-		if !complained && !errors.Is(err, errSecondAddress) {
+		if c == g.first && !complained && !errors.Is(err, errSecondAddress) {
 			g.log.Warn("no link to coordinator", "address", address, "error", err)
 			complained = true
 		}
@@ -89,8 +100,8 @@ func (g *Gateway) keepLink(ctx context.Context, address string) {
 	}
 }
 
-func (g *Gateway) runLink(ctx context.Context, address string) error {
-	l := &link{address: address}
+func (g *Gateway) runLink(ctx context.Context, c *cell, address string) error {
+	l := &link{cell: c, address: address}
 	l.ctx, l.close = context.WithCancelCause(ctx)
 	defer l.close(nil)
 	dialCtx, cancel := context.WithTimeout(l.ctx, dialTimeout)
@@ -111,11 +122,12 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	if l.name = certificate.Subject.CommonName; !g.addLink(key, l) {
 		return errSecondAddress
 	}
-	defer g.removeLink(key)
+	defer g.removeLink(key, l)
 
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
 	header := padding()
 	maps.Copy(header, g.pool.Header())
+	header.Set(wire.CellHeader, strconv.Itoa(c.number))
 	//nolint:bodyclose // Dial owns the body
 	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header})
 	if err != nil {

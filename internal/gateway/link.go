@@ -22,12 +22,13 @@ const quietAfter = 3 * wire.LinkHeartbeat
 
 var (
 	errLinkSilent = errors.New("the coordinator fell silent")
-	errDeposed    = errors.New("another coordinator leads in a later term")
+	errDeposed    = errors.New("another coordinator has taken over from it")
 	errMissedNews = errors.New("the coordinator told of its jobs before it was followed")
 )
 
-// A link is one connection to one coordinator, whether or not it leads.
+// A link is one connection to one coordinator for one cell, whether or not that coordinator holds it.
 type link struct {
+	cell    *cell
 	address string
 	name    string
 	socket  *corkedConn
@@ -40,12 +41,13 @@ type link struct {
 
 	// What the coordinator last said of itself. Guarded by Gateway.mu.
 	leading, takesParcels bool
-	term                  uint64
-	timeline              timeline.Timeline
-	coordinators          []string
-	why                   string
-	// unheardTerm is the last in which it led, and was not listened to. A leader tells of each job once on a link.
-	unheardTerm uint64
+	holderID
+	grants       []uint64
+	timeline     timeline.Timeline
+	coordinators []string
+	why          string
+	// unheard is the last in which it held the cell, and was not listened to. A holder tells of each job once on a link.
+	unheard holderID
 }
 
 func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
@@ -71,18 +73,18 @@ func (l *link) keepAlive() {
 func (g *Gateway) addLink(key string, l *link) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.links[key] != nil {
+	if l.cell.links[key] != nil {
 		return false
 	}
-	g.links[key] = l
+	l.cell.links[key] = l
 	return true
 }
 
-func (g *Gateway) removeLink(key string) {
+func (g *Gateway) removeLink(key string, l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.links, key)
-	g.chooseLeader()
+	delete(l.cell.links, key)
+	g.chooseHolder(l.cell)
 }
 
 // readLink handles a coordinator's frames until the link fails.
@@ -109,12 +111,24 @@ func (g *Gateway) readLink(l *link) error {
 		if frame.Leadership != nil {
 			g.hearLeadership(l, frame.Leadership)
 		}
-		g.hearLeader(l, frame)
+		g.hearHolder(l, frame)
 	}
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	line := timeline.Timeline{Epoch: news.Epoch, First: news.Founded}
+	if l.cell == g.first {
+		g.tellDirectory(l, news, line)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.leading, l.takesParcels, l.holderID, l.timeline, l.why = news.Leading, news.TakesParcels, holderID{news.Since, news.Term}, line, news.Why
+	l.coordinators, l.grants = news.Coordinators, news.Grants
+	g.chooseHolder(l.cell)
+	g.dialAll()
+}
+
+func (g *Gateway) tellDirectory(l *link, news *wire.Leadership, line timeline.Timeline) {
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
@@ -124,12 +138,6 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	} else if err := g.pool.HearLeader(news.Coordinators, line); err != nil {
 		g.log.Error("refusing a leader", "address", l.address, "error", err)
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	l.leading, l.takesParcels, l.term, l.timeline, l.why = news.Leading, news.TakesParcels, news.Term, line, news.Why
-	l.coordinators = news.Coordinators
-	g.chooseLeader()
-	g.dialAll()
 }
 
 // confirmLeader tells the directory that the pool is still led, or by whom it is now that a refusal has lapsed.
@@ -137,8 +145,11 @@ func (g *Gateway) confirmLeader() {
 	var coordinators []string
 	var line timeline.Timeline
 	g.mu.Lock()
-	if g.chooseLeader(); g.leader != nil {
-		coordinators, line = g.leader.link.coordinators, g.leader.link.timeline
+	for cell := 0; cell < len(g.cells); cell++ { // which the first may change
+		g.chooseHolder(g.cells[cell])
+	}
+	if leader := g.first.holder; leader != nil {
+		coordinators, line = leader.link.coordinators, leader.link.timeline
 	}
 	g.mu.Unlock()
 	if len(coordinators) > 0 {
@@ -150,39 +161,52 @@ func (g *Gateway) confirmLeader() {
 func (g *Gateway) followsLaterTerm(line timeline.Timeline, term uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.leader != nil && g.leader.term > term && g.leader.link.timeline == line
+	leader := g.first.holder
+	return leader != nil && leader.term > term && leader.link.timeline == line
 }
 
-// hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.
-func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
-	announced := g.decodeJobs(frame.Jobs)
+// hearHolder acts on a frame, unless it is from a coordinator that the gateway does not follow.
+func (g *Gateway) hearHolder(l *link, frame *wire.ToGateway) {
+	contracts := g.decodeContracts(frame.Jobs)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.leader == nil || g.leader.link != l {
+	c := l.cell
+	if c.holder == nil || c.holder.link != l {
 		if l.leading {
-			l.unheardTerm = l.term
+			l.unheard = l.holderID
 		}
 		return
 	}
-	g.led.Store(int64(uptime()))
-	for _, j := range announced {
-		g.announceJob(j)
+	c.heard = uptime()
+	if c == g.first {
+		g.led.Store(int64(c.heard))
+	}
+	for i, terms := range contracts {
+		if terms != nil {
+			g.announceJob(c, frame.Jobs[i], terms)
+		}
 	}
 	for _, delivery := range frame.Deliveries {
-		if delivery.Frame.GetRefusal() != nil && g.sessions[delivery.Session] != nil {
+		if delivery.Frame.GetRefusal() != nil && g.sessionIn(c, delivery.Session) != nil {
 			g.sessions[delivery.Session].refused = true
 		}
 	}
 	for _, delivery := range frame.Deliveries {
-		if s := g.sessions[delivery.Session]; s != nil && delivery.Frame != nil {
-			g.deliver(s, delivery.Frame)
+		switch s := g.sessionIn(c, delivery.Session); {
+		case s == nil:
+		case delivery.BelongsIn != nil:
+			g.move(s, *delivery.BelongsIn)
+		case delivery.Pass != nil:
+			g.becomeGuest(s, delivery.Pass)
+		case delivery.Frame != nil:
+			g.deliver(c, s, delivery.Frame)
 		}
 	}
 	for _, shipment := range frame.Shipments {
-		g.ship(shipment)
+		g.ship(c.holder, shipment)
 	}
-	g.leader.depot.drop(frame.DroppedParcels...)
+	c.holder.depot.drop(frame.DroppedParcels...)
 	for _, id := range frame.EndedJobs {
-		g.endJob(id)
+		g.endJob(c.number, id)
 	}
 }

@@ -70,7 +70,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 
 	ctx, abort := context.WithCancel(r.Context())
 	defer abort()
-	go abortWithout(ctx, ld, abort)
+	go g.abortWithout(ctx, ld, abort)
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	proxy := httputil.ReverseProxy{
@@ -113,13 +113,13 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 }
 
 // abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.
-func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
+func (g *Gateway) abortWithout(ctx context.Context, ld *holder, abort context.CancelFunc) {
 	defer abort()
-	for !ld.link.quiet() {
+	for ld != nil && !ld.link.quiet() {
 		select {
 		case <-time.After(quietPoll):
 		case <-ld.ctx.Done():
-			return
+			ld = g.awaitNewLink(ctx, ld)
 		case <-ctx.Done():
 			return
 		}
@@ -128,13 +128,19 @@ func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
 
 func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reason string) {
 	g.metrics.refusedRequests.Inc()
-	w.Header().Set("Retry-After", "1")
 	if maybeForwarded {
+		w.Header().Set("Retry-After", "1")
 		writeRefusal(w, http.StatusBadGateway, reason)
 	} else {
-		w.Header().Set(ForwardedHeader, "no")
-		writeRefusal(w, http.StatusServiceUnavailable, reason)
+		RefuseUnforwarded(w, reason)
 	}
+}
+
+// RefuseUnforwarded tells a client that its request has had no effect, and that it should soon try again.
+func RefuseUnforwarded(w http.ResponseWriter, reason string) {
+	w.Header().Set("Retry-After", "1")
+	w.Header().Set(ForwardedHeader, "no")
+	writeRefusal(w, http.StatusServiceUnavailable, reason)
 }
 
 func writeRefusal(w http.ResponseWriter, status int, reason string) {

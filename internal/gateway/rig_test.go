@@ -120,14 +120,15 @@ func withLimits(t testing.TB, shrink func(*gateway.Gateway)) (*rig, *coordinator
 
 type coordinator struct {
 	address string
-	links   chan *link
+	// links has those for the first cell, and cellLinks all others.
+	links, cellLinks chan *link
 	*http.ServeMux
 }
 
 func (r *rig) newCoordinator(name string) *coordinator { return r.newCoordinatorAt(name, listen()) }
 
 func (r *rig) newCoordinatorAt(name string, listener net.Listener) *coordinator {
-	c := &coordinator{links: make(chan *link, 8), ServeMux: http.NewServeMux()}
+	c := &coordinator{links: make(chan *link, 8), cellLinks: make(chan *link, 8), ServeMux: http.NewServeMux()}
 	c.HandleFunc(wire.LinkPath, func(w http.ResponseWriter, request *http.Request) {
 		conn, err := websocket.Accept(w, request, nil)
 		if err != nil {
@@ -136,7 +137,11 @@ func (r *rig) newCoordinatorAt(name string, listener net.Listener) *coordinator 
 		defer conn.CloseNow() //nolint:errcheck // it has failed already
 		conn.SetReadLimit(wire.MaxLinkFrameBytes)
 		l := &link{t: r.t, conn: conn, frames: make(chan *wire.FromGateway)}
-		c.links <- l
+		if request.Header.Get(wire.CellHeader) == "0" {
+			c.links <- l
+		} else {
+			c.cellLinks <- l
+		}
 		go l.beat(request.Context())
 		l.read()
 	})
@@ -189,11 +194,17 @@ func (l *link) send(frame *wire.ToGateway) {
 // lead claims a term, and returns the gateway's report.
 func (l *link) lead(term uint64, coordinators ...string) (report []*wire.Event) {
 	l.t.Helper()
-	l.send(&wire.ToGateway{Leadership: &wire.Leadership{Leading: true, Term: term, Coordinators: coordinators}})
+	return l.claim(&wire.Leadership{Term: term, Coordinators: coordinators})
+}
+
+func (l *link) claim(news *wire.Leadership) (report []*wire.Event) {
+	l.t.Helper()
+	news.Leading = true
+	l.send(&wire.ToGateway{Leadership: news})
 	for {
 		frame := receive(l.t, l.frames)
-		if frame.Term != term {
-			l.t.Fatalf("a frame for term %d came in term %d", frame.Term, term)
+		if frame.Term != news.Term || frame.Since != news.Since {
+			l.t.Fatalf("a frame for term %d and grant %d came after %v", frame.Term, frame.Since, news)
 		}
 		if report = append(report, frame.Events...); frame.Reported {
 			return report

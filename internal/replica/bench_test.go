@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 )
 
 // A valueStore cuts entries into values of 5 KB under ascending keys, as block values are.
@@ -25,7 +27,7 @@ func (v *valueStore) Apply(index uint64, entry []byte, w Writer) any {
 
 func startBenchGroup(b *testing.B) *group {
 	g := newGroup(b, 3, nil)
-	g.sizes = defaultSizes
+	g.sizes = folder.DefaultSizes
 	g.newMachine = func() (Machine, *ledger) { v := new(valueStore); return v, &v.ledger }
 	g.start(g.members...)
 	g.leader()
@@ -97,7 +99,7 @@ func BenchmarkFailOver(b *testing.B) {
 				time.Sleep(200 * time.Millisecond)
 				old, began := g.leader(), time.Now()
 				if old.host().node.Stop(); how == "killed" {
-					old.host().stop(errStopped)
+					go old.host().Close()
 				}
 				g.propose([]byte("entry"))
 				latencies = append(latencies, time.Since(began))

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 func (m *member) storeNumber() (number uint64) {
@@ -44,7 +46,7 @@ func (g *group) settleStores() {
 		g.eventually("no flush is under way", func() (idle bool) { n.locked(func() { idle = !n.flushing }); return idle })
 		n.do(func() {
 			n.addTask(func() {
-				n.runner.flush()
+				n.flush()
 				n.do(func() { n.addChore(func() error { close(flushed); return nil }) })
 			})
 		})
@@ -190,7 +192,7 @@ func TestAMemberWithADamagedLogKeepsItsIDOnlyWithAllItsPromises(t *testing.T) {
 			n.locked(func() {
 				last, _ := n.log.LastIndex()
 				promised, _ := before.log.LastIndex()
-				fit = n.standing() == Fit
+				fit = n.standing() == protocol.Fit
 				if fit && (test.mustGiveWay || last < promised || n.state.Term != before.durable.Term || n.state.Vote != before.durable.Vote) {
 					t.Errorf("it would vote with %d of %d entries, and %+v in place of %+v", last, promised, n.state, before.durable)
 				}
@@ -203,18 +205,18 @@ func TestAMemberWithADamagedLogKeepsItsIDOnlyWithAllItsPromises(t *testing.T) {
 	}
 }
 
-func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
+func TestACoordinatorIsNeededWhileAnotherIsDown(t *testing.T) {
 	g := startGroup(t, 3)
 	n := g.members[0].host().node
-	canBeSpared := func() (can bool) {
-		n.locked(func() { can = n.canBeSpared() })
+	othersAreMajority := func() (can bool) {
+		n.locked(func() { can = n.peers.OthersAreMajority() })
 		return can
 	}
-	g.eventually("it can be spared", canBeSpared)
+	g.eventually("the others are a majority", othersAreMajority)
 	g.stop(g.members[2])
-	g.eventually("it is needed", func() bool { return !canBeSpared() })
+	g.eventually("it is needed", func() bool { return !othersAreMajority() })
 	g.start(g.members[2])
-	g.eventually("it can be spared again", canBeSpared)
+	g.eventually("the others are a majority again", othersAreMajority)
 }
 
 // A leader with a broken store has no snapshot to send, so the one sound member would stay behind for good.
@@ -228,10 +230,10 @@ func TestAnAnswerToAnEarlierTermCostsNoSnapshot(t *testing.T) {
 	g.start(g.others(away)...)
 	g.write(1, 100)
 	leader := g.leader().host().node
-	var answer Message
+	var answer protocol.Message
 	leader.locked(func() {
 		// So Raft answers a message from this leader's last term, if it comes late.
-		answer = Message{From: away.cfg.Name, Group: leader.state.Group}
+		answer = protocol.Message{From: away.cfg.Name, Group: leader.state.Group}
 		answer.Raft = &pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: new(leader.state.ID), Term: new(leader.state.Term)}
 	})
 	leader.Step(answer)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 func startGroup(t *testing.T, size int) *group {
@@ -43,12 +44,12 @@ func TestRestartsKeepEverything(t *testing.T) {
 func TestFollowerRefuses(t *testing.T) {
 	g := startGroup(t, 3)
 	follower := g.others(g.leader())[0].host()
-	err := await(t.Context(), func(done func(error)) { follower.Propose([]byte("entry"), func(_ any, err error) { done(err) }) })
+	err := wait.ForCallback(t.Context(), func(done func(error)) { follower.Propose([]byte("entry"), func(_ any, err error) { done(err) }) })
 	if !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Propose: %v", err)
 	}
 	must(t, follower.Close())
-	if err := await(t.Context(), follower.Read); !errors.Is(err, ErrNotLeader) {
+	if err := wait.ForCallback(t.Context(), follower.Read); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Read after Close: %v", err)
 	}
 }
@@ -56,9 +57,9 @@ func TestFollowerRefuses(t *testing.T) {
 func TestLeaderWithoutMajorityConfirmsNothing(t *testing.T) {
 	g := startGroup(t, 3)
 	leader := g.leader()
-	must(t, await(t.Context(), leader.host().Read))
+	must(t, wait.ForCallback(t.Context(), leader.host().Read))
 	g.stop(g.others(leader)...)
-	if err := await(t.Context(), leader.host().Read); !errors.Is(err, ErrNotLeader) {
+	if err := wait.ForCallback(t.Context(), leader.host().Read); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Read: %v", err)
 	}
 	g.says(leader, "is silent")
@@ -117,7 +118,7 @@ func TestOperatorsChangeMembers(t *testing.T) {
 		n := g.leader().host().node
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return !n.present(n.peerNamed(drained.cfg.Name))
+		return !n.peers.Present(n.peers.Named(drained.cfg.Name))
 	})
 	needed := g.others(removed, drained)[0]
 	g.refuses("no majority", func(h *Host) error { return h.RemoveMember(t.Context(), needed.cfg.Name) })
@@ -186,11 +187,10 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	for _, m := range g.members {
 		m.cfg.Dir = t.TempDir()
 	}
-	if err := salvageFrom(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
+	if err := salvageFrom(last.cfg, true, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder of a coordinator, or holds no data") {
 		t.Errorf("from an empty folder: %v", err)
 	}
-	last.cfg.Replaces = true
-	must(t, salvageFrom(last.cfg, survivor, numbered(1000, 16)))
+	must(t, salvageFrom(last.cfg, true, survivor, numbered(1000, 16)))
 	g.acknowledged[1000] = 16
 	g.start(g.members...)
 	g.confirm(last)

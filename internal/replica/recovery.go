@@ -5,6 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/apply"
+	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
+	"github.com/tidepool-compute/tidepool/internal/replica/folder"
+	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
+	"github.com/tidepool-compute/tidepool/internal/replica/roster"
 )
 
 // Raft is safe only while every member remembers what it promised. So a disk
@@ -15,26 +21,26 @@ var (
 	errCopied   = errors.New("its files are copies, which may be from an earlier time")
 	errOld      = errors.New("its disk is older than a peer remembers")
 	errReplaced = errors.New("the group has removed or replaced it")
-	// A witness keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
-	errWitness = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
+	// A member that has diverged keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
+	errDiverged = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
 		"restore the pool from its data folder, or accept the loss by emptying that folder")
 )
 
-func (n *Node) standing() Standing {
+func (n *Node) standing() protocol.Standing {
 	switch {
 	case errors.Is(n.condemned, errCopied):
-		return Copied
+		return protocol.Copied
 	case n.condemned != nil:
-		return Unfit
+		return protocol.Unfit
 	case n.state.Group == 0:
-		return Blank
+		return protocol.Blank
 	}
-	return Fit
+	return protocol.Fit
 }
 
 // condemn gives up the disk. Its files stay until a leader admits a successor.
 func (n *Node) condemn(why error) {
-	if n.standing() == Unfit || n.stopped != nil {
+	if n.standing() == protocol.Unfit || n.stopped != nil {
 		return
 	}
 	n.cfg.Logger.Warn("this coordinator will not vote until it has caught up from its peers", "because", why)
@@ -46,23 +52,23 @@ func (n *Node) condemn(why error) {
 	n.greetAll()
 }
 
-// foundOld records the verdict, as the witness may be gone after the next boot.
-func (n *Node) foundOld(witness string) {
-	n.state.Doubt = doubtOld
+// foundOld records the verdict, as the accuser may be gone after the next boot.
+func (n *Node) foundOld(accuser string) {
+	n.state.Doubt = folder.DoubtOld
 	n.addWrite(write{sync: true})
-	n.condemn(fmt.Errorf("%w (%s)", errOld, witness))
+	n.condemn(fmt.Errorf("%w (%s)", errOld, accuser))
 }
 
-func (n *Node) witness() bool { return errors.Is(n.condemned, errWitness) }
+func (n *Node) diverged() bool { return errors.Is(n.condemned, errDiverged) }
 
 func (n *Node) wantedID() uint64 {
-	if n.differences >= maxDifferences || n.witness() {
+	if n.differences >= maxDifferences || n.diverged() {
 		return 0
 	}
 	switch n.standing() {
-	case Fit:
+	case protocol.Fit:
 		return 0
-	case Blank:
+	case protocol.Blank:
 		return n.state.ID
 	}
 	return n.joining
@@ -74,28 +80,28 @@ func (n *Node) recover() {
 		return
 	}
 	n.checkHistory()
-	for _, p := range n.peers {
-		if n.state.Doubt < doubtOld && n.sharesHistory(p) && n.stamp().behind(p.hello.Seen) {
-			n.foundOld(p.name)
+	for _, p := range n.peers.All() {
+		if n.state.Doubt < folder.DoubtOld && n.sharesHistory(p) && n.stamp().Behind(p.Hello.Seen) {
+			n.foundOld(p.Name)
 		}
 	}
 	standing := n.standing()
-	if standing == Fit {
+	if standing == protocol.Fit {
 		n.checkStillMember()
 		n.vet()
 		return
 	}
-	for _, p := range n.peers {
-		if n.present(p) && p.group != 0 && n.mayJoin(p) && n.forkWith(p) == 0 && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
-			n.enter(p.group, p.hello.Roster, n.wantedID())
+	for _, p := range n.peers.All() {
+		if n.peers.Present(p) && p.Group != 0 && n.mayJoin(p) && n.forkWith(p) == 0 && p.Hello.Roster.Holds(n.wantedID()) && !n.foundingFailed(p.Group, p.Hello.Roster) {
+			n.enter(p.Group, p.Hello.Roster, n.wantedID())
 			return
 		}
 	}
 	switch {
-	case standing == Copied && n.movedTogether():
+	case standing == protocol.Copied && n.movedTogether():
 		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
 		n.moving, n.fromCopies = true, true
-		n.state.Doubt = noDoubt
+		n.state.Doubt = folder.NoDoubt
 		n.addWrite(write{sync: true, then: n.resume})
 	default:
 		n.retakeVote()
@@ -104,20 +110,20 @@ func (n *Node) recover() {
 
 func (n *Node) checkStillMember() {
 	// A leader that removes itself first applies that, so that it can answer the operator.
-	if !n.leads() && n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
+	if !n.leads() && n.peers.Roster().At.Index > n.state.AdmittedAt && !n.peers.Roster().Holds(n.state.ID) {
 		n.condemn(errReplaced)
 	}
 	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing. That another
 	// group has a leader does not show this, since an unused restore leads too. Only that group's roster does, or the founders' disks.
-	for _, p := range n.peers {
-		if n.raft != nil && n.newest.At == founding && n.present(p) && p.hello.Leads && p.group != n.state.Group && p.hello.Roster.holds(n.state.ID) {
+	for _, p := range n.peers.All() {
+		if n.raft != nil && n.peers.Roster().At == roster.Founding && n.peers.Present(p) && p.Hello.Leads && p.Group != n.state.Group && p.Hello.Roster.Holds(n.state.ID) {
 			n.leaveRaft()
-			n.enter(p.group, p.hello.Roster, n.state.ID)
+			n.enter(p.Group, p.Hello.Roster, n.state.ID)
 		}
 	}
-	if n.raft != nil && n.state.neverLed() && n.stillborn(n.state.Group, n.newest) {
+	if n.raft != nil && n.state.NeverLed() && n.foundingFailed(n.state.Group, n.peers.Roster()) {
 		n.leaveRaft()
-		n.enter(0, Roster{}, n.state.ID)
+		n.enter(0, roster.Roster{}, n.state.ID)
 	}
 }
 
@@ -127,87 +133,79 @@ func (n *Node) vet() {
 	if n.vetted || n.raft == nil {
 		return
 	}
-	vouches := func(s Seat) bool { return s.Name == n.cfg.Name || n.fellow(n.peerNamed(s.Name), Fit) }
+	vouches := func(s roster.Seat) bool {
+		return s.Name == n.cfg.Name || n.peers.Is(n.peers.Named(s.Name), protocol.Fit)
+	}
 	// One that knows no peer may have had some since, who would then be calling.
-	if n.newest.majority(vouches) && (n.now >= graceTicks || len(n.absentVoters()) == 0 && !n.alone()) {
+	if n.peers.Roster().Majority(vouches) && (n.now >= graceTicks || len(n.peers.AbsentVoters()) == 0 && !n.peers.Alone()) {
 		n.vetted = true
 		n.standInTurn(0)
 	}
-}
-
-func (n *Node) absentVoters() (names []string) {
-	for _, s := range n.newest.Seats {
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.present(n.peerNamed(s.Name)) {
-			names = append(names, s.Name)
-		}
-	}
-	return names
 }
 
 // movedTogether tells a pool whose folders were moved from one that was partly
 // restored: every voter is here, none is known to be old, and too many are
 // copies for the rest ever to elect a leader. An empty disk may have been the only current one, unless most of the others have returned.
 func (n *Node) movedTogether() bool {
-	mostReturned := n.newest.majority(n.hasReturned)
-	for _, s := range n.newest.Seats {
-		p := n.peerNamed(s.Name)
-		emptied := mostReturned && n.present(p) && p.hello.Standing == Blank
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !emptied {
+	mostReturned := n.peers.Roster().Majority(n.hasReturned)
+	for _, s := range n.peers.Roster().Seats {
+		p := n.peers.Named(s.Name)
+		emptied := mostReturned && n.peers.Present(p) && p.Hello.Standing == protocol.Blank
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.peers.Is(p, protocol.Fit) && !n.peers.Is(p, protocol.Copied) && !emptied {
 			return false
 		}
 	}
-	if len(n.laterMembers()) > 0 || n.alone() && n.now < callTicks {
+	if len(n.laterMembers()) > 0 || n.peers.Alone() && n.now < callTicks {
 		return false
 	}
-	return n.newest.holds(n.state.ID) && !n.newest.majority(n.isFit)
+	return n.peers.Roster().Holds(n.state.ID) && !n.peers.Roster().Majority(n.peers.IsFit)
 }
 
-func (n *Node) hasReturned(s Seat) bool {
+func (n *Node) hasReturned(s roster.Seat) bool {
 	if s.Name == n.cfg.Name {
-		return n.returned && s.Voter == n.state.ID
+		return n.counters.Returned() && s.Voter == n.state.ID
 	}
-	p := n.peerNamed(s.Name)
-	return n.present(p) && p.hello.Returned && s.Voter == p.stamp.ID
+	p := n.peers.Named(s.Name)
+	return n.peers.Present(p) && p.Hello.Returned && s.Voter == p.Stamp.ID
 }
-
-func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
-	if n.newest.Restored {
+	if n.peers.Roster().Restored {
 		return nil // an operator must answer for them
 	}
 	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
-	if len(names) == 0 && n.alone() {
+	if len(names) == 0 && n.peers.Alone() {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
 			_, earlier := n.cfg.Peers[name]
-			return earlier || n.present(n.peerNamed(name))
+			return earlier || n.peers.Present(n.peers.Named(name))
 		})
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
+	return slices.DeleteFunc(names, func(name string) bool { return n.peers.Roster().Find(name) >= 0 })
 }
 
 // enter starts afresh in a group whose roster holds id, or blank if the group is 0.
-func (n *Node) enter(group uint64, roster Roster, id uint64) {
-	n.cfg.Logger.Info("joining the group", "id", id, "founding", roster.At == founding)
+func (n *Node) enter(group uint64, members roster.Roster, id uint64) {
+	n.cfg.Logger.Info("joining the group", "id", id, "founding", members.At == roster.Founding)
 	n.moving = true
-	next := state{Group: group, ID: id, AdmittedAt: roster.At.Index, Boots: n.state.Boots}
-	reset := func(store *sharedStore, at checkpoint) {
-		n.state, n.newest = next, Roster{}
-		n.learnRoster(roster)
+	next := folder.State{Group: group, ID: id, AdmittedAt: members.At.Index, Boots: n.state.Boots}
+	reset := func(store *apply.Store, at checkpoint.Checkpoint) {
+		n.state = next
+		n.peers.ForgetRoster()
+		n.learnRoster(members)
 		n.addWrite(write{reset: &at, store: store, then: func() {
 			n.writesAtBoot = 0
 			n.resume()
 		}})
 	}
-	if roster.At != founding {
-		reset(nil, checkpoint{})
+	if members.At != roster.Founding {
+		reset(nil, checkpoint.Checkpoint{})
 		return
 	}
-	next.Store, next.Term, next.Commit = n.newID(), founding.Term, founding.Index
+	next.Store, next.Term, next.Commit = n.newID(), roster.Founding.Term, roster.Founding.Index
 	n.addChore(func() error {
-		at := checkpoint{Applied: founding, Roster: roster}
+		at := checkpoint.Checkpoint{Applied: roster.Founding, Roster: members}
 		store, err := n.buildStore(next.Store, at, func(Store) error { return nil })
 		if err == nil {
 			n.withStore(store, func() bool { reset(store, at); return true })
@@ -225,4 +223,14 @@ func (n *Node) resume() {
 	n.addChore(n.removeUnused)
 	n.greetAll()
 	n.recover()
+}
+
+// countHalt is for a member that is in Raft. One that has returned needs the copy's halt at each start, until it has promised something.
+func (n *Node) countHalt() {
+	if n.counters.Returned() && n.state.Writes == n.writesAtBoot {
+		return
+	}
+	if write := n.counters.SetHalted(n.cfg.Halted != nil && n.cfg.Halted()); write != nil {
+		n.addChore(func() error { write(); return nil })
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -102,7 +103,7 @@ func TestTwoOldCopiesWaitWhenTheThirdDiskIsLost(t *testing.T) {
 }
 
 // A's and B's disks hold a write. B's goes back in a way that no file shows, and B and C go on without it.
-func TestAWitnessOfLostWritesStaysAndSaysSo(t *testing.T) {
+func TestAMemberWithLostWritesStaysAndSaysSo(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, func() vfs.FS { return vfs.NewCrashableMem() })
 	a, b, c := g.members[0], g.members[1], g.members[2]
@@ -179,7 +180,7 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 				return m.storeNumber() != store && m.storeNumber() != 0 && err == nil
 			})
 			g.converge()
-			if strings.HasPrefix(pattern, storePrefix) && m.id() != id {
+			if strings.HasPrefix(pattern, folder.StorePrefix) && m.id() != id {
 				t.Error("it has given up its vote, though its log was sound")
 			}
 		})
@@ -233,13 +234,13 @@ func TestDisksLevelOff(t *testing.T) {
 	}
 }
 
-// openTallies gives each member a tally of its own, on the real disk.
-func (g *group) openTallies() {
+// openCounters gives each member counters of its own, on the real disk.
+func (g *group) openCounters() {
 	for _, m := range g.members {
 		file, err := os.Create(filepath.Join(g.t.TempDir(), "tally"))
 		must(g.t, err)
 		g.t.Cleanup(func() { file.Close() })
-		m.cfg.Tally = file
+		m.cfg.Counters = file
 	}
 }
 
@@ -269,10 +270,10 @@ func (g *group) loseAWriteToASnapshot() (a, b *member) {
 	return a, b
 }
 
-func TestAFolderThatWentBackInPlaceIsFoundOutByItsTally(t *testing.T) {
+func TestAFolderThatWentBackInPlaceIsFoundOutByItsCounters(t *testing.T) {
 	t.Parallel()
 	g := newCrashableGroup(t)
-	g.openTallies()
+	g.openCounters()
 	a, b := g.loseAWriteToASnapshot()
 	if time.Sleep(2 * time.Second); g.leaderNow() != nil {
 		t.Fatal("B and C went on without the write")
@@ -282,20 +283,20 @@ func TestAFolderThatWentBackInPlaceIsFoundOutByItsTally(t *testing.T) {
 	g.converge()
 }
 
-func TestATallyThatLagsOrIsAnothersAccusesNobody(t *testing.T) {
+func TestCountersThatLagOrAreAnothersAccuseNobody(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, nil)
-	g.openTallies()
+	g.openCounters()
 	a, b := g.members[0], g.members[1]
 	g.start(g.members...)
 	g.converge()
 	g.stop(g.members...)
-	lagging := a.cfg.Tally
-	a.cfg.Tally = nil
+	lagging := a.cfg.Counters
+	a.cfg.Counters = nil
 	g.start(g.members...)
 	g.converge()
 	g.stop(g.members...)
-	a.cfg.Tally, b.cfg.Tally = lagging, g.members[2].cfg.Tally
+	a.cfg.Counters, b.cfg.Counters = lagging, g.members[2].cfg.Counters
 	g.start(a, b)
 	g.converge()
 }
@@ -318,7 +319,7 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 		n.locked(func() { stored = n.snapshot.restored != 0 && n.applied.Applied.Index >= n.snapshot.restored })
 		return stored
 	})
-	if got, has := away.host().Status().Applied, n.machineAt.Load(); got > has {
+	if got, has := away.host().Status().Applied, n.runner.Index(); got > has {
 		t.Errorf("it says that it has applied %d entries, and its store has %d", got, has)
 	}
 	loadIt()

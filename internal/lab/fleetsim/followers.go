@@ -28,6 +28,8 @@ type follower struct {
 	applying bool
 
 	lagsUntil, cutOffUntil, hangsUntil time.Duration
+	// behind is how much later than usual it applies each entry.
+	behind time.Duration
 	// stalled are the steps that have come while it hangs.
 	stalled []func()
 }
@@ -66,8 +68,8 @@ func (f *follower) boot() {
 			s.After(peerDelay, func() { l.core.HearRelay(message) })
 		}
 	}
-	if l.shelf != nil {
-		config.Objects = l.shelf
+	if l.backend != nil {
+		config.Objects = l.backend
 	}
 	f.core = coordinator.NewCore(config)
 	f.core.SetLog(f)
@@ -104,7 +106,7 @@ func (f *follower) tick() {
 	l, core := f.leader, f.core
 	core.Tick()
 	for _, chore := range core.Chores() {
-		chore.Run(keeper.Keeper{Store: f.store, Objects: l.shelf}.Ask)
+		chore.Run(keeper.Keeper{Store: f.store, Objects: l.backend}.Ask)
 		l.sim.After(l.sim.config.Delays.Fold, func() {
 			if f.core == core {
 				f.do(func() { core.FinishChore(chore) })
@@ -127,7 +129,7 @@ func (f *follower) catchUp() {
 		return
 	}
 	next := l.history[applied-l.historyStart]
-	due := max(next.at+peerDelay, f.cutOffUntil)
+	due := max(next.at+peerDelay+f.behind, f.cutOffUntil)
 	if s.now < f.lagsUntil {
 		due = next.at + lag
 	} else if due < s.now-peerDelay {

@@ -46,6 +46,9 @@ func (t *task) isExtra() bool {
 	if t.work.job.Strict() {
 		runs = quorum.Full
 	}
+	if t.IsCalled() {
+		runs-- // the first home has leased one
+	}
 	return t.side || t.firstIndex != 0 && t.Heard()+len(t.leases) >= runs
 }
 

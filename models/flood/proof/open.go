@@ -3,6 +3,7 @@ package proof
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -23,7 +24,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 )
 
 // maxManifestBytes lists thousands of raw files.
@@ -44,8 +45,10 @@ type Study struct {
 	jobs *sealedJobs
 }
 
-// Job returns the export of one of Results.Jobs.
-func (s *Study) Job(label string) *bundle.Export { return s.jobs.opened[label] }
+// OpenJob opens the export of one of Results.Jobs, which the caller must close. A region's would not all fit in memory.
+func (s *Study) OpenJob(label string) (*bundle.Export, error) {
+	return bundle.Open(s.jobs.path(label), s.jobs.seals[label].PoolKey)
+}
 
 // Close deletes what Open unpacked.
 func (s *Study) Close() error {
@@ -63,7 +66,7 @@ func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, er
 func OpenAcrossKeys(ctx context.Context, path string, vouch func(bundle.Seal) error) (*Study, error) {
 	return open(ctx, path, nil, func(s *Study) error {
 		for _, job := range s.Results.Jobs() {
-			if err := vouch(s.Job(job.Label).Seal); err != nil {
+			if err := vouch(s.jobs.seals[job.Label]); err != nil {
 				return &LinkError{"job " + job.Label, err}
 			}
 		}
@@ -117,7 +120,7 @@ func (s *Study) rebuildByFrozenMethod(ctx context.Context, path string) error {
 		return err
 	}
 	s.jobs.dir = verdict.Jobs // so that the shards which are run again are of the very files that it checked
-	return s.jobs.openAll(s.Results.Jobs())
+	return s.jobs.readSeals(s.Results.Jobs())
 }
 
 func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest) error {
@@ -129,56 +132,61 @@ func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest)
 	var labels []string
 	for _, name := range slices.Sorted(maps.Keys(a.unused)) {
 		if label := strings.TrimSuffix(path.Base(name), ".zip"); name == jobPart(label) && filepath.IsLocal(label) && !strings.ContainsAny(label, `\:`) {
-			if err := a.unpack(name, s.jobs.path(label), io.Discard); err != nil {
+			if err := cmp.Or(a.unpack(name, s.jobs.path(label), io.Discard), a.unpackWater(label, s.jobs)); err != nil {
 				return &LinkError{"job " + label, err}
 			}
 			labels = append(labels, label)
 		}
 	}
-	if s.Results, err = s.jobs.rebuild(ctx, loaded); err != nil {
+	if s.Results, err = s.jobs.rebuild(ctx, loaded, func(town figures) error { return s.checkFigures(a, town) }); err != nil {
 		return err
 	}
 	for _, label := range labels {
-		if s.Job(label) == nil {
+		if _, used := s.jobs.seals[label]; !used {
 			return broken("job "+label, "the study has no such job")
 		}
 	}
 	if s.ResultsJSON, err = json.Marshal(s.Results); err != nil {
 		return err
 	}
-	return s.checkFigures(a)
+	if err := s.checkFigures(a, report.Files(s.Results)); err != nil {
+		return err
+	}
+	for name := range a.unused {
+		return broken(strconv.Quote(name), "it is no part of a study's export, so nothing vouches for it")
+	}
+	return nil
 }
 
 // load reads the study from the export's raw files, and from no others.
-func (s *Study) load(a *archive, m manifest) (*study.Study, error) {
+func (s *Study) load(a *archive, m manifest) (subject, error) {
 	paths := map[string]string{}
 	for i, file := range m.Files {
 		hash := sha256.New()
 		paths[file.Name] = filepath.Join(s.dir, "raw-"+strconv.Itoa(i))
 		if err := a.unpack(file.Part, paths[file.Name], hash); err != nil {
-			return nil, &LinkError{"raw file " + file.Name, err}
+			return subject{}, &LinkError{"raw file " + file.Name, err}
 		}
 		if contract.Hash(hash.Sum(nil)) != file.Hash {
-			return nil, broken("raw file "+file.Name, "it was changed: its hash is not the one in %s", manifestPart)
+			return subject{}, broken("raw file "+file.Name, "it was changed: its hash is not the one in %s", manifestPart)
 		}
 	}
-	loaded, err := study.LoadFrom(m.Files[0].Name, func(name string) string { return paths[name] }, study.WithYears(m.Years))
+	loaded, err := loadSubject(m.Files[0].Name, func(name string) string { return paths[name] }, m.Years)
 	if err != nil {
-		return nil, &LinkError{"raw files", err}
+		return subject{}, &LinkError{"raw files", err}
 	}
 	if len(loaded.Sources) != len(m.Files) {
-		return nil, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
+		return subject{}, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
 	}
-	if !slices.EqualFunc(loaded.Sources, m.Files, func(read study.Source, listed rawFile) bool { return read.Name == listed.Name }) {
-		return nil, broken(manifestPart, "it lists the raw files in another order than the study reads them")
+	if !slices.EqualFunc(loaded.Sources, m.Files, func(read rawfile.Source, listed rawFile) bool { return read.Name == listed.Name }) {
+		return subject{}, broken(manifestPart, "it lists the raw files in another order than the study reads them")
 	}
 	return loaded, nil
 }
 
-func (s *Study) checkFigures(a *archive) error {
-	files := report.Files(s.Results)
-	s.Figures = slices.Sorted(maps.Keys(files))
-	for _, name := range s.Figures {
+func (s *Study) checkFigures(a *archive, files figures) error {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		s.Figures = append(s.Figures, name)
 		part, err := a.take(name)
 		if err != nil {
 			return &LinkError{"figures in " + name, err}
@@ -187,9 +195,6 @@ func (s *Study) checkFigures(a *archive) error {
 		if _ = part.Close(); err != nil {
 			return err
 		}
-	}
-	for name := range a.unused {
-		return broken(strconv.Quote(name), "it is no part of a study's export, so nothing vouches for it")
 	}
 	return nil
 }

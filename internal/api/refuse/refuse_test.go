@@ -1,0 +1,20 @@
+package refuse
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+func TestALeadersDamagedDiskIsAReasonToRetryAndShowsNoPath(t *testing.T) {
+	for _, cause := range []error{replica.ErrDamaged, replica.ErrNoStore} {
+		refusal := For(fmt.Errorf("/var/lib/tidepool/000021.sst: %w", cause), slog.New(slog.DiscardHandler))
+		if refusal.Status != http.StatusBadGateway || strings.Contains(refusal.Message, "/var/lib") {
+			t.Errorf("%v gave %d: %s", cause, refusal.Status, refusal.Message)
+		}
+	}
+}
