@@ -11,8 +11,7 @@ import (
 )
 
 var (
-	// An issue's name follows its heading. A heading without one lists "", which has no test.
-	listedIssue = regexp.MustCompile(`(?m)^### .*\n\n[\w ]+: \[([a-z0-9-]+)\]\(\.\./journal/bugs/|^### `)
+	listedIssue = regexp.MustCompile(`(?m)^- \[([a-z0-9-]+)\]\(journal/bug-`)
 	failingTest = regexp.MustCompile(`(?m)^func TestKnownBug_(\w+)\(`)
 )
 
@@ -27,7 +26,7 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 			to[strings.ReplaceAll(match[1], "_", "-")] = true
 		}
 	}
-	addNames(listed, listedIssue, "docs/known-issues.md")
+	addNames(listed, listedIssue, "README.md")
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(file, "known_bugs_test.go") {
 			addNames(tested, failingTest, file)
@@ -40,6 +39,6 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, tested) {
-		t.Errorf("docs/known-issues.md lists\n%q\nbut there are tests of\n%q", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+		t.Errorf("the README lists\n%v\nbut there are tests of\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
 	}
 }

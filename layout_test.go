@@ -56,21 +56,6 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 }
 
-// The simulator can run a replica from a seed only because package host has all of its goroutines, timers and connections.
-func TestAReplicaNeedsNoHost(t *testing.T) {
-	for _, pkg := range load(t, packages.NeedImports|packages.NeedSyntax, "./internal/replica/...") {
-		if within(pkg.PkgPath, "internal/replica/host", "internal/replica/link", "internal/replica/ballast", "internal/replica/kv", "internal/replica/restore") {
-			continue
-		}
-		for path := range pkg.Imports {
-			if path == "net/http" || path == "context" || within(path, "internal/replica/host", "internal/replica/link") {
-				t.Errorf("%s imports %s", pkg.PkgPath, path)
-			}
-		}
-		checkSequential(t, pkg)
-	}
-}
-
 func TestProductHoldsNoLabCode(t *testing.T) {
 	for _, pkg := range load(t, packages.NeedImports, "./...") {
 		if within(pkg.PkgPath, "internal/lab", "cmd/tidelab") {
@@ -155,15 +140,11 @@ func checkPurity(t *testing.T, rules *packages.Package) {
 			}
 		}
 	}
-	checkSequential(t, rules)
-}
-
-func checkSequential(t *testing.T, pkg *packages.Package) {
-	for _, file := range pkg.Syntax {
+	for _, file := range rules.Syntax {
 		for node := range ast.Preorder(file) {
 			switch node.(type) {
 			case *ast.GoStmt, *ast.ChanType:
-				t.Errorf("%v: a goroutine or a channel", pkg.Fset.Position(node.Pos()))
+				t.Errorf("%v: the rules use a goroutine or a channel", rules.Fset.Position(node.Pos()))
 			}
 		}
 	}

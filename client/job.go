@@ -58,9 +58,6 @@ type Job struct {
 	// SecondEngine is nil until the job has a sample for one, or distrusts an engine.
 	SecondEngine *SecondEngine `json:"second_engine,omitempty"`
 
-	// Alarmed says that two owners agreed on a wrong answer, so that every block needs four votes.
-	Alarmed bool `json:"alarmed,omitempty"`
-
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
 	SecondsLeft float64 `json:"seconds_left,omitempty"`

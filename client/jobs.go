@@ -53,19 +53,10 @@ func (c *Client) Outputs(ctx context.Context, id string) (Job, error) {
 // and outages of any length. Meanwhile it calls onProgress, if that is not nil,
 // with the job as last seen, whose Waiting field describes any outage.
 func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
-	return c.wait(ctx, id, onProgress, true)
-}
-
-// WaitForEnd is [Client.Wait] without the outputs, which can be large.
-func (c *Client) WaitForEnd(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
-	return c.wait(ctx, id, onProgress, false)
-}
-
-func (c *Client) wait(ctx context.Context, id string, onProgress func(Job), withOutputs bool) (Job, error) {
 	seen := Job{ID: id}
 	for {
 		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
-		if err == nil && withOutputs && job.Members == nil && (job.State == Sealed || job.State == Screened) {
+		if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
 			job, err = c.Outputs(ctx, id)
 		}
 		refused, _ := errors.AsType[*Error](err)

@@ -127,10 +127,6 @@ type Extension struct {
 	// Shards is the new total.
 	Shards uint64 `json:"shards"`
 	Key    string `json:"key,omitempty"`
-	// Set and Place are as in [SubmitOptions]. They and the Name are by default those of the sealed job.
-	Set   string `json:"set,omitempty"`
-	Place string `json:"place,omitempty"`
-	Name  string `json:"name,omitempty"`
 }
 
 // Blob is an uploaded file.

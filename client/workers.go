@@ -79,18 +79,6 @@ type Fleet struct {
 	Busy      int              `json:"busy"`
 	Versions  map[string]int   `json:"versions"`
 	Platforms map[string]int   `json:"platforms"`
-	Cells     []Cell           `json:"cells"`
-}
-
-// A Cell is a part of the fleet, whose work one coordinator gives out. A small pool has one.
-type Cell struct {
-	Coordinator string `json:"coordinator"`
-	// Silent says that the cell is moving, or its coordinator has not answered. Its machines are then in no count.
-	Silent    bool `json:"silent,omitempty"`
-	Connected int  `json:"connected"`
-	// Load is the part of its time that it has lately worked, from 0 to 1. Overloaded says that it could not keep up.
-	Load       float64 `json:"load"`
-	Overloaded bool    `json:"overloaded,omitempty"`
 }
 
 // Fleet returns the fleet's figures. Any account may ask.

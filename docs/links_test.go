@@ -18,7 +18,7 @@ var (
 )
 
 func TestEveryLinkHasItsFileAndHeading(t *testing.T) {
-	for _, pattern := range []string{"../*.md", "*.md", "../journal/*.md", "../journal/bugs/*.md"} {
+	for _, pattern := range []string{"../*.md", "*.md", "../journal/*.md"} {
 		pages, err := filepath.Glob(pattern)
 		if err != nil || len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)
@@ -26,22 +26,6 @@ func TestEveryLinkHasItsFileAndHeading(t *testing.T) {
 		for _, page := range pages {
 			checkLinks(t, page)
 		}
-	}
-}
-
-func TestTheReadmeLinksToEachIssueThatLosesDataOrGivesAWrongAnswer(t *testing.T) {
-	grave := regexp.MustCompile(`(?m)^### .*\n\n(Lost data|Wrong answer):`).FindAllString(prose(t, "known-issues.md"), -1)
-	var linked []string
-	for _, match := range link.FindAllStringSubmatch(prose(t, "../README.md"), -1) {
-		if match[1] == "docs/known-issues.md" && match[2] != "" {
-			linked = append(linked, match[2])
-		}
-	}
-	listed := anchors(strings.Join(grave, "\n"))
-	slices.Sort(listed)
-	slices.Sort(linked)
-	if linked = slices.Compact(linked); !slices.Equal(listed, linked) {
-		t.Errorf("the README links to\n%q\nbut the issues that lose data or give a wrong answer are\n%q", linked, listed)
 	}
 }
 

@@ -59,8 +59,6 @@ type Spec struct {
 	Fetch Fetch
 	// FetchKept is needed only to read such a job's files on this machine.
 	FetchKept FetchKept
-	// AtHand has the contents of any InputResults that need not be fetched or opened.
-	AtHand Contents
 	// WholeInputs cuts no file into chunks, as in a version 1 contract. It is off because each machine must then
 	// fetch all of every input. Turn it on to get an old job's hashes again. See journal/inputs-in-chunks.md.
 	WholeInputs bool
@@ -69,9 +67,6 @@ type Spec struct {
 	// Columns names the columns of some outputs.
 	Columns map[string][]string
 }
-
-// Contents has some inputs by name.
-type Contents map[string]*inputs.Content
 
 // Job is all that is needed to run or submit a job.
 type Job struct {
@@ -190,10 +185,6 @@ func CheckLabel(key, text string) error {
 	return nil
 }
 
-// Admissions keeps admitted kernels from one run to the next, if a program sets it before it makes any job. That saves half a second for
-// a kernel in Go. It is off because a library should write no files. Set it if every run has the same kernel. See journal/flood-solve-once.md.
-var Admissions *sandbox.CodeCache
-
 // lastKernel remembers one admission. A kernel in Go takes nearly half a second, and a
 // program that makes many jobs, as a flood study does, gives them all the same.
 var lastKernel struct {
@@ -206,7 +197,7 @@ func (j *Job) admit() error {
 	submitted, hash := j.Submitted, contract.HashOf(j.Submitted)
 	lastKernel.Lock()
 	if lastKernel.submitted != hash {
-		lastKernel.submitted, lastKernel.admitted = hash, sync.OnceValues(func() ([]byte, error) { return Admissions.AdmitNew(submitted) })
+		lastKernel.submitted, lastKernel.admitted = hash, sync.OnceValues(func() ([]byte, error) { return sandbox.AdmitNew(submitted) })
 	}
 	admitted := lastKernel.admitted
 	lastKernel.Unlock()

@@ -24,7 +24,6 @@ const maxFileBytes = 512 << 10
 type Loader struct {
 	Fetch     Fetch
 	FetchKept FetchKept
-	AtHand    Contents
 }
 
 // Load is [Loader.Load] without a pool.
@@ -54,7 +53,7 @@ func (l Loader) load(text []byte, path string) (*Job, error) {
 	if len(file.sweep) > 0 {
 		return nil, ErrSweep
 	}
-	file.Fetch, file.FetchKept, file.AtHand = l.Fetch, l.FetchKept, l.AtHand
+	file.Fetch, file.FetchKept = l.Fetch, l.FetchKept
 	return file.job(filepath.Dir(path))
 }
 

@@ -1,234 +1,163 @@
 # Journal
 
-The journal has one entry for each design decision: the problem, the options with their numbers, what failed, and why one option won. An entry records what was known when it was written, and one that was overtaken says so under its title. [The docs](../README.md#docs) have today's behaviour and figures.
+One entry for each design decision: the problem, the options with their numbers, what failed, and why one won.
+An entry records what was known when it was written, and one that was overtaken says so under its title. [The docs](../README.md#docs) have today's behaviour and figures.
 
-## The ten decisions that matter most
+Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its test. Those are not listed here.
 
-1. [Outputs are added up in one fixed tree](fixed-tree-and-blocks.md), because a sum of floats depends on its order, and the order of arrival must not show in a hash.
-2. [Each kernel is rewritten so that its NaNs are canonical](nan-rewrite.md), because honest machines would otherwise disagree, and the engine's own remedy is several times slower.
-3. [A vote's confirmer is drawn afterwards, in secret, and every candidate is counted](the-draw.md), so that the pool can prefer fast machines and still bound what colluders win.
-4. [Two trusted votes are enough until a job has met too many liars](trust-and-risk.md), which buys most of the safety of three runs for little more than two.
-5. [Leases are tickets, and are never logged](tickets.md), so that the log has half the records and a change of leader loses no work.
-6. [The rules that decide an answer are kept apart from the scheduler](splitting-the-rules.md), so that no tuning for speed can change a result or weaken a quorum.
-7. [A disk that may have forgotten comes back under a new id](empty-and-old-disks.md), because Raft loses confirmed writes if such a disk votes.
-8. [Two servers compute every sum](keepers.md), because one flipped bit in the leader was enough to get a wrong result signed.
-9. [A large fleet is divided into cells that share only the log](cells.md), because one dispatcher on one core was the limit of the whole pool.
-10. [A flood study draws rare years more often, and weights them](flood-weighted-years.md), because a few such years decide the loss, and each costs a flood to solve.
+"The starting design" is the plan from before any of this code. Its figures came from throw-away trials, and entries say when they quote one.
+[first-working.md](first-working.md) records the first pool that ran, [against-0.2.0.md](against-0.2.0.md) compares release 0.3.0 with the one before, and [last-measured-on-0.3.0.md](last-measured-on-0.3.0.md) has the figures that were not measured since.
 
-## Reading the entries
-
-Single bugs are not listed here. Each has a file in [bugs/](bugs/), with its cause, its fix and its test, and the open ones are under [Known issues](../docs/known-issues.md).
-
-Language models wrote this project. Every tester or second reader in these entries was a model too, and not a person. "The starting design" is the plan from before any of this code, whose figures came from throw-away trials.
-
-## The answer
-
-- [value-encoding](value-encoding.md): How does a value get exactly one small encoding?
-- [admission-on-the-server](admission-on-the-server.md): Who may be trusted to rewrite a kernel?
-
-## The sandbox
-
-- [engine](engine.md): Which engines, and how is a kernel stopped?
-- [instance-reset](instance-reset.md): How does each shard get a fresh state in microseconds?
-- [reading-the-engines](reading-the-engines.md): What did reading wazero and wasmtime turn up?
-- [go-dispatch-loops](go-dispatch-loops.md): Why were Go kernels slow?
-- [child-processes](child-processes.md): What bounds a costly kernel, and holds one that breaks out?
-- [scratch-files](scratch-files.md): How can a cap bound files that no contract declares?
-- [patching-the-engine](patching-the-engine.md): How does wasmtime stay patched, when its Go module does not?
-- [kept-code](kept-code.md): How is compiled code kept, when it runs unchecked?
-- [suspending-a-shard](suspending-a-shard.md): How does a pause lose no work?
-- [a-smaller-edge](a-smaller-edge.md): What could go from the sandbox, the agent and the commands, and what could not?
-
-## Replay
-
-- [export-archive](export-archive.md): What file will still open in years?
-- [audit-sampling](audit-sampling.md): What can 1% of a replay show?
-- [second-replayer](second-replayer.md): Is the specification enough for a stranger?
-- [the-submitted-kernel](the-submitted-kernel.md): Is the kernel that was reviewed the one that ran?
-
-## Trust
-
-- [the-rules-of-trust](the-rules-of-trust.md): Which finer rules does the manual leave out?
-- [pricing-the-looks](pricing-the-looks.md): How many gambles should a job allow?
-- [stakes](stakes.md): What should an honest fault cost a job?
-- [classes-of-machine](classes-of-machine.md): What if a whole kind of machine is wrong?
-- [owners-accounts](owners-accounts.md): What should one machine's fault cost its office?
-- [small-pools](small-pools.md): How do three owners finish a job, and get it right?
-- [vouched-machines](vouched-machines.md): Who decides when most owners lie?
-- [the-referee](the-referee.md): How is a scheduler kept from weakening the draw?
-- [pairs-only-where-they-pay](pairs-only-where-they-pay.md): When is a quorum of two worth its risk?
-- [alarms](alarms.md): Why did colluders win more under the budget of votes, and what stops a wave of gambles?
-- [third-votes](third-votes.md): How do idle machines find a pair's wrong seal, at no cost to other jobs?
-- [paired](paired.md): How does a fleet of one class take two runs a shard, and seal later?
-- [second-engine](second-engine.md): How is a miscompile that the whole fleet shares found, without a gain for colluders?
-- [noisy-fleets](noisy-fleets.md): How does a job end when every machine is wrong now and then?
-- [results-on-results](results-on-results.md): What must a job that builds on another wait for?
-- [runaway-speeds](runaway-speeds.md): Why did speeds drift, and what else could?
-- [hunts](hunts.md): How are machines that share a bug found?
-- [searches-in-the-log](searches-in-the-log.md): How does a fault search outlast a seal or a leader, and how long may it hold a job?
-- [blaming-a-crash](blaming-a-crash.md): Did the shard kill the agent, or did the volunteer?
-- [whose-report](whose-report.md): How can a report print whole, and still not pose as the pool's word?
-- [disputes-that-cannot-hide](disputes-that-cannot-hide.md): When is a sealed job marked as wrong?
-
-## Keys
-
-- [authentication](authentication.md): How does each role prove itself?
-- [proof-of-votes](proof-of-votes.md): What stops a gateway from voting, or from using a token?
-- [replacing-keys](replacing-keys.md): How does a pool change keys that 40,000 machines have pinned?
-
-## Scheduling
-
-- [cuts-logged-by-the-first-vote](cuts-logged-by-the-first-vote.md): How do votes compare, if blocks are cut on the fly?
-- [block-sizing](block-sizing.md): How large is a block?
-- [the-tail](the-tail.md): How does a job end without idling the fleet?
-- [many-jobs](many-jobs.md): How does a leader keep up with thousands of jobs?
-- [fair-share](fair-share.md): Whose job gets the next free slot?
-- [the-real-fleet](the-real-fleet.md): How is work given to machines that have slots, pauses and offices?
-- [long-blocks-first](long-blocks-first.md): Which blocks go first at a job's end, and who confirms in a lopsided group?
-- [what-each-rule-is-worth](what-each-rule-is-worth.md): Which scheduling rules can be deleted?
-- [an-early-look](an-early-look.md): How can provisional outputs cover a fifth of a job by half of its wait?
-- [leases-that-never-start](leases-that-never-start.md): Why did a job wait for ever beside idle agents?
-- [taking-slots-back](taking-slots-back.md): How does an analyst get a slot, when no shard ends?
-- [jobs-that-wait](jobs-that-wait.md): How can thousands of queued jobs cost next to nothing?
-- [crews](crews.md): Which agents should download a large input?
-
-## Coordinators
-
-- [the-rules-of-storage](the-rules-of-storage.md): Which thresholds and rare cases does the manual leave out?
-- [raft-library](raft-library.md): Which Raft, and how is it driven?
-- [storage-engines](storage-engines.md): What holds the log, and what the store?
-- [reclaiming-disk](reclaiming-disk.md): Why did the store keep the disk of deleted jobs?
-- [reading-the-storage-libraries](reading-the-storage-libraries.md): Do Raft, Pebble and Linux do what we believed?
-- [whole-restores](whole-restores.md): How does a restore know that it lacks something?
-- [damage-keeps-its-vote](damage-keeps-its-vote.md): How does a pool mend damage on most of its disks?
-- [judging-a-leader](judging-a-leader.md): When is a leader that still has a majority of no use?
-- [one-stops-all](one-stops-all.md): How did one node, client, ban or lost file hold up a pool?
-- [timeline](timeline.md): Which history of a pool counts, and who may start another?
-- [receipts](receipts.md): Who notices if all disks go back in time?
-- [parts-of-the-ledger](parts-of-the-ledger.md): How are the ledger and a leader split by job?
-- [splitting-the-servers](splitting-the-servers.md): How are the replica and the API split by job, and what are the old private names now?
-- [sealed-jobs-in-memory](sealed-jobs-in-memory.md): Why did memory grow with each job?
-- [the-past-in-the-store](the-past-in-the-store.md): How can ended jobs and departed workers leave memory, when a catch must still reach them?
-- [rule-versions](rule-versions.md): How do the rules change while the pool runs?
-- [comparing-states](comparing-states.md): Who notices if coordinators' ledgers differ?
-
-## The leader's load
-
-- [throughput](throughput.md): What limits durable votes a second?
-- [a-crowd-of-calls](a-crowd-of-calls.md): Why did a thousand waiting clients keep a new leader down?
-- [overload](overload.md): Why did a command time out on a pool that kept working?
-- [sealing-at-scale](sealing-at-scale.md): Why did a job with all its votes wait 30 s?
-- [long-steps](long-steps.md): How does no command hold the leader's lock for long?
-- [the-leaders-lock](the-leaders-lock.md): Why was a real leader slower than the fleet?
-- [votes-a-second](votes-a-second.md): Why had votes become slower than in the last release?
-- [a-busy-leader](a-busy-leader.md): What does a leader give up when it is short of CPU?
-- [short-shards](short-shards.md): How large must blocks be for the servers to keep up, from a job's first second?
-- [one-budget-of-votes](one-budget-of-votes.md): How does overload slow a pool without collapsing it?
-- [a-hint-of-the-cost](a-hint-of-the-cost.md): What may a pool do with a cost that it has only been told?
-- [one-rule-of-rescue](one-rule-of-rescue.md): How is a late block rescued without giving colluders more chances?
-- [the-cost-of-a-vote](the-cost-of-a-vote.md): Where does a vote's time go, on each server?
-- [400000-real-agents](400000-real-agents.md): What breaks first with 400,000 agents?
-- [lighter-votes](lighter-votes.md): What made a vote cheaper to count, to store and to pass on?
-- [real-cells](real-cells.md): When do real cells form and move, how do maps cross them, and what does a vote cost a gateway?
-- [rounds-and-threads](rounds-and-threads.md): How do the log, requests and cells share a coordinator without a lock?
-- [what-cells-cost](what-cells-cost.md): Why is `brisk` slower with cells, why did cells flap after a leader's death, and what bounds a large day?
-- [cells-on-many-hosts](cells-on-many-hosts.md): Do more coordinators take more votes, and what stops a surge to 400,000 machines?
-- [surveys-and-the-last-day](surveys-and-the-last-day.md): How does the leader show all cells, and a day that outlasts it?
-- [a-new-leader](a-new-leader.md): Why did a change of leader stop a large job?
-- [ten-times-the-fleet](ten-times-the-fleet.md): What grows faster than the job?
-- [field-on-many-machines](field-on-many-machines.md): What limits `field` on separate machines?
-
-## Bulk data
-
-- [values-through-the-log](values-through-the-log.md): How do large values reach a majority of disks?
-- [large-values](large-values.md): Where do large values go, if not through the log?
-- [room](room.md): How much disk does a job of maps need?
-- [booking-room](booking-room.md): Who may take how much of the disks, so that every job can end?
-- [smaller-groups-of-maps](smaller-groups-of-maps.md): Why did maps take longer than sums?
-- [keeping-files](keeping-files.md): How does a pool keep millions of files without millions of objects?
-- [held-values](held-values.md): How does the leader keep track of 30,000 maps without going round them?
-- [gathering-values](gathering-values.md): Why did flood maps overload the leader's links?
-- [inputs-in-chunks](inputs-in-chunks.md): How does an agent fetch only what its shards read?
-- [reading-kept-files](reading-kept-files.md): How does a shard prove one of two million files that another job kept?
-- [tables-of-cases](tables-of-cases.md): How does a shard get its own row of a long table?
-- [working-folder](working-folder.md): How does an unchanged model get the paths that it has on Linux?
-- [porting-kit](porting-kit.md): How does an existing model build unchanged, and not go wrong in silence?
-- [office-caches](office-caches.md): How can a cache serve what it may not read?
-
-## Agents
-
-- [wire-and-gateway](wire-and-gateway.md): Which protocol, and what does a gateway spare the leader?
-- [checkpoints](checkpoints.md): How is a shard saved, with no help from its model?
-- [idle-agent-memory](idle-agent-memory.md): How small can an idle agent be?
-- [volunteers-terms](volunteers-terms.md): What did the agent misread of its machine, and what caps its traffic?
-- [finding-a-route](finding-a-route.md): How does a laptop reach the pool from any network?
-- [service-accounts](service-accounts.md): Under which account does the service run?
-- [self-updates](self-updates.md): How are agents updated, without the pool having that power?
-
-## Analysts
-
-- [stopping-early](stopping-early.md): How does a job end early, and keep its votes?
-- [sets-of-jobs](sets-of-jobs.md): How does the pool know a study or a sweep as one thing, and a source that is only screened?
-- [sweeps](sweeps.md): How are many variants of a job run and compared?
-
-## Floods
-
-- [flood-study-design](flood-study-design.md): How does a study become jobs?
-- [splitting-the-study](splitting-the-study.md): Where can the reader of studies be cut into packages?
-- [finer-rules](finer-rules.md): Which rules of floods and jobs does the manual leave out?
-- [flood-inputs](flood-inputs.md): Which files can be refused without refusing sound ones?
-- [reading-the-gis-formats](reading-the-gis-formats.md): Do we read grids and projections as GDAL does?
-- [flood-scheme](flood-scheme.md): Which scheme gives a loss that does not depend on its time step?
-- [flood-weirs-and-steps](flood-weirs-and-steps.md): Why did a levee pass too much, and the loss depend on the size of the cells?
-- [flood-walls](flood-walls.md): Where does a wall lie, and when can its benefit be believed?
-- [flood-subgrid](flood-subgrid.md): How are fewer cells solved for the same answer, and how few?
-- [flood-sense-checks](flood-sense-checks.md): How is a flood that makes no sense told from a bad one?
-- [flood-sizes](flood-sizes.md): Which floods does fast mode solve?
-- [flood-stratified-years](flood-stratified-years.md): How do fewer years give the same error, and a true one?
-- [flood-shared-work](flood-shared-work.md): What can floods and scenarios share, with the same bits?
-- [two-million-real-shards](two-million-real-shards.md): Does a real study of the largest size seal, and verify in full?
-- [features-at-ten-times](features-at-ten-times.md): Do the new features work together, and what do they cost at ten times their size?
-- [flood-step-in-assembly](flood-step-in-assembly.md): Where does a step's time go, and what would a native kernel gain?
-- [flood-first-answers](flood-first-answers.md): What can a study say before it has run?
-- [flood-drawn-years](flood-drawn-years.md): How are years that each need a flood made few, and mapped?
-- [flood-maps](flood-maps.md): How do another model's maps become years?
-- [flood-catalogue](flood-catalogue.md): How does a catalogue of storms become years?
-- [flood-measures](flood-measures.md): How is a measure judged?
-- [flood-regions](flood-regions.md): How do towns share their years, if each has weights of its own?
-- [flood-proof](flood-proof.md): What proves a whole study, and not only its jobs?
-- [frozen-method](frozen-method.md): How does an old study still verify, once the model has changed?
-- [frozen-beyond-4-gib](frozen-beyond-4-gib.md): How does WebAssembly hold a study of 100 million cells?
-- [terrain-and-evidence](terrain-and-evidence.md): What shows that a terrain is wrong, if it looks sound?
-- [buildings-in-the-water](buildings-in-the-water.md): Which buildings cannot be flooded every year, and what is done with them?
-- [flood-silent-losses](flood-silent-losses.md): Which sound keys and files give a wrong loss together?
-- [flood-kernel-speed](flood-kernel-speed.md): Where does the solver's time go?
-- [flood-vectors](flood-vectors.md): How does one source in Go use vectors?
-- [flood-ripples](flood-ripples.md): Why did deep water ripple, and what calms it?
-- [flood-slow-waves](flood-slow-waves.md): How does a steady flood take fewer steps to the same levels?
-- [flood-solve-once](flood-solve-once.md): What is kept of a flood, so that new values solve none again?
-- [flood-loss-tables](flood-loss-tables.md): How are losses divided, insured and correlated?
-- [flood-waits](flood-waits.md): What does a study wait for between its jobs?
-
-## Measuring
-
-- [stand-in-fleet](stand-in-fleet.md): How do thousands of agents share a process fairly?
-- [a-real-day](a-real-day.md): How is a working day measured on real processes?
-- [maps-in-memory](maps-in-memory.md): Why did a fleet that writes maps run out of memory?
-- [checking-from-outside](checking-from-outside.md): What can clients alone show of the promises?
-- [a-first-reader](a-first-reader.md): Can a newcomer do each role's first task from the manual alone?
-- [promises-beside-new-features](promises-beside-new-features.md): Do the promises hold where faults meet cells, searches, a bucket and an upgrade?
-- [closing-runs](closing-runs.md): What did faults at full size, an hour's soak and 900 machines find?
-- [late-refusals](late-refusals.md): Why did a refusal take over 5 s on a busy machine?
-- [steady-tests](steady-tests.md): Why did tests fail by chance?
-- [quick-tests](quick-tests.md): Where does the time of the tests go?
-- [scenarios](scenarios.md): How are the scripts of past bugs kept short, and run?
-- [testing-under-wine](testing-under-wine.md): What can be learnt of the Windows build without Windows?
-
-## Earlier releases
-
-- [first-working](first-working.md): How did the first pool run?
-- [against-0.2.0](against-0.2.0.md): How did 0.3.0 compare with the release before?
-- [last-measured-on-0.3.0](last-measured-on-0.3.0.md): Which figures have not been measured since?
-- [last-measured-on-0.4.0](last-measured-on-0.4.0.md): How fast was that release, on many machines and in the simulator?
-- [what-0.5.0-cost](what-0.5.0-cost.md): What was the price of that release's fixes?
-- [measured-on-0.6.0](measured-on-0.6.0.md): Which runs stand behind today's figures, and which went badly?
+| Area | Entry | Question |
+|---|---|---|
+| The answer | [fixed-tree-and-blocks](fixed-tree-and-blocks.md) | How can a sum of floats not depend on who ran what? |
+| | [value-encoding](value-encoding.md) | How does a value get exactly one small encoding? |
+| | [nan-rewrite](nan-rewrite.md) | What do canonical NaNs have to cost? |
+| | [admission-on-the-server](admission-on-the-server.md) | Who may be trusted to rewrite a kernel? |
+| The sandbox | [engine](engine.md) | Which engines, and how is a kernel stopped? |
+| | [instance-reset](instance-reset.md) | How does each shard get a fresh state in microseconds? |
+| | [reading-the-engines](reading-the-engines.md) | What did reading wazero and wasmtime turn up? |
+| | [go-dispatch-loops](go-dispatch-loops.md) | Why were Go kernels slow? |
+| | [child-processes](child-processes.md) | What bounds a costly kernel, and holds one that breaks out? |
+| | [scratch-files](scratch-files.md) | How can a cap bound files that no contract declares? |
+| | [patching-the-engine](patching-the-engine.md) | How does wasmtime stay patched, when its Go module does not? |
+| | [kept-code](kept-code.md) | How is compiled code kept, when it runs unchecked? |
+| | [suspending-a-shard](suspending-a-shard.md) | How does a pause lose no work? |
+| | [a-smaller-edge](a-smaller-edge.md) | What could go from the sandbox, the agent and the commands, and what could not? |
+| Replay | [export-archive](export-archive.md) | What file will still open in years? |
+| | [audit-sampling](audit-sampling.md) | What can 1% of a replay show? |
+| | [second-replayer](second-replayer.md) | Is the specification enough for a stranger? |
+| | [the-submitted-kernel](the-submitted-kernel.md) | Is the kernel that was reviewed the one that ran? |
+| Trust | [trust-and-risk](trust-and-risk.md) | How much safety does each run buy? |
+| | [the-draw](the-draw.md) | Who confirms a vote, and how do plotters game that? |
+| | [pricing-the-looks](pricing-the-looks.md) | How many gambles should a job allow? |
+| | [stakes](stakes.md) | What should an honest fault cost a job? |
+| | [classes-of-machine](classes-of-machine.md) | What if a whole kind of machine is wrong? |
+| | [owners-accounts](owners-accounts.md) | What should one machine's fault cost its office? |
+| | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
+| | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
+| | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
+| | [pairs-only-where-they-pay](pairs-only-where-they-pay.md) | When is a quorum of two worth its risk? |
+| | [third-votes](third-votes.md) | How do idle machines find a pair's wrong seal, at no cost to other jobs? |
+| | [paired](paired.md) | How does a fleet of one class take two runs a shard, and seal later? |
+| | [second-engine](second-engine.md) | How is a miscompile that the whole fleet shares found, without a gain for colluders? |
+| | [noisy-fleets](noisy-fleets.md) | How does a job end when every machine is wrong now and then? |
+| | [results-on-results](results-on-results.md) | What must a job that builds on another wait for? |
+| | [runaway-speeds](runaway-speeds.md) | Why did speeds drift, and what else could? |
+| | [hunts](hunts.md) | How are machines that share a bug found? |
+| | [blaming-a-crash](blaming-a-crash.md) | Did the shard kill the agent, or did the volunteer? |
+| | [whose-report](whose-report.md) | How can a report print whole, and still not pose as the pool's word? |
+| | [disputes-that-cannot-hide](disputes-that-cannot-hide.md) | When is a sealed job marked as wrong? |
+| Keys | [authentication](authentication.md) | How does each role prove itself? |
+| | [proof-of-votes](proof-of-votes.md) | What stops a gateway from voting, or from using a token? |
+| | [replacing-keys](replacing-keys.md) | How does a pool change keys that 40,000 machines have pinned? |
+| Scheduling | [cuts-logged-by-the-first-vote](cuts-logged-by-the-first-vote.md) | How do votes compare, if blocks are cut on the fly? |
+| | [tickets](tickets.md) | How do leases outlast a leader, unlogged? |
+| | [block-sizing](block-sizing.md) | How large is a block? |
+| | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
+| | [many-jobs](many-jobs.md) | How does a leader keep up with thousands of jobs? |
+| | [fair-share](fair-share.md) | Whose job gets the next free slot? |
+| | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
+| | [long-blocks-first](long-blocks-first.md) | Which blocks go first at a job's end, and who confirms in a lopsided group? |
+| | [what-each-rule-is-worth](what-each-rule-is-worth.md) | Which scheduling rules can be deleted? |
+| | [an-early-look](an-early-look.md) | How can provisional outputs cover a fifth of a job by half of its wait? |
+| | [leases-that-never-start](leases-that-never-start.md) | Why did a job wait for ever beside idle agents? |
+| | [taking-slots-back](taking-slots-back.md) | How does an analyst get a slot, when no shard ends? |
+| | [jobs-that-wait](jobs-that-wait.md) | How can thousands of queued jobs cost next to nothing? |
+| | [crews](crews.md) | Which agents should download a large input? |
+| Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
+| | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
+| | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
+| | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
+| | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
+| | [damage-keeps-its-vote](damage-keeps-its-vote.md) | How does a pool mend damage on most of its disks? |
+| | [judging-a-leader](judging-a-leader.md) | When is a leader that still has a majority of no use? |
+| | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
+| | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
+| | [timeline](timeline.md) | Which history of a pool counts, and who may start another? |
+| | [receipts](receipts.md) | Who notices if all disks go back in time? |
+| | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
+| | [parts-of-the-ledger](parts-of-the-ledger.md) | How are the ledger and a leader split by job? |
+| | [sealed-jobs-in-memory](sealed-jobs-in-memory.md) | Why did memory grow with each job? |
+| | [the-past-in-the-store](the-past-in-the-store.md) | How can ended jobs and departed workers leave memory, when a catch must still reach them? |
+| | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
+| | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
+| The leader's load | [throughput](throughput.md) | What limits durable votes a second? |
+| | [a-crowd-of-calls](a-crowd-of-calls.md) | Why did a thousand waiting clients keep a new leader down? |
+| | [overload](overload.md) | Why did a command time out on a pool that kept working? |
+| | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
+| | [long-steps](long-steps.md) | How does no command hold the leader's lock for long? |
+| | [the-leaders-lock](the-leaders-lock.md) | Why was a real leader slower than the fleet? |
+| | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
+| | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
+| | [short-shards](short-shards.md) | How large must blocks be for the servers to keep up, from a job's first second? |
+| | [one-budget-of-votes](one-budget-of-votes.md) | How does overload slow a pool without collapsing it? |
+| | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
+| | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |
+| | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
+| | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
+| | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |
+| | [cells](cells.md) | How can several dispatchers share one log, and give colluders nothing? |
+| | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
+| | [ten-times-the-fleet](ten-times-the-fleet.md) | What grows faster than the job? |
+| | [field-on-many-machines](field-on-many-machines.md) | What limits `field` on separate machines? |
+| Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
+| | [large-values](large-values.md) | Where do large values go, if not through the log? |
+| | [room](room.md) | How much disk does a job of maps need? |
+| | [booking-room](booking-room.md) | Who may take how much of the disks, so that every job can end? |
+| | [smaller-groups-of-maps](smaller-groups-of-maps.md) | Why did maps take longer than sums? |
+| | [keepers](keepers.md) | How is one server's flipped bit kept out of a seal, and the work on values spread? |
+| | [keeping-files](keeping-files.md) | How does a pool keep millions of files without millions of objects? |
+| | [held-values](held-values.md) | How does the leader keep track of 30,000 maps without going round them? |
+| | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
+| | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
+| | [reading-kept-files](reading-kept-files.md) | How does a shard prove one of two million files that another job kept? |
+| | [tables-of-cases](tables-of-cases.md) | How does a shard get its own row of a long table? |
+| | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
+| | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |
+| | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
+| Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
+| | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
+| | [volunteers-terms](volunteers-terms.md) | What did the agent misread of its machine, and what caps its traffic? |
+| | [finding-a-route](finding-a-route.md) | How does a laptop reach the pool from any network? |
+| | [service-accounts](service-accounts.md) | Under which account does the service run? |
+| | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
+| Analysts | [stopping-early](stopping-early.md) | How does a job end early, and keep its votes? |
+| | [sets-of-jobs](sets-of-jobs.md) | How does the pool know a study or a sweep as one thing, and a source that is only screened? |
+| | [sweeps](sweeps.md) | How are many variants of a job run and compared? |
+| Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |
+| | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |
+| | [reading-the-gis-formats](reading-the-gis-formats.md) | Do we read grids and projections as GDAL does? |
+| | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
+| | [flood-weirs-and-steps](flood-weirs-and-steps.md) | Why did a levee pass too much, and the loss depend on the size of the cells? |
+| | [flood-walls](flood-walls.md) | Where does a wall lie, and when can its benefit be believed? |
+| | [flood-subgrid](flood-subgrid.md) | How are fewer cells solved for the same answer, and how few? |
+| | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
+| | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
+| | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |
+| | [flood-weighted-years](flood-weighted-years.md) | How does a study solve far fewer floods, with no bias and a true error? |
+| | [flood-shared-work](flood-shared-work.md) | What can floods and scenarios share, with the same bits? |
+| | [flood-first-answers](flood-first-answers.md) | What can a study say before it has run? |
+| | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
+| | [flood-maps](flood-maps.md) | How do another model's maps become years? |
+| | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
+| | [frozen-method](frozen-method.md) | How does an old study still verify, once the model has changed? |
+| | [frozen-beyond-4-gib](frozen-beyond-4-gib.md) | How does WebAssembly hold a study of 100 million cells? |
+| | [terrain-and-evidence](terrain-and-evidence.md) | What shows that a terrain is wrong, if it looks sound? |
+| | [buildings-in-the-water](buildings-in-the-water.md) | Which buildings cannot be flooded every year, and what is done with them? |
+| | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
+| | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
+| | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
+| | [flood-ripples](flood-ripples.md) | Why did deep water ripple, and what calms it? |
+| | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
+| | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
+| Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
+| | [a-real-day](a-real-day.md) | How is a working day measured on real processes? |
+| | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
+| | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [closing-runs](closing-runs.md) | What did faults at full size, an hour's soak and 900 machines find? |
+| | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
+| | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
+| | [quick-tests](quick-tests.md) | Where does the time of the tests go? |
+| | [scenarios](scenarios.md) | How are the scripts of past bugs kept short, and run? |
+| | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |

@@ -44,5 +44,3 @@ I had expected those two changes to end it. The first gains nothing that this ru
 - An agent holds spare work for only a few round trips of an idle leader.
 - Each poll of `wait` checks its receipts' signatures twice, which took 5 to 10% of the leader's CPU time.
 - In the worst run the leader ran out of file descriptors, minutes into the overload. I do not know what held them.
-
-[rounds-and-threads](rounds-and-threads.md) follows these leads.

@@ -7,7 +7,7 @@ That had three results.
 
 - One queue could book everything. With 3,000 queued jobs, 56 GiB were booked and 0.4 stored, and another analyst's tiny job was refused.
 - Any number of jobs could start, each counting on the whole of the free room for its sums.
-- A job that wrote more rows than it had declared was never stopped. [Sixteen of them](bugs/accepted-jobs-lack-room.md) filled disks of 256 MiB to the last byte, or passed their analyst's quota.
+- A job that wrote more rows than it had declared was never stopped. [Sixteen of them](bug-accepted-jobs-lack-room.md) filled disks of 256 MiB to the last byte, or passed their analyst's quota.
 
 Package `internal/pool/room` now makes all these decisions, and is pure. The ledger keeps running totals for it. Commits 93d33072, ffb54aca and 18f9613e built that, and the design before is at commit 73b69fef.
 
@@ -40,7 +40,7 @@ That must be done for each value, since a small job has all its leases out befor
 
 No rule can promise an end to such a job. Either the pool books the limit, and refuses ordinary sweeps, or it may accept more than fits. What is left is to wait or to fail, and waiting loses no work.
 
-`scenarios/accepted-jobs-lack-room.py` submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Before, each was run once. After, the table has the worst of two or three runs.
+`scenarios/known-bug-accepted-jobs-lack-room.py` submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Before, each was run once. After, the table has the worst of two or three runs.
 
 | Values | Before | After |
 |---|---|---|
@@ -55,7 +55,7 @@ The script first asked that the reserve of 32 MiB stay untouched, and one run ha
 
 Release 0.5.0 kept as much again as was booked, up to 256 MiB, for copies in the log. We took the working room to replace that (commit ffb54aca).
 A sweep of 19 variants with values of 38 kB then stopped for good on disks of 256 MiB: the log had 59 MiB, the store 75 and objects 84. Those copies outlive the jobs that made them.
-With the old rule back, 10 variants are accepted, and all end. When the first had 128 shards, the last had 64. The least free was 20 MiB, so the margin on such a disk was thin, until [the log's files were sized to the disk](bugs/accepted-jobs-lack-room.md#a-minoritys-disk-still-filled).
+With the old rule back, 10 variants are accepted, and all end. When the first had 128 shards, the last had 64. The least free was 20 MiB, so the margin on such a disk is thin: the log's files are of 32 MiB, whatever the disk.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An inventory has marinas, piers, and houses whose point fell in the channel. Each was priced as flooded and repaired in every year. A model tester found that they were 64% of
+An inventory has marinas, piers, and houses whose point fell in the channel. Each was priced as flooded and repaired in every year. A tester found that they were 64% of
 Charleston's loss, and 3 such houses among 43 were nearly all of a made-up coast's. Only `flood check` and the foot of the report counted those in the sea, and nothing counted those in a river.
 
 ## Which buildings

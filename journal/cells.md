@@ -4,7 +4,7 @@
 More coordinators add nothing, and a new leader of 400,000 agents adopts all their leases before it takes an answer.
 
 **What is built.** The rules, the dispatcher and the coordinator's `Core` can run a pool as several *cells*, and both simulators do so.
-[Real cells](real-cells.md) tells how real pools came to do so too.
+A real pool runs the same code as one cell, since its `CellPolicy` is zero. [The last section](#what-real-cells-still-need) lists what is missing.
 
 ## The design
 
@@ -15,7 +15,7 @@ A cell is a whole, ordinary dispatcher, with its own links, sessions, ballot and
 | Who runs a cell? | A logged table names a coordinator for each, or "whoever leads". So threads on the leader and a cell on each coordinator are two tables. The first cell is always the leader's, and it alone seals. | `ledger/celltable.go`, `coordinator/placing.go` |
 | Where is a worker? | At a hash of its id under the pool's secret. A cell sends a stranger's session on, so gateways need no secret. Vouched machines and small groups are in the first cell, where their rules see all of them. | `ledger/cells.go`, `coordinator/cells.go` |
 | Who gives first votes? | Pages are dealt in stripes, by each cell's machines. A cell that runs out asks, and the others give it their last pages. | `dispatch/referral.go` |
-| Who draws confirmers? | The block's *home*: another secret hash, weighted by machines. It learns of the first vote by applying it. A [second home](bugs/colluders-gain-from-cells.md#what-ended-it) draws any third voter. | `dispatch/cell.go` |
+| Who draws confirmers? | The block's *home*: another secret hash, weighted by machines. It learns of the first vote by applying it. | `dispatch/cell.go` |
 | What if the home has nobody? | It *refers* the block, or its pages, to the next cell. A quarrel goes straight to the vouched machines. A referred block takes three votes, and nothing is closed before it has been round all cells three times. | `dispatch/referral.go`, `trust/cell.go` |
 | How does a follower log? | It numbers its commands, and relays each until it has applied it. The ledger takes only the next number. So its agents wait out an election, and lose nothing. | `coordinator/relay.go` |
 | What stops a stale cell? | Each command names the log index of its cell's grant. A grant names one *run* of a coordinator, and the disks that the pool then had. | `ledger/celltable.go` |
@@ -101,30 +101,6 @@ In the two losing rows, one or two jobs were still being rechecked at the time l
 Machines that seldom confirm raise everybody else's chance, so at most a twentieth of the fleet is kept together, and larger groups are spread. Colluders outside them gain up to 5% on a pair, and 11% on three votes (calculated).
 Without `huddle`, the counts add up to 80, 91 and 97. That is within chance, but a gain of a fifth cannot be ruled out.
 
-A larger count used `fast`, with `--share 0.1 --no-alarms --jobs 1000`. Chance moves each count of wins by about 15.
-
-| | One cell | Three | Eight |
-|---|---|---|---|
-| Jobs won | 376 | 377 | **434** |
-| By a pair, and its exact odds | 38, 135 | 39, 135 | 41, 122 |
-| Still undisputed | 136 | 127 | **187** |
-| Those who lied, and were caught | 92% | 83% | 80% |
-
-So three cells of 200 machines give them under an eighth more, if anything. Eight cells of 75 give them about 15% more, all by three votes. Referrals are not the cause, since a limit on their candidates changed no job.
-My guess was that fewer winners are caught backing a lost gamble, as in [alarms](alarms.md). `wary` colluders, who avoid that, won 17 of 1,500, 13 of 1,444 and 15 of 1,014 at a share of 0.05, which is too few to show it.
-[A later search](bugs/colluders-gain-from-cells.md) found the cause, and a gain that large cells gave them too, which a second home has ended.
-
-**Later changes gave them nothing.** These are their wins in 200 jobs on one cell, with 12% of 500 agents, eight classes, `fast` and no alarms. Chance moves each by 7.
-Jobs had 1,500 single shards, or 10,000 in blocks of up to 16 at 750 votes a second. The fleet is `brisk`, but `field` for the first two counts of single shards.
-
-| Without; with | Single shards | Many |
-|---|---|---|
-| The allowance for a queue of answers (85a5b2a1), when there is none | 123; 123 | 109; 109 |
-| The same, and they fake one, with 32 times the slots and a sixteenth of each run's time reported | 137; 90 | 108; 102 |
-| A run of ballots is observed as one | 104; 106 | 113; 109 |
-
-They can move the median delay, since it is taken over the answers of idle slots. They drove the allowance to its limit of 5 s, and those jobs took 24% and 14% longer. But a lease that is called late less often gets fewer candidates.
-
 ## What the simulators found
 
 The fleet simulator's `oversight` reads every ticket, acknowledgement and log entry, and checks the trust rules from outside. `FuzzCellsUnderFaults` has followers crash, hang, lag, be cut off and unseated.
@@ -136,3 +112,15 @@ The fleet simulator's `oversight` reads every ticket, acknowledgement and log en
 - **A recheck that never ended**, in 3 seeds of 1,500, which one cell has too. A catch did not count a block again on which its worker had only a trial's run.
 - **A newcomer was turned away for good** by a follower that had yet to apply its enrolment. Now only the first cell admits or bans.
 - **Two jobs held each other up**, when two cells each gave the disks' room to another. I found that by reading, and a test then showed it.
+
+## What real cells still need
+
+1. **Gateways.** One link for each coordinator and cell, opened with `Core.OpenCellLink`, and today's `leader` once for each cell. `poolsim/gateway.go` is the model. A session follows `belongs_in`, with a pause if it bounces.
+   A gateway must never go back to a lower `since`, for that holder would drop answers to jobs that it does not know. A job ends there only once every cell has ended it.
+2. **Relays.** Something that carries `CoreConfig.Relay` to the leader's `HearRelay`. It may lose and reorder messages. A resend has all unlogged commands, so it needs a bound.
+3. **Threads.** `Core` steps all of its reigns under one lock. Views of a running job write nothing, as `TestCellsShareOneLedgerAsThreads` shows under the race detector. Reading an ended job or an evicted page back does write, and needs a lock.
+   `Spent` and `Congested` must become each cell's own.
+4. **Interfaces.** The fleet's counts, a worker's presence, `Waiting`, `TimeLeft`, the stall warning and the metrics see only the first cell. `CellNews` should carry the rest.
+5. **Maps.** Neighbours' holders are now in different cells, so few values can be gathered, and most are stored alone. One home for 32 neighbours would mend that, but would tell a confirmer where they are.
+   Letting the leader fetch from any cell's agent would not. This was not timed. With a bucket, only the leader gets cells.
+6. **A policy**, such as one to four cells for each coordinator and 2,500 machines for each. Weights and groups are worked out only for a new layout, which costs the runs under way. Each cell also starts a heavy job's crew with 256 downloads of its own.

@@ -5,7 +5,7 @@
 - The store's check found a bad sector on two of three, in data that nobody read. One gave up its vote. The snapshot for it then met the other's damage.
 - Nothing checked the log of a running coordinator. Two with a bad sector each, in entries that they had applied long ago, elected nobody after a power cut.
 
-Two guards had been added before, for [a peer that is down](bugs/scrub-stops-pool-with-one-down.md) and for [a learner](bugs/scrub-counts-a-learner.md). Both only chose the moment at which to give up.
+Two guards had been added before, for [a peer that is down](bug-scrub-stops-pool-with-one-down.md) and for [a learner](bug-scrub-counts-a-learner.md). Both only chose the moment at which to give up.
 
 **The idea** is TigerBeetle's. Raft's promises are the term, the vote and the entries. A store is only a cache of committed entries, so its loss breaks no promise.
 

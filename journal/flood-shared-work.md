@@ -26,7 +26,7 @@ The step itself is no faster. A block's faces take about 120 instructions and it
 | Bands in spite of breaches | | 1.03, and 0.97 on split cells |
 
 **Muncie is still slower than in 0.5.0:** 65, 55 and 54 CPU-seconds, against 42, 38 and 40 by turns. It takes 10% more steps. Storing the depth before each step, and looking for ripples, are about 6% more in the profile.
-[A later entry](flood-step-in-assembly.md) found the cause, and won the time back.
+The rest is not explained. In two profiles the small floods were no slower, and a long one with the levee topped took 1.2 to 1.6 times as long, so look there first.
 
 ## Before the years
 
@@ -39,15 +39,10 @@ Full mode solved two ladders beside its references, and each scenario had its ow
 | Now | 7.4 | 119 |
 
 The check of the cells' size chose its floods by their losses, so it waited for the ladder, and a new value for a building could solve it again. It now takes three fixed periods, and starts at once.
-It states 18% at Muncie where it stated 19%, and 63% on a valley where it stated 58%. Those periods [have changed since](bugs/cell-error-misses-common-floods.md).
+It states 18% at Muncie where it stated 19%, and 63% on a valley where it stated 58%. Its shards are still eight floods long, and a study does not end before they do.
 
-Its shards are still eight floods long, and a study does not end before they do. On the large town they take 6 to 17 s, and a year about 2. A `precision` there runs five jobs one after another, which should hide them, but one round of years on a large pool would not.
-On `bigriver` the longest takes 27 s, where a large flood takes 5. I found no way to cut one that keeps its answer: a part of the river needs the level below it, which is what the check is there to measure.
-
-**Scenarios that differ only in fragility share their years' floods,** since commit 985b1698. One job for several scenarios would compute the baseline again for each new one, and show all to whoever may see one.
-Sums for levees that hold would double a job's largest output. Floods that are kept as files have neither fault.
-The scenario reads the flood in which the levees hold, with their loads, and solves only its failures. That gives the same bits, and took 512 years of the small town from 116 CPU-seconds to 84, in one run each.
-Its contract then names all the files of the baseline's job, so a longer study would solve its failures again. Only the rounds of a `precision` share, therefore, since their jobs never grow.
+**Scenarios do not share their years' floods.** That would take about a third off the small town. One job for several scenarios would compute the baseline again for each new one, and show all to whoever may see one.
+Sums for levees that hold would double a job's largest output. Floods that are kept as files have neither fault, and are the way to do it.
 
 **Fast mode is no faster.** `bigriver` on 490² cells took 81 CPU-seconds, against 78 for 0.5.0. A coarse ladder that random fine floods correct has no bias in the average, but gives no unbiased loss for a return period.
 Starting from a smaller flood, or ending early, leans on the limit for having settled. So none was built.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-A scenario's levee raised every cell that its line touched. A wall half a metre thick became one of 30 m. That filled [narrow channels](bugs/bank-wall-fills-the-channel.md), also
-[those with no inflow](bugs/bank-wall-fills-a-stream-with-no-inflow.md), took away [the strip below a slope](bugs/open-wall-spares-houses.md), and left [buildings at joints](bugs/levee-sections-misplace-buildings.md) on the wrong side.
+A scenario's levee raised every cell that its line touched. A wall half a metre thick became one of 30 m. That filled [narrow channels](bug-bank-wall-fills-the-channel.md), also
+[those with no inflow](bug-bank-wall-fills-a-stream-with-no-inflow.md), took away [the strip below a slope](bug-open-wall-spares-houses.md), and left [buildings at joints](bug-levee-sections-misplace-buildings.md) on the wrong side.
 Each fix had added a rule: to tell dams from banks, outlines from rings, and to lengthen culverts. They refused 47 of 60 walls 30 ft from Muncie's channel, and still missed cases.
 
 ## The design

@@ -111,25 +111,6 @@ I then fitted a small network to each town's years, the large one on a sub-grid 
 | Each replicate tilts only one peak, before allowing for fewer degrees of freedom | 0.76% | 0.70% |
 | Ranges and strengths on other coordinates | 0.95% | 0.77% |
 
-## The large town, run to its end
-
-With [the step in assembly](flood-step-in-assembly.md), the same seed had ±8.1% after 512 years, just over ±2% after 2,048, and ±1.6% after 3,072. It ended there, at 7,176 CPU-seconds on a busy machine, with the 100-year loss at ±5.3%.
-With [shared floods](flood-shared-work.md#before-the-years) too, four seeds of the small town and its scenario took 817, 437, 567 and 578, which is 600 on average.
-
-So the ±3.7% was read in the middle of a round. With 1,680 years a replicate has 105 points, which are far less even than 128. A first trial of these draws had promised ±2% for 1,536 years.
-To find the rest of the gap, I fitted a Gaussian process to the town's first 512 years, and scrambled 600 replicates of each design on it. The margins leave out Edgeworth's term.
-
-| Margin of the average | 512 years | 1,680 | 2,048 | 3,072 | 4,096 |
-|---|---|---|---|---|---|
-| As it is | 6.0% | 3.4% | 2.4% | 1.5% | 1.0% |
-| The trial's tilt | 5.5% | | 2.2% | | 0.9% |
-| Roughness on the second coordinate, as in the trial | 6.2% | | 1.9% | | 1.0% |
-| Eight replicates, as in the trial, if their halves gave 14 degrees of freedom | | | 1.4% | | 0.8% |
-| The river tilted in three years of four | 4.7% | | 1.3% | | 0.8% |
-| One replicate, whose error nothing could tell | | | 0.5% | | |
-
-None was built. The order of the coordinates gains at only one length, and other shares lose on the small town. Replicates that each tilt one peak look best, but a region's errors rest on replicates that are alike.
-
 ## Sums
 
 | Way to weight exactly | Why not |
@@ -150,11 +131,11 @@ Rounds used to start from year 0. Going on instead saves a third to a half of th
 
 ## The range
 
-See [the bug](bugs/correlated-peaks-narrow-the-range.md). With weighted years, raking made every range too narrow, and is gone.
+See [the bug](bug-correlated-peaks-narrow-the-range.md). With weighted years, raking made every range too narrow, and is gone.
 
 ## A region, and floods that are solved once
 
-Neither was built yet, and this was the plan. [Regions](flood-regions.md) went another way in the end.
+Neither is built. They would fit like this.
 
 **A region's year.** Give the region one common normal score Z, and tilt that alone. Its weight is then a function of Z, and of no town. A town's leading score is √ρ·Z + √(1−ρ)·E, where E and all the town's other draws are untilted coordinates,
 scrambled by a key from the town's name. Adding a town then solves only that one, and the replicates are the region's. Only `Copula.Draw` and `Source.Point` know where scores and weights come from, so a second kind of each is the whole change in the kernel.

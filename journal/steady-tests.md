@@ -26,32 +26,6 @@ three busy loops on each core the test made no step. But in both failures only o
 That agent abstained with its old failure, and the other two could not end the job. In passing runs all three abstained, so the job failed for the wrong reason,
 and the test did not look. It now does, and the old agent fails it every time.
 
-## A second search
-
-Two tests of drills and restores later failed in a whole run. Both had found faults of the product, and both fail every time
-if the timer in question is slowed. Whole packages were then run in a loop on six crowded cores, and again with their syncs delayed:
-
-    strace -f -qq -o /dev/null --seccomp-bpf -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=70000 ./replica.test
-
-| Symptom | Cause | Whose fault |
-|---|---|---|
-| An emptied coordinator joined the pool that a restore had replaced | It was ready a tick and a sync before it had written `members.toml`, and a stop dropped that write | Product |
-| A pool that had just grown was lost with its founder | Gateways heard of new coordinators only once a second, and growing can take less | Product |
-| A drain got no answer | Raft gives up on a handover after 0.6 s, and nobody asked again. The run kept no log, but a dropped message shows the fault | Product |
-| A report of damage named no file | A snapshot had met the flaw before the check did, and only the first reason was kept | Product |
-| The pools of the volunteers' tests fell silent | An agent inside the test process lowered its priority, and every later pool inherited that | Test |
-| An agent needed over two minutes for four seconds of work | It ran at the lowest priority, in a test about memory | Test |
-| A node seemed to outlive `up` | It had been killed a minute before, and its process id was in use again | Test |
-| A job "ended" with no state | A failed request gave an empty job, which counts as ended | Test |
-| A newcomer overtook an answer | The test needed 84 handshakes within a newcomer's longest wait of two seconds | Test |
-| A slow coordinator got 26 copies, not 16 | With slow syncs the first copies ran out of time, and made way for others | Test |
-| No snapshot ever arrived | With syncs of 70 ms, making a store took more than the one second that the tests allowed | Test |
-
-We first put the silent pools down to load. Two in one package were too many, and `ps` showed the test process at nice 19.
-
-Some failures remain on a machine that is overloaded several times as much as `.ci/run` makes it. A client then gives up on a pool that
-is silent for 3.6 s, as it should. A leader that is far from the rest also stays, probably since the others' links never look fast for five seconds on end.
-
 ## How the checks share the machine
 
 | Option | Outcome |

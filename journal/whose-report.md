@@ -14,19 +14,7 @@ The study's own analyst thus never saw what a levee saves.
 | A very tall frame on paper | Blank sheets, and still a limit |
 | The report in a shadow tree, with its painting contained | Its rules for `body` and `:root` would stop working, and it would have to be parsed to keep it inside. |
 | No frame for anyone | A report could then hide the notice from the regulator that it is meant for. |
-| **No frame for the analyst who attached it** | Chosen. Nobody is deceived by their own page. Others get the frame. |
-
-### A shared report prints too
-
-A reviewer who printed still got only a sentence that told them to download the report, and the download lacks the notice. So the shadow tree was built after all, for paper alone.
-
-- It needs no parser. Only its end tag ends a template, so that one name is changed as the report streams by.
-- Rules for `html`, `:root` and `body` are pointed at two elements that stand in for them. A miss there spoils only the look.
-- The tree can style its own host, so the box that clips it is one level further out. It clips only upwards and downwards, so a wide page is still shrunk to fit.
-- The screen keeps the frame, since a click could lift a popover out of any box. The page therefore carries the report twice.
-
-In Chromium 156 a flood report printed on eight sheets, with its colours, chart and map. The notice stayed whole above reports that tried fixed positions, negative margins, shadows, `@page` and end tags. No other browser was tried.
-The page that printed only a sentence is in f5c7bd04.
+| **No frame for the analyst who attached it** | Chosen. Nobody is deceived by their own page. Others get the frame, and a download that prints. |
 
 ## The whole report
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/bundle"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -32,49 +31,32 @@ func (p Part) Of(subtrees []bundle.Subtree) (share []bundle.Subtree) {
 	return share
 }
 
-// After returns the part that goes on dealing once so many subtrees are dealt, as those of an earlier export.
-func (p Part) After(dealt int) Part {
-	return Part{(p.Number-1+p.Count-dealt%p.Count)%p.Count + 1, p.Count}
-}
-
 // Merge returns nil if the records at paths together matched every subtree, and no line of theirs differs.
 // It runs nothing, so it is only as sound as the machines that wrote them.
 func Merge(export *bundle.Export, paths []string) error {
-	merged, err := ReadRecords(export.Seal.Contract, paths)
-	if err != nil {
-		return err
-	}
-	return merged.Check(export)
-}
-
-// Merged is the lines of several records.
-type Merged struct{ lines computed }
-
-// ReadRecords takes those that were opened with one hash.
-func ReadRecords(named contract.Hash, paths []string) (Merged, error) {
-	m := Merged{computed{}}
+	var records []computed
 	for _, path := range paths {
-		if err := m.lines.read(path, named, anyEngine); err != nil {
-			return Merged{}, err
+		record, err := readRecord(path, export.Seal.Contract, anyEngine)
+		if err != nil {
+			return err
 		}
+		records = append(records, record)
 	}
-	return m, nil
-}
-
-// Check is [Merge] for one of the exports that the records served.
-func (m Merged) Check(export *bundle.Export) error {
 	var missing []bundle.Subtree
 	for _, subtree := range export.Subtrees {
-		hashes := m.lines[subtreeOf{export.Seal.Contract, subtree.Block}]
-		for _, hash := range hashes {
-			if hash == noValue {
-				return &Mismatch{Subtree: subtree, Failure: errors.New("a record says that its shards give none")}
-			}
-			if hash != subtree.Hash {
-				return &Mismatch{Subtree: subtree, Computed: hash}
+		matched := false
+		for _, record := range records {
+			for _, hash := range record[subtree.Block] {
+				if hash == noValue {
+					return &Mismatch{Subtree: subtree, Failure: errors.New("a record says that its shards give none")}
+				}
+				if hash != subtree.Hash {
+					return &Mismatch{Subtree: subtree, Computed: hash}
+				}
+				matched = true
 			}
 		}
-		if len(hashes) == 0 {
+		if !matched {
 			missing = append(missing, subtree)
 		}
 	}

@@ -24,13 +24,10 @@ import (
 //
 // A line that a crash tore is skipped, and its subtree runs again. So is one that
 // names no engine: releases before 0.5.0 wrote those, and their wazero could compute wrong bits.
-//
-// One record may serve several exports, such as a study's. It then begins with a
-// hash that stands for all of them, and each line ends with that of its own contract.
 const (
 	recordMagic = "tidepool/1/replay "
-	// maxRecordBytes holds the lines of over a million subtrees.
-	maxRecordBytes = 256 << 20
+	// maxRecordBytes holds every subtree's line many times over.
+	maxRecordBytes = 16 << 20
 	anyEngine      = ""
 )
 
@@ -43,17 +40,10 @@ type Record struct {
 	file   *os.File
 	engine string
 	before computed
-	// named is in its first line. Its subtrees are those of contract.
-	named, contract contract.Hash
 }
 
 // computed has the hash of each time that a subtree was recomputed.
-type computed map[subtreeOf][]contract.Hash
-
-type subtreeOf struct {
-	contract contract.Hash
-	block    reduce.Block
-}
+type computed map[reduce.Block][]contract.Hash
 
 // DefaultRecordPath is in the user's cache, where a record cannot arrive along with an export.
 // Each engine and processor has its own, since a second one is a second opinion.
@@ -72,22 +62,12 @@ func OpenRecord(path string, contractHash contract.Hash, engine sandbox.Engine) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Record{file: file, engine: engine.Version(), before: computed{}, named: contractHash, contract: contractHash}
+	r := &Record{file: file, engine: engine.Version()}
 	if err := r.resume(contractHash); err != nil {
 		file.Close()
 		return nil, err
 	}
 	return r, nil
-}
-
-// Of returns the part of a shared record that is one contract's. Only the whole is closed. A nil record has nil parts.
-func (r *Record) Of(contractHash contract.Hash) *Record {
-	if r == nil {
-		return nil
-	}
-	part := *r
-	part.contract = contractHash
-	return &part
 }
 
 func (r *Record) resume(contractHash contract.Hash) error {
@@ -101,7 +81,7 @@ func (r *Record) resume(contractHash contract.Hash) error {
 		}
 		return r.file.Sync() // a torn header would make the file nobody's
 	}
-	if err = r.before.read(r.file.Name(), contractHash, r.engine); err != nil {
+	if r.before, err = readRecord(r.file.Name(), contractHash, r.engine); err != nil {
 		return err
 	}
 	_, err = r.file.WriteString("\n") // ends a torn line
@@ -112,11 +92,8 @@ func header(contractHash contract.Hash) string { return recordMagic + contractHa
 
 // Left returns the subtrees that the record did not match when it was opened.
 func (r *Record) Left(subtrees []bundle.Subtree) []bundle.Subtree {
-	if r == nil {
-		return subtrees
-	}
 	return slices.DeleteFunc(slices.Clone(subtrees), func(s bundle.Subtree) bool {
-		hashes := r.before[subtreeOf{r.contract, s.Block}]
+		hashes := r.before[s.Block]
 		return len(hashes) > 0 && hashes[len(hashes)-1] == s.Hash
 	})
 }
@@ -125,48 +102,49 @@ func (r *Record) add(block reduce.Block, hash contract.Hash) error {
 	if r == nil {
 		return nil
 	}
-	fields := []any{r.engine, block.Start, block.Level, hash}
-	if r.contract != r.named {
-		fields = append(fields, r.contract)
-	}
-	_, err := fmt.Fprintln(r.file, fields...)
+	_, err := fmt.Fprintf(r.file, "%s %d %d %v\n", r.engine, block.Start, block.Level, hash)
 	return err
 }
 
 // Close makes the record durable and closes it.
 func (r *Record) Close() error { return errors.Join(r.file.Sync(), r.file.Close()) }
 
-// read adds what a record says that the engine computed, or any if that is [anyEngine].
-func (c computed) read(path string, named contract.Hash, engine string) error {
+// readRecord returns what the engine computed, or any if that is [anyEngine].
+func readRecord(path string, contractHash contract.Hash, engine string) (computed, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(file, maxRecordBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	rest, ok := bytes.CutPrefix(text, []byte(recordMagic))
-	if !ok {
-		return fmt.Errorf("%s is not the record of a replay", path)
+	record, err := parseRecord(text, contractHash, engine)
+	if err != nil {
+		return nil, fmt.Errorf("%s %w", path, err)
 	}
-	if !bytes.HasPrefix(rest, []byte(named.String())) {
-		return fmt.Errorf("%s is the record of another contract's replay", path)
-	}
-	for line := range bytes.Lines(rest) {
-		c.readLine(string(line), named, engine)
-	}
-	return nil
+	return record, nil
 }
 
-func (c computed) readLine(line string, named contract.Hash, engine string) {
-	var block reduce.Block
-	by, digits, contractDigits := "", "", named.String()
-	_, _ = fmt.Sscanf(line, "%s %d %d %s %s", &by, &block.Start, &block.Level, &digits, &contractDigits) // a torn line leaves no whole hash
-	hash, badHash := contract.ParseHash(digits)
-	of, badContract := contract.ParseHash(contractDigits)
-	if subtree := (subtreeOf{of, block}); badHash == nil && badContract == nil && (engine == anyEngine || by == engine) {
-		c[subtree] = append(c[subtree], hash)
+func parseRecord(text []byte, contractHash contract.Hash, engine string) (computed, error) {
+	rest, ok := bytes.CutPrefix(text, []byte(recordMagic))
+	if !ok {
+		return nil, errors.New("is not the record of a replay")
 	}
+	if !bytes.HasPrefix(rest, []byte(contractHash.String())) {
+		return nil, errors.New("is the record of another contract's replay")
+	}
+	record := computed{}
+	for line := range bytes.Lines(rest) {
+		var block reduce.Block
+		var by, digits string
+		if _, err := fmt.Sscanf(string(line), "%s %d %d %s", &by, &block.Start, &block.Level, &digits); err != nil {
+			continue
+		}
+		if hash, err := contract.ParseHash(digits); err == nil && (engine == anyEngine || by == engine) {
+			record[block] = append(record[block], hash)
+		}
+	}
+	return record, nil
 }

@@ -27,7 +27,6 @@ var ErrWrongFile = errors.New("its source does not make that file")
 type workshop struct {
 	engine sandbox.Engine
 	reader *compute.Runner // whose timeout holds for all
-	before *Made           // or nil
 	recent *memo.Cache[sourceShard, madeShard]
 
 	mu      sync.Mutex
@@ -169,9 +168,6 @@ func (w *workshop) shard(ctx context.Context, s sourceShard) (madeShard, error) 
 
 // run does not wrap a shard's failure or timeout, which would pass for the reader's own.
 func (w *workshop) run(ctx context.Context, s sourceShard) ([][]byte, error) {
-	if files := w.before.files(s.source.Contract, s.shard); files != nil {
-		return files, nil
-	}
 	runner, err := w.runner(s.source)
 	if err != nil {
 		return nil, err
@@ -191,7 +187,13 @@ func spillPath(folder string, s sourceShard) string {
 
 // spill passes over a disk that is full: the shard is then run again.
 func (w *workshop) spill(s sourceShard, files [][]byte) {
-	e, folder := packSpilled(files), ""
+	var e contract.Encoder
+	for _, file := range files {
+		e.Text(string(file))
+	}
+	e.Hash(contract.HashOf(e))
+	const leastFileBytes = 4 << 10
+	folder := ""
 	w.locked(func() {
 		if w.folder == "" {
 			w.folder, _ = os.MkdirTemp("", "tidepool-replay-")
@@ -200,25 +202,8 @@ func (w *workshop) spill(s sourceShard, files [][]byte) {
 			folder = w.folder
 		}
 	})
-	if folder != "" {
-		writeSpilled(spillPath(folder, s), e)
-	}
-}
-
-// leastFileBytes is what any file takes of a disk.
-const leastFileBytes = 4 << 10
-
-func packSpilled(files [][]byte) (e contract.Encoder) {
-	for _, file := range files {
-		e.Text(string(file))
-	}
-	e.Hash(contract.HashOf(e))
-	return e
-}
-
-func writeSpilled(path string, packed []byte) {
-	if os.WriteFile(path, packed, 0o600) != nil {
-		_ = os.Remove(path)
+	if folder != "" && os.WriteFile(spillPath(folder, s), e, 0o600) != nil {
+		_ = os.Remove(spillPath(folder, s))
 	}
 }
 

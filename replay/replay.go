@@ -45,11 +45,6 @@ func (m *Mismatch) Error() string {
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
 // The runner reads its inputs from the export, which must stay open, and makes each kept file that a shard opens again.
 func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
-	return LoadAfter(nil, export, engine)
-}
-
-// LoadAfter is [Load] for one of several exports that are replayed in turn. Unless made is nil, the runner takes files from it, and adds its own.
-func LoadAfter(made *Made, export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
 	// A faulty machine must not accuse an honest pool.
 	if err := sandbox.SelfTest(engine); err != nil {
 		return nil, err
@@ -60,9 +55,7 @@ func LoadAfter(made *Made, export *bundle.Export, engine sandbox.Engine) (*compu
 	w := newWorkshop(engine)
 	runner, err := w.load(&export.Recipe)
 	if err == nil {
-		if w.reader, w.before, runner.OnClose = runner, made, w.close; made != nil {
-			runner.Keep = made.Keep(export.Contract)
-		}
+		w.reader, runner.OnClose = runner, w.close
 	}
 	return runner, err
 }

@@ -12,7 +12,7 @@ import (
 // a welcome. After that the parent sends orders, and the cell reports, each about one of many runs.
 
 // An opening's parts are the cell's job, as a gob, and its code.
-type opening struct{ target }
+type opening struct{ Engine Engine }
 
 type cellJob struct {
 	Contract *contract.Contract
@@ -31,7 +31,6 @@ const (
 	orderCancel
 	orderSuspend
 	orderResume
-	orderLeave
 	orderWait   // the read has begun to wait for the network
 	orderGoOn   // and has stopped
 	orderData   // grants a request, with one part: a read's bytes
@@ -44,28 +43,23 @@ type order struct {
 	Shard   uint64        `json:",omitzero"`
 	Count   uint64        `json:",omitzero"` // of a batch, at most
 	Timeout time.Duration `json:",omitzero"`
-	Saves   bool          `json:",omitzero"` // it has a store of checkpoints
 }
 
 type reportKind int
 
-// Those from reportOutputs on end the run. The parts of reportOutputs are, for each shard of
+// All but the first six end the run. The parts of reportOutputs are, for each shard of
 // the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
 	reportRead reportKind = iota // these three are the calls of an [inputs.Source], for Length bytes at Offset
 	reportExpect
 	reportDiscard
-	reportListing   // whose number is Offset
-	reportReadPiece // these three are the calls of a [CheckpointStore], whose number or time is Offset
-	reportWritePiece
-	reportResumed
+	reportListing // whose number is Offset
 	reportRoomForRows
 	reportRoom // for Length bytes in /out
 	reportOutputs
 	reportFailure
 	reportTimeout
 	reportNeedsSpare
-	reportLeft
 	reportHostFault
 )
 
@@ -96,8 +90,6 @@ func encodeEnd(log []byte, err error) (reportKind, [][]byte) {
 		kind = reportTimeout
 	case errors.Is(err, errNeedsSpare):
 		kind = reportNeedsSpare
-	case errors.Is(err, ErrLeft):
-		kind = reportLeft
 	}
 	return kind, [][]byte{[]byte(reason), log}
 }
@@ -111,8 +103,6 @@ func decodeEnd(kind reportKind, parts [][]byte) (Result, error) {
 		return Result{Log: log}, ErrTimeout
 	case reportNeedsSpare:
 		return Result{}, errNeedsSpare
-	case reportLeft:
-		return Result{}, hostError(ErrLeft)
 	}
 	return Result{}, remoteError{text: reason, kind: ErrHost}
 }

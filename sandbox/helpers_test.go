@@ -55,7 +55,7 @@ type job struct {
 	cache   *CodeCache
 }
 
-func (j job) admit(t testing.TB) (*contract.Contract, []byte, *inputs.Set) {
+func (j job) load(t testing.TB, e Engine) *Program {
 	t.Helper()
 	admitted, err := admit(j.module, j.mode)
 	if err != nil {
@@ -69,13 +69,7 @@ func (j job) admit(t testing.TB) (*contract.Contract, []byte, *inputs.Set) {
 	if j.input != nil {
 		c.Inputs = []contract.Input{{Name: "data", Hash: contract.HashOf(j.input), Size: uint64(len(j.input))}}
 	}
-	return c, admitted, inputs.Memory(c, map[string][]byte{"data": j.input})
-}
-
-func (j job) load(t testing.TB, e Engine) *Program {
-	t.Helper()
-	c, admitted, set := j.admit(t)
-	p, err := Loader{Engine: e, Cache: j.cache}.Load(t.Context(), c, Fetched(admitted), set)
+	p, err := Loader{Engine: e, Cache: j.cache}.Load(t.Context(), c, Fetched(admitted), inputs.Memory(c, map[string][]byte{"data": j.input}))
 	if err != nil {
 		t.Fatal(err)
 	}

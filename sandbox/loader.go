@@ -27,12 +27,7 @@ type Loader struct {
 	Budget *Budget
 	// Gate holds back the budget's compiling while it is closed.
 	Gate *Gate
-	// Resumable compiles kernels so that their runs can have [RunOptions.Checkpoints]. That changes no answer, but takes
-	// about twice as long. The error is [ErrTooCostly] if it cannot be done, as for a kernel that changes its tables.
-	Resumable bool
 }
-
-func (l Loader) target() target { return target{l.Engine, l.Resumable} }
 
 // Load compiles the admitted kernel of c in this process, with no limit, and keeps nothing.
 // set holds c's inputs, and may be nil if it has none. The caller keeps every argument unchanged until Close.
@@ -67,7 +62,7 @@ func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch)
 	}
 	var kernel compiled
 	err := l.useCode(ctx, hash, admitted, func(code []byte) (err error) {
-		kernel, err = l.target().open(code)
+		kernel, err = l.Engine.open(code)
 		return err
 	})
 	if budget := l.Budget; errors.As(err, new(noChildError)) { // an export must replay wherever the program runs
@@ -80,7 +75,7 @@ func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch)
 // useCode compiles the kernel, unless its code was kept and is of use. A folder may be
 // shared with a machine whose processor differs, and an engine refuses that one's code.
 func (l Loader) useCode(ctx context.Context, hash contract.Hash, admitted Fetch, use func(code []byte) error) error {
-	name := codeName(l.target(), hash)
+	name := codeName(l.Engine, hash)
 	if kept := l.Cache.get(name); kept != nil && use(kept) == nil {
 		return nil
 	}
@@ -98,9 +93,9 @@ func (l Loader) newCode(ctx context.Context, admitted Fetch) ([]byte, error) {
 		return nil, err
 	}
 	if l.Budget != nil {
-		return l.Budget.do(ctx, task{target: l.target()}, Fetched(module), l.Gate)
+		return l.Budget.do(ctx, task{Engine: l.Engine}, Fetched(module), l.Gate)
 	}
-	return l.target().compile(module)
+	return l.Engine.compile(module)
 }
 
 func checked(want contract.Hash, fetch Fetch) Fetch {

@@ -35,7 +35,6 @@ type Program struct {
 	in         *wasi.In
 	kernel     engine.Kernel
 	firstPages uint32
-	resumable  bool
 	slots      *slots
 	spare      spare
 	close      func()
@@ -46,7 +45,7 @@ func newProgram(c *contract.Contract, kernel compiled, set *inputs.Set, slots in
 		set = inputs.Memory(c, nil)
 	}
 	p := &Program{
-		contract: c, inputs: set, in: wasi.NewIn(c, set), kernel: kernel.Kernel, firstPages: kernel.firstPages, resumable: kernel.resumable,
+		contract: c, inputs: set, in: wasi.NewIn(c, set), kernel: kernel.Kernel, firstPages: kernel.firstPages,
 		slots: newSlots(min(slots, kernel.engine.MostShards())), spare: newSpare(loadSpare),
 	}
 	p.close = sync.OnceFunc(func() {
@@ -79,17 +78,9 @@ type RunOptions struct {
 	// WantedUpTo says that the shards after this one and below it will be asked for
 	// next, with the same options. An [Isolated] then runs short ones in batches.
 	WantedUpTo uint64
-	// For, if not nil, is the contract whose shard is run, so that many jobs can share the program's instances. It must have
-	// the program's kernel and memory, and neither may have inputs. Only a [Program] takes it.
-	For *contract.Contract
 	// Files, if not nil, is shown each file that the shard has left in /out, however it ended. It must copy
 	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. Only a [Program] calls it.
 	Files func(name string, data []byte)
-	// Checkpoints, if not nil, has the run go on from the shard's last checkpoint, and save more. It needs [Loader.Resumable].
-	// The time-out then counts the running time in that checkpoint too.
-	Checkpoints CheckpointStore
-	// Leave, once it is closed, has such a run save at once, even if it is suspended, and end with [ErrLeft].
-	Leave <-chan struct{}
 }
 
 // Result is what a shard wrote. The caller owns it.
@@ -116,25 +107,9 @@ func AreLarge(outputs [][]byte) bool {
 // Run computes one shard from a fresh state. Its error is a [*Failure],
 // [ErrTimeout], [ErrHost] or that of ctx. With a time-out, the result has the log so far.
 func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
-	if !p.resumable {
-		opts.Checkpoints = nil
-	}
-	result, err := p.try(ctx, shard, opts)
-	if err != nil && errors.Is(err, errBadCheckpoint) {
-		opts.Checkpoints = unread{opts.Checkpoints}
-		return p.try(ctx, shard, opts)
-	}
-	return result, err
-}
-
-func (p *Program) try(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
 	if p.firstPages > p.pages() {
 		return Result{}, &Failure{Reason: fmt.Sprintf("needs %s of memory to start, and the limit is %s",
 			formatPages(p.firstPages), formatPages(p.pages()))}
-	}
-	c := cmp.Or(opts.For, p.contract)
-	if c != p.contract && (c.Kernel != p.contract.Kernel || c.MemoryBytes != p.contract.MemoryBytes || len(c.Inputs)+len(p.contract.Inputs) > 0) {
-		return Result{}, hostError(errors.New("the two contracts cannot share a program"))
 	}
 	if err := opts.Gate.Wait(ctx); err != nil {
 		return Result{}, err
@@ -147,9 +122,6 @@ func (p *Program) try(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	if err := p.fill(s); err != nil {
 		return Result{}, hostError(err)
 	}
-	if s.contract != c {
-		*s.system, s.contract = *p.newSystem(s, c), c
-	}
 	result, err := p.runIn(ctx, s, shard, opts)
 	// Wiping now, and not before the next run, gives an idle slot's memory back.
 	if errors.Is(err, ErrHost) || s.machine.Reset(p.firstPages) != nil {
@@ -161,11 +133,6 @@ func (p *Program) try(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	return result, err
 }
 
-// unread is a store whose checkpoint has proved bad.
-type unread struct{ CheckpointStore }
-
-func (unread) ReadPiece(uint64) ([]byte, error) { return nil, nil }
-
 func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
 	s.system.Start(shard, opts.Reuse...)
 	s.system.Room = opts.Room
@@ -173,17 +140,8 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	s.reader.start(ctx)
 	defer s.reader.finish()
 
-	var v *saver
-	var keeper engine.Keeper
-	if opts.Checkpoints != nil {
-		v = &saver{slot: s, store: opts.Checkpoints, seed: s.contract.ShardSeed(shard)}
-		if err := v.restore(shard); err != nil {
-			return Result{}, hostError(err)
-		}
-		keeper = v.serve
-	}
-	s.watch(ctx, opts, v)
-	status, err := s.machine.Run(keeper)
+	s.watch(ctx, opts)
+	status, err := s.machine.Run()
 	stopped := s.unwatch()
 	if opts.Files != nil && !errors.Is(err, engine.ErrStack) { // or the spare runs it again
 		s.system.ShowFiles(opts.Files)
@@ -194,10 +152,7 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	if err := s.system.HostFault(); err != nil {
 		return Result{}, cmp.Or(ctx.Err(), hostError(err))
 	}
-	if v != nil && v.fault() != nil && !errors.Is(err, engine.ErrStack) {
-		return Result{}, hostError(v.fault())
-	}
-	return p.conclude(s.contract, s.system, status, err, opts)
+	return p.conclude(s.system, status, err, opts)
 }
 
 func (p *Program) pages() uint32 { return uint32(p.contract.MemoryBytes / contract.PageBytes) }
@@ -207,7 +162,8 @@ func (p *Program) fill(s *slot) (err error) {
 		return nil
 	}
 	s.reader = shardReader{Reader: p.inputs.NewReader(), watched: &s.watched}
-	s.system, s.contract = p.newSystem(s, p.contract), p.contract
+	s.system = wasi.New(p.contract, p.in, s.reader.read)
+	s.system.OpenKept = s.reader.open
 	if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err == nil {
 		err = s.machine.Reset(p.firstPages)
 	}
@@ -217,28 +173,22 @@ func (p *Program) fill(s *slot) (err error) {
 	return err
 }
 
-func (p *Program) newSystem(s *slot, c *contract.Contract) *wasi.System {
-	system := wasi.New(c, p.in, s.reader.read)
-	system.OpenKept = s.reader.open
-	return system
-}
-
 // freeRowBytes spare a usual shard the round trip to its parent.
 const freeRowBytes = 256 << 10
 
 // conclude decides whether the end of a run is the shard's answer or the host's fault.
-func (p *Program) conclude(c *contract.Contract, system *wasi.System, status rewrite.Status, runErr error, opts RunOptions) (Result, error) {
+func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error, opts RunOptions) (Result, error) {
 	reason, ended := system.Ended()
 	switch trap, trapped := errors.AsType[engine.Trap](runErr); {
 	case status == rewrite.HostShort:
-		return Result{}, hostError(errNoMemory)
+		return Result{}, hostError(errors.New("it has no more memory to give"))
 	case status == rewrite.TooDeep:
 		reason = "passed the limit on the depth of calls"
 	case trapped:
 		reason = string(trap)
 	case runErr != nil && !ended:
 		return Result{}, hostError(runErr)
-	case reason == "" && c.HasWorkdir() && system.OutputBytes() > MaxOutBytes:
+	case reason == "" && p.contract.HasWorkdir() && system.OutputBytes() > MaxOutBytes:
 		reason = fmt.Sprintf("has outputs of over %d MiB together", MaxOutBytes>>20)
 	}
 	if rows := system.RowBytes(); reason == "" && rows > freeRowBytes && opts.RoomForRows != nil {
@@ -247,7 +197,7 @@ func (p *Program) conclude(c *contract.Contract, system *wasi.System, status rew
 		}
 	}
 	outputs := opts.Reuse[:0]
-	for _, output := range c.Outputs {
+	for _, output := range p.contract.Outputs {
 		data, ok := system.Output(output.Name)
 		if outputs = append(outputs, data); !ok && reason == "" {
 			reason = "did not write /out/" + output.Name

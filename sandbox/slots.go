@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
 )
@@ -16,9 +15,7 @@ type slot struct {
 	busy    atomic.Bool
 	machine engine.Machine
 	system  *wasi.System
-	// contract is the one that the system is set up for.
-	contract *contract.Contract
-	reader   shardReader
+	reader  shardReader
 	watched
 
 	_ [128]byte // keeps neighbours, which other cores use, off its cache lines
@@ -28,7 +25,7 @@ func (s *slot) empty() {
 	if s.machine != nil {
 		s.machine.Close()
 	}
-	s.machine, s.system, s.contract = nil, nil, nil
+	s.machine, s.system = nil, nil
 }
 
 // patience is how long the first waiter may be overtaken by callers that are already running.

@@ -1,4 +1,4 @@
-"""A pool of three has grown to five. It is restored as docs/storage.md says, on c4, and then all five are started, in the
+"""A pool of three has grown to five. It is restored as docs/operating.md says, on c4, and then all five are started, in the
 order of their names, a second apart. They should be one pool, with the job that is in the backup.
 With --control, c4 starts first."""
 import time

@@ -1,4 +1,4 @@
-"""A working pool is restored onto three new hosts, in the order of docs/storage.md: the new list goes into the gateway's file,
+"""A working pool is restored onto three new hosts, in the order of docs/operating.md: the new list goes into the gateway's file,
 the gateway is restarted, the old coordinators are stopped, and the backup is restored. The restored pool should serve.
 With --control the gateway is restarted only after the old coordinators were stopped."""
 import time

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/bench"
-	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -73,10 +72,6 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 		flags.IntVar(&scenario.Analysts, "analysts", scenario.Analysts, "analysts, of whom ten also send a sweep")
 		flags.IntVar(&scenario.Variants, "variants", scenario.Variants, "variants in each sweep")
 	}
-	if rush := &scenario.Fleet.Rush; rush.Share > 0 {
-		flags.IntVar(&scenario.Analysts, "analysts", scenario.Analysts, "analysts, each of whom always has a job")
-		flags.DurationVar(&rush.Over.Duration, "rush", rush.Over.Duration, "the time in which nine tenths of the agents join")
-	}
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Float64Var(&faster, "faster", 1, "make all the fleet's times shorter by this factor")
@@ -85,7 +80,6 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.IntVar(&setup.Pages, "pages", 0, "web pages to keep open")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")
-	launch.AddCellFlags(flags, &setup.Cells)
 	flags.StringVar(&setup.Dir, "dir", "", "keep the pool's data and logs in this new `folder`")
 	flags.StringVar(&setup.Tidepool, "tidepool", "", "the `program` to measure (default: the one beside tidelab)")
 	flags.StringVar(&setup.AnalystFile, "analyst", "", "use the pool of this client config `file`, and start none")

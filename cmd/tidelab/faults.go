@@ -18,7 +18,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/faults"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -45,7 +44,6 @@ records what its clients send and get, and checks that history. See docs/guarant
 	cmd.Flags().StringVar(&f.options.Dir, "dir", "", "keep the pool and its history in this new `folder` (default: a temporary one, kept after a violation)")
 	cmd.Flags().IntVar(&f.options.Coordinators, "coordinators", 3, "3 or 5")
 	cmd.Flags().IntVar(&f.options.Gateways, "gateways", 3, "how many gateways")
-	launch.AddCellFlags(cmd.Flags(), &f.options.Cells)
 	cmd.Flags().StringSliceVar(&f.options.Only, "only", nil, "strike with only these `kinds` of fault")
 	cmd.Flags().StringVar(&f.options.Program, "tidepool", "", "the `program` to test (default: the one beside tidelab)")
 	cmd.AddCommand(newFaultsRecordCommand(), newFaultsCheckCommand())
@@ -84,7 +82,6 @@ func (f *faultsCommand) strike(cmd *cobra.Command, _ []string) (err error) {
 	if err := cmp.Or(f.options.Validate(), f.settleLoad(cmd)); err != nil {
 		return err
 	}
-	f.options.Cells = cmp.Or(f.options.Cells, faults.CellsFor(f.options))
 	temporary := f.options.Dir == ""
 	if temporary {
 		f.options.Dir, err = os.MkdirTemp("", "tidelab-faults-")

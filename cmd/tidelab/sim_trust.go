@@ -78,7 +78,6 @@ func newSimTrustCommand() *cobra.Command {
 	addVotesPerSecond(cmd, &trial.Tuning)
 	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
 	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
-	flags.BoolVar(&trial.Rules.NoAlarms, "no-alarms", false, "let no confirmed lie raise a job's quorum, so that the wins can be scaled to a smaller share")
 	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the risk budget of one with so many shards")
 	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
 	flags.Float64Var(&trial.Noise, "noise", 0, "the share of their shards that all other machines get wrong")

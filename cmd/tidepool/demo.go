@@ -142,7 +142,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	}
 	defer pool.Close()
 
-	d.say("running the study: its jobs solve the floods, and then price the years")
+	d.say("running the study: three jobs solve the floods, and a fourth simulates the years")
 	progress := newStudyProgress(d.cmd.ErrOrStderr(), s)
 	defer progress.close()
 	progress.Runner = &flood.Pool{Client: pool, Progress: progress.set, Name: s.Name}
@@ -150,7 +150,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 		return err
 	}
 	for _, job := range d.result.Jobs() {
-		d.say("exporting the sealed job %s", job.Label)
+		d.say("exporting %s: %s shards, sealed", job.Label, count(job.Shards))
 		if _, err := atomicfile.Stream(d.exportPath(job), 0o644, func(w io.Writer) error { return pool.Export(ctx, job.ID, w) }); err != nil {
 			return err
 		}

@@ -16,15 +16,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
-	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/basin"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
-	"github.com/tidepool-compute/tidepool/models/flood/valleys"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 func newFloodCommand() *cobra.Command {
@@ -34,55 +30,47 @@ func newFloodCommand() *cobra.Command {
 }
 
 func newFloodInitCommand() *cobra.Command {
-	var town, region, catalogue bool
+	var town bool
 	cmd := command("init DIR", "Write a starting study: the White River at Muncie, with its data",
 		"tidepool flood init muncie\ntidepool flood init town --basin\ntidepool flood run muncie/study.toml --local",
 		func(cmd *cobra.Command, args []string) error {
 			write, path := muncie.Write, filepath.Join(args[0], muncie.StudyFile)
-			switch {
-			case town:
+			if town {
 				write, path = basin.Small().Write, filepath.Join(args[0], basin.StudyFile)
-			case catalogue:
-				write, path = basin.Small().WriteCatalogue, filepath.Join(args[0], basin.StudyFile)
-			case region:
-				write, path = valleys.Small().Write, filepath.Join(args[0], valleys.RegionFile)
 			}
 			if err := write(args[0]); err != nil {
 				return err
 			}
 			return cli.Printf(cmd, map[string]string{"study": path},
-				"wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(rawfile.ShellQuote(path)))
+				"wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(study.ShellQuote(path)))
 		})
 	cmd.Flags().BoolVar(&town, "basin", false, "write a made-up town instead, whose years each draw a river, a sea, a storm and a levee's strength")
-	cmd.Flags().BoolVar(&region, "region", false, "write a made-up region of three towns instead")
-	cmd.Flags().BoolVar(&catalogue, "catalogue", false, "write a made-up town with a catalogue of storms instead")
-	cmd.MarkFlagsMutuallyExclusive("basin", "region", "catalogue")
 	return cmd
 }
 
 func newFloodCheckCommand() *cobra.Command {
 	return command("check STUDY.toml", "Read a study's files, and say what they hold or what is wrong", "tidepool flood check muncie/study.toml",
 		func(cmd *cobra.Command, args []string) error {
-			if study.IsRegion(args[0]) {
-				return checkRegion(cmd, args[0])
-			}
 			s, err := study.Load(args[0], nil)
 			if err != nil {
 				return err
 			}
-			found := checkedStudy{Name: s.Name, Facts: report.Describe(s)}
-			return cli.Print(cmd, found, func(w io.Writer) { found.write(w, "Study") })
+			facts := report.Describe(s)
+			return cli.Print(cmd, map[string]any{"name": s.Name, "facts": facts}, func(w io.Writer) {
+				writeField(w, "Study", s.Name)
+				for _, fact := range facts {
+					writeField(w, fact.Topic, fact.Text)
+				}
+			})
 		})
 }
 
 // A studyRun is a loaded study, and where to compute it and keep its results.
 type studyRun struct {
-	study   *study.Study
-	dir     string
-	runner  flood.Runner
-	tracker *flood.Tracker // nil for a region
-	region  *regionRun     // nil for a study
-	pool    *flood.Pool    // nil for a local run
+	study  *study.Study
+	dir    string
+	runner *studyProgress
+	pool   *flood.Pool // nil for a local run
 }
 
 func usualResultsDir(studyPath string) string {
@@ -100,38 +88,28 @@ func holdResults(dir string) (release func(), err error) {
 
 // studyCommand makes a command that computes some of a study.
 func studyCommand(name, short, example string, action func(*cobra.Command, studyRun) error) *cobra.Command {
-	var local, afresh bool
+	var local bool
 	var dir string
 	var years int64
 	cmd := command(name+" STUDY.toml", short, example, nil)
 	cmd.Flags().BoolVar(&local, "local", false, "compute on this machine's cores, with no pool")
-	cmd.Flags().BoolVar(&afresh, "afresh", false, "compute every job, even if an earlier study has solved its floods")
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the results folder (default: STUDY-results)")
 	cmd.Flags().Int64Var(&years, "years", 0, "simulate this many years (default: as the study says)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		jobfile.Admissions = sandbox.UserCodeCache()
 		run := studyRun{dir: cmp.Or(dir, usualResultsDir(args[0]))}
-		if name == "run" && !cmd.Flags().Changed("draft") && study.IsRegion(args[0]) {
-			err = run.openRegion(cmd.Context(), args[0], years)
-		} else {
-			run.study, err = study.Load(args[0], study.WithYears(years))
-		}
-		if err != nil {
+		if run.study, err = study.Load(args[0], study.WithYears(years)); err != nil {
 			return err
 		}
-		progress, bars := run.follow(cmd.ErrOrStderr())
-		defer bars.close()
-		if run.runner = (flood.Local{Progress: progress, Store: flood.UserStore(), Afresh: afresh}); !local {
+		progress := newStudyProgress(cmd.ErrOrStderr(), run.study)
+		defer progress.close()
+		if run.runner, progress.Runner = progress, (flood.Local{Progress: progress.set}); !local {
 			pool, err := connect()
 			if err != nil {
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
 			defer pool.Close()
-			run.pool = &flood.Pool{Client: pool, Progress: progress, Name: run.study.Name, Afresh: afresh}
-			run.runner = run.pool
-		}
-		if run.tracker != nil {
-			run.tracker.Runner, run.runner = run.runner, run.tracker
+			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Name: run.study.Name}
+			progress.Runner = run.pool
 		}
 		release, err := holdResults(run.dir)
 		if err != nil {
@@ -145,7 +123,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 
 func newFloodRunCommand() *cobra.Command {
 	var draft bool
-	cmd := studyCommand("run", "Run a study or a region, and write the tables, maps and report",
+	cmd := studyCommand("run", "Run a study and its scenarios, and write the tables, maps and report",
 		"tidepool flood run muncie/study.toml\ntidepool flood run muncie/study.toml --local --years 10000",
 		func(cmd *cobra.Command, run studyRun) error {
 			if draft {
@@ -179,7 +157,7 @@ func (run studyRun) draft(cmd *cobra.Command) error {
 	if run.pool != nil {
 		run.pool.Name = "Draft of " + run.pool.Name
 	}
-	run.tracker.ExpectDraft()
+	run.runner.ExpectDraft()
 	draft, err := flood.RunDraft(cmd.Context(), run.study, filepath.Join(run.dir, "draft"), run.runner)
 	if err != nil {
 		return err
@@ -212,7 +190,7 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	if err := report.CheckFolder(run.dir, run.study); err != nil {
 		return nil, err
 	}
-	results, err := run.results(cmd.Context())
+	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
 	if err != nil {
 		return nil, err
 	}
@@ -232,9 +210,6 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 		return err
 	})
 	for i, scenario := range results.Scenarios {
-		if results.Region != nil { // whose scenarios have no one job
-			break
-		}
 		group.Go(func() error {
 			var page bytes.Buffer
 			err := report.WriteScenarioPage(&page, results, i)

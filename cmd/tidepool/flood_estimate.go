@@ -19,10 +19,10 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// isStudy reports whether a file is a flood study, which has buildings or towns, and not a job, which has a kernel.
+// isStudy reports whether a file is a flood study, which has buildings, and not a job, which has a kernel.
 func isStudy(path string) bool {
 	var keys map[string]any
-	return tomltext.ReadFile(path, &keys) == nil && keys["kernel"] == nil && (keys["buildings"] != nil || keys["town"] != nil)
+	return tomltext.ReadFile(path, &keys) == nil && keys["kernel"] == nil && keys["buildings"] != nil
 }
 
 // studyEstimate is a whole study's forecast. Its shards are those of the years.
@@ -32,50 +32,33 @@ type studyEstimate struct {
 	FloodSeconds float64 `json:"flood_seconds"`
 }
 
-func estimateStudy(cmd *cobra.Command, pool *client.Client, path string) (err error) {
-	forecast := func() (studyEstimate, error) { return forecastRegion(cmd.Context(), pool, path) }
-	if !study.IsRegion(path) {
-		s, err := study.Load(path, nil)
-		if err != nil {
-			return err
-		}
-		forecast = func() (studyEstimate, error) { return forecastStudy(cmd.Context(), pool, s) }
+// estimateStudy forecasts a study's floods, and then its years, which wait for them.
+func estimateStudy(cmd *cobra.Command, pool *client.Client, path string) error {
+	s, err := study.Load(path, nil)
+	if err != nil {
+		return err
 	}
 	if _, err := pool.Me(cmd.Context()); err != nil {
 		return err
 	}
-	cmd.PrintErrln("timing a few floods and years on this machine")
-	whole, err := forecast()
+	dir, err := os.MkdirTemp("", "tidepool-estimate-")
 	if err != nil {
 		return err
 	}
-	return cli.Print(cmd, whole, func(w io.Writer) {
-		if whole.Floods > 0 {
-			writeField(w, "floods", fmt.Sprintf("%s of about %.2g s each, before the years", count(whole.Floods), whole.FloodSeconds))
-		}
-		writeEstimate(w, whole.Estimate)
-	})
-}
-
-// forecastStudy forecasts a study's floods, and then its years, which wait for them.
-func forecastStudy(ctx context.Context, pool *client.Client, s *study.Study) (studyEstimate, error) {
-	dir, err := os.MkdirTemp("", "tidepool-estimate-")
-	if err != nil {
-		return studyEstimate{}, err
-	}
 	defer os.RemoveAll(dir)
-	timed, err := timeStudy(ctx, s, dir)
+	cmd.PrintErrln("timing a few floods and years on this machine")
+	timed, err := timeStudy(cmd.Context(), s, dir)
 	if err != nil {
-		return studyEstimate{}, err
+		return err
 	}
 	whole := studyEstimate{Floods: timed.floods.Shards}
-	if whole.Estimate, err = pool.Estimate(ctx, timed.years); err != nil {
-		return studyEstimate{}, err
+	if whole.Estimate, err = pool.Estimate(cmd.Context(), timed.years); err != nil {
+		return err
 	}
 	if whole.Floods > 0 {
-		floods, err := pool.Estimate(ctx, timed.floods)
+		floods, err := pool.Estimate(cmd.Context(), timed.floods)
 		if err != nil {
-			return studyEstimate{}, err
+			return err
 		}
 		whole.FloodSeconds, whole.CoreHours, whole.Seconds = floods.ShardSeconds, whole.CoreHours+floods.CoreHours, whole.Seconds+floods.Seconds
 		whole.Waiting = cmp.Or(whole.Waiting, floods.Waiting)
@@ -86,7 +69,12 @@ func forecastStudy(ctx context.Context, pool *client.Client, s *study.Study) (st
 	if s.Precision != 0 {
 		whole.Advice = strings.TrimSpace(fmt.Sprintf("This is the first round, of %s years, which shows how many more the precision takes. %s", count(s.Years), whole.Advice))
 	}
-	return whole, nil
+	return cli.Print(cmd, whole, func(w io.Writer) {
+		if whole.Floods > 0 {
+			writeField(w, "floods", fmt.Sprintf("%s of about %.2g s each, before the years", count(whole.Floods), whole.FloodSeconds))
+		}
+		writeEstimate(w, whole.Estimate)
+	})
 }
 
 // A timedStudy is what to ask a pool, and the size of cell on which it was found.
@@ -134,7 +122,8 @@ func timeOnCells(ctx context.Context, s *study.Study, size int, dir string) (tim
 		r.ShardSeconds, r.LongestSeconds, r.MemoryBytes = scaled(r.ShardSeconds), scaled(r.LongestSeconds), job.MemoryBytes
 		return r, nil
 	}
-	if timed.years, err = request(outline.Years, outline.YearsJobs, outline.YearsJobs*outline.YearShards); err == nil && outline.Floods > 0 {
+	scenarios := uint64(len(s.Scenarios))
+	if timed.years, err = request(outline.Years, scenarios, scenarios*outline.YearShards); err == nil && outline.Floods > 0 {
 		timed.floods, err = request(outline.Flood, 1, outline.Floods)
 	}
 	return timed, err

@@ -13,17 +13,12 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// studyProgress is a flood.Runner that shows a study's jobs, beside its outlook.
+// studyProgress is a flood.Runner that shows one job at a time, beside the whole study's outlook. It takes up
+// another when that one is done, or has not begun while the other has.
 type studyProgress struct {
 	*flood.Tracker
-	jobBars
+	out   io.Writer
 	money report.Money
-}
-
-// jobBars shows one job at a time. It takes up another when that one is done, or has not begun while the other has.
-type jobBars struct {
-	out      io.Writer
-	forecast func() string
 
 	mu    sync.Mutex
 	job   *flood.Job
@@ -33,24 +28,18 @@ type jobBars struct {
 }
 
 func newStudyProgress(out io.Writer, s *study.Study) *studyProgress {
-	p := &studyProgress{Tracker: flood.NewTracker(s), money: report.Money(s.Currency)}
-	p.out, p.forecast = out, p.outlook
-	return p
+	return &studyProgress{Tracker: flood.NewTracker(s), out: out, money: report.Money(s.Currency)}
 }
 
 // set is a flood.Progress.
 func (p *studyProgress) set(job *flood.Job, done uint64, waiting string) {
 	p.Note(job, done)
-	p.show(job, done, waiting)
-}
-
-func (p *jobBars) show(job *flood.Job, done uint64, waiting string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if done < job.File.Contract.Shards && (p.job == nil || p.job != job && p.done == 0 && done > 0) {
 		p.close()
 		p.job, p.bar = job, cli.NewProgress(p.out, job.Label)
-		p.bar.Forecast = p.forecast
+		p.bar.Forecast = p.outlook
 	}
 	if p.job == job {
 		p.done, p.waits = done, cli.Line(waiting)
@@ -78,7 +67,7 @@ func (p *studyProgress) outlook() string {
 	return cli.Line(strings.Join(parts, ", "))
 }
 
-func (p *jobBars) close() {
+func (p *studyProgress) close() {
 	if p.job != nil {
 		p.bar.Close()
 		p.job = nil

@@ -22,14 +22,12 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 )
 
 type floodSolve struct {
 	size, period                    float64
 	scenario, points, observed, dir string
 	sea, rain                       float64
-	storm                           string
 	breaches                        []string
 }
 
@@ -43,7 +41,6 @@ func newFloodSolveCommand() *cobra.Command {
 	flags.Float64Var(&o.sea, "sea", 0, "the sea's peak `level`, where it comes with a river's (default: the median for that size)")
 	flags.Float64Var(&o.rain, "rain", 0, "the storm's `depth` in rain.unit, likewise")
 	flags.StringArrayVar(&o.breaches, "breach", nil, "a `reach` that fails, at the level where its fragility starts (default: all hold)")
-	flags.StringVar(&o.storm, "storm", "", "the `name` of a storm in the study's catalogue")
 	flags.StringVar(&o.scenario, "scenario", study.Baseline, "the scenario whose terrain, sea and flow_factor to use")
 	flags.StringVar(&o.points, "points", "", "a table of places at which to read the level")
 	flags.StringVar(&o.observed, "observed", "", "its column of observed levels (default: observed_ft or observed_m)")
@@ -77,9 +74,9 @@ func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
 	}
 	dir := cmp.Or(o.dir, strings.TrimSuffix(path, filepath.Ext(path))+"-flood")
 	files := floodFiles{Depths: filepath.Join(dir, "depth.tif"), Levels: filepath.Join(dir, "level.tif"), Speeds: filepath.Join(dir, "speed.tif")}
-	history, read := filepath.Join(dir, "history.csv"), append(slices.Clip(s.Sources), rawfile.Source{Name: "--points", Path: o.points})
+	history, read := filepath.Join(dir, "history.csv"), append(slices.Clip(s.Sources), study.Source{Name: "--points", Path: o.points})
 	for _, result := range []string{files.Depths, files.Levels, files.Speeds, history} {
-		if err := rawfile.CheckNotReplaced(read, result); err != nil {
+		if err := study.CheckNotReplaced(read, result); err != nil {
 			return err
 		}
 	}
@@ -153,7 +150,7 @@ func writeHistory(path string, s *study.Study, one *flood.OneFlood) error {
 }
 
 func (o *floodSolve) load(path string) (s *study.Study, scenario *study.Scenario, err error) {
-	if o.scenario == study.Baseline && o.storm == "" {
+	if o.scenario == study.Baseline {
 		s, err = study.LoadWater(path)
 	} else {
 		s, err = study.Load(path, nil)
@@ -165,10 +162,7 @@ func (o *floodSolve) load(path string) (s *study.Study, scenario *study.Scenario
 	if found < 0 {
 		return nil, nil, fmt.Errorf("%s has no scenario %q with a flood to solve", path, o.scenario)
 	}
-	if scenario = &s.Scenarios[found]; o.storm != "" {
-		scenario, err = scenario.InStorm(o.storm)
-	}
-	return s, scenario, err
+	return s, &s.Scenarios[found], nil
 }
 
 // sizeOf returns the flood's size in metres, or in cubic metres a second.

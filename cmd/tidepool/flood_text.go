@@ -20,7 +20,6 @@ func writeLosses(w io.Writer, results *flood.Results) {
 	for scenarios := range slices.Chunk(results.Scenarios, scenariosInATable) {
 		writeLossTable(w, results, scenarios)
 	}
-	writeTowns(w, results)
 	for _, fact := range report.Headline(results) {
 		fmt.Fprintf(w, "%s\n\n", cli.Line(fact.Text))
 	}
@@ -37,10 +36,8 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		}
 		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
 			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
-		if d.Range != nil && results.DamageCorrelation > 0 {
-			fmt.Fprint(w, cli.Line("; its 90% range is "+money.Span(d.Range)))
-		} else if d.Range != nil {
-			fmt.Fprint(w, cli.Line("; given how short the gauge's record is, its 90% range is "+money.Span(d.Range)))
+		if d.Range != nil {
+			fmt.Fprint(w, cli.Line("; the record's length leaves "+money.Span(d.Range)))
 		}
 		if d.CellError >= 1 {
 			fmt.Fprint(w, cli.Line("; smaller cells could move it by "+money.Short(d.CellError)))
@@ -53,23 +50,6 @@ func writeLosses(w io.Writer, results *flood.Results) {
 	if len(results.Scenarios) > 1 || results.Scenarios[0].Maps != nil {
 		fmt.Fprintln(w)
 	}
-	if results.Economics != nil {
-		writeWorths(w, results)
-	}
-}
-
-func writeWorths(w io.Writer, results *flood.Results) {
-	text := func(f report.Figure) string {
-		if f.Span != "" {
-			return f.Value + " (" + f.Span + ")"
-		}
-		return f.Value
-	}
-	fmt.Fprintf(w, "%s:\n", report.DescribeDiscounting(results.Economics))
-	for _, m := range report.Worths(results) {
-		fmt.Fprintln(w, cli.Line(fmt.Sprintf("%s: %s; cost %s, benefit-cost ratio %s, net present value %s", m.Name, m.Verdict, m.Cost, text(m.Ratio), text(m.Net))))
-	}
-	fmt.Fprintln(w)
 }
 
 // scenariosInATable fit a wide terminal.
@@ -88,16 +68,9 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 	row("", func(s flood.Scenario) string { return s.Name })
 	row("average annual loss", func(s flood.Scenario) string { return money.Exact(s.AverageAnnualLoss) })
 	if results.Ranged() {
-		records := fmt.Sprintf("%d years of record", results.RecordYears)
-		if results.Region != nil {
-			records = "the records"
-		}
-		if results.DamageCorrelation > 0 && results.RecordYears > 0 {
-			records += " and the curves"
-		} else if results.DamageCorrelation > 0 {
-			records = "the curves alone"
-		}
-		row("90% range from "+records, func(s flood.Scenario) string { return money.Span(s.Range) })
+		row(fmt.Sprintf("90%% range from %d years of record", results.RecordYears), func(s flood.Scenario) string {
+			return money.Span(s.Range)
+		})
 		row("expected over that doubt", func(s flood.Scenario) string {
 			if s.ExpectedAnnualLoss == nil {
 				return "unknown"
@@ -108,17 +81,6 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
 	for i, loss := range results.Scenarios[0].Losses {
 		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.Exact(s.Losses[i].Loss) })
-		if results.Catalogue != nil {
-			row("from one storm", func(s flood.Scenario) string { return money.Exact(s.OccurrenceLosses[i].Loss) })
-		}
-	}
-	undivided := func(set flood.SummarySet) bool {
-		return len(set.By) == 0 || !set.Insured && slices.Equal(set.By, []string{study.Coverage})
-	}
-	for _, summary := range report.SummaryRows(scenarios, 2, undivided) {
-		row(summary.Label+", a year", func(s flood.Scenario) string {
-			return money.Exact(summary.Losses[slices.IndexFunc(scenarios, func(other flood.Scenario) bool { return other.Name == s.Name })])
-		})
 	}
 	for i, reach := range results.Scenarios[0].Reaches {
 		row(cli.Line(reach.Name)+" fails in a year", func(s flood.Scenario) string { return fmt.Sprintf("%.3g%%", 100*s.Reaches[i].Chance) })

@@ -67,9 +67,6 @@ func writeJob(w io.Writer, job client.Job) {
 	if job.Vouched {
 		writeField(w, "vouched", "every block needs a vouched machine's vote")
 	}
-	if job.Alarmed {
-		writeField(w, "alarm", "machines of two owners agreed on a wrong answer and were outvoted, so every block takes four votes")
-	}
 	if job.KeptShards > 0 {
 		writeField(w, "kept", fmt.Sprintf("its first %s shards: `tidepool outputs %s` shows them, and `tidepool stop %[2]s` makes a job of them", count(job.KeptShards), job.ID))
 	}

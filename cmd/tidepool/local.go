@@ -35,7 +35,6 @@ type localFlags struct {
 	cores   uint16
 	timeout time.Duration
 	files   string
-	made    *replay.Made // for a command that replays several jobs
 }
 
 func (f *localFlags) registerFiles(cmd *cobra.Command) {
@@ -68,7 +67,7 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 	}
 	switch {
 	case source.export != nil:
-		runner, err = replay.LoadAfter(f.made, source.export, sandbox.Engine(f.engine))
+		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
 	case source.onPool != nil:
 		runner, err = source.onPool.load(sandbox.Engine(f.engine), source.contract)
 	default:

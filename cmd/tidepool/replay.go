@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -11,17 +14,42 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/replay"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-type replayCommand struct{ replayFlags }
+type replayCommand struct {
+	local       localFlags
+	pin         poolKeyFlag
+	part        string
+	record      string
+	merge, pool bool
+	group       string
+	everyone    bool
+}
 
 func newReplayCommand() *cobra.Command {
 	var r replayCommand
 	cmd := command("replay FILE", "Recompute an export, and fail unless the hashes match",
 		"tidepool replay study.zip\ntidepool replay study.zip --part 2/4 --record part2.txt\ntidepool replay study.zip --merge part1.txt part2.txt part3.txt part4.txt", r.run)
 	cmd.Long = "Replay checks an export, and runs every shard again with no pool. If it is stopped, the same command resumes it."
-	r.register(cmd)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if r.merge {
+			return cobra.MinimumNArgs(2)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
+	r.local.register(cmd)
 	r.local.registerFiles(cmd)
+	r.pin.register(cmd)
+	cmd.Flags().StringVar(&r.part, "part", "", "replay only part `K/N`, to split the work over N machines")
+	cmd.Flags().StringVar(&r.record, "record", "", "keep the replay's progress in this `file` (default: in your cache folder)")
+	cmd.Flags().BoolVar(&r.merge, "merge", false, "join the parts whose records follow FILE")
+	cmd.Flags().BoolVar(&r.pool, "pool", false, "replay on the pool that "+client.ConfigVariable+" names")
+	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group (default: the job's, if you can see it there)")
+	cmd.Flags().BoolVar(&r.everyone, "everyone", false, "with --pool, let any volunteer read the inputs")
+	cmd.MarkFlagsMutuallyExclusive("group", "everyone")
+	cmd.MarkFlagsMutuallyExclusive("part", "merge", "pool")
+	cmd.MarkFlagsMutuallyExclusive("record", "merge", "pool")
 	cmd.MarkFlagsMutuallyExclusive("files", "merge", "pool")
 	return cmd
 }
@@ -41,10 +69,7 @@ func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
 		how, err = "by the machines that wrote the records", replay.Merge(export, args[1:])
 	case r.pool:
 		var job client.Job
-		err = r.onPool(cmd, func(pool *poolReplay) error {
-			job, err = pool.check(export)
-			return err
-		})
+		job, err = replayOnPool(cmd, export, r.local.timeout, r.group, r.everyone)
 		how, runs = "by the pool, as job "+job.ID, job.Runs
 	default:
 		runs, err = r.runShare(cmd, export, export.Subtrees)
@@ -75,9 +100,12 @@ func (r *replayCommand) print(cmd *cobra.Command, export *bundle.Export, runs ui
 }
 
 func (r *replayCommand) runPart(cmd *cobra.Command, export *bundle.Export) error {
-	part, err := r.parsePart()
+	part, err := replay.ParsePart(r.part)
 	if err != nil {
 		return err
+	}
+	if r.record == "" {
+		return errors.New("--part needs --record FILE, which --merge reads later")
 	}
 	share := part.Of(export.Subtrees)
 	runs, err := r.runShare(cmd, export, share)
@@ -100,9 +128,42 @@ func (r *replayCommand) runPart(cmd *cobra.Command, export *bundle.Export) error
 
 // runShare recomputes those of the subtrees that the record lacks, and returns how many shards that took.
 func (r *replayCommand) runShare(cmd *cobra.Command, export *bundle.Export, share []bundle.Subtree) (runs uint64, err error) {
-	err = r.recorded(cmd, export.Seal.Contract, func(record openRecord) error {
-		runs, err = r.recomputeLeft(cmd, export, share, record)
-		return err
-	})
+	path, record, err := r.openRecord(export.Seal.Contract)
+	if err != nil && r.record == "" {
+		cmd.PrintErrf("warning: this replay cannot be resumed, unless you give --record: %v\n", err)
+		return replay.Shards(share), r.local.recompute(cmd, export, share, 0, nil)
+	}
+	if err != nil {
+		return 0, err
+	}
+	left := record.Left(share)
+	if r.local.files != "" {
+		if left, err = replay.WithoutFiles(cmd.Context(), export, share, left, r.local.files); err != nil {
+			return 0, errors.Join(err, record.Close())
+		}
+	}
+	runs = replay.Shards(left)
+	before := replay.Shards(share) - runs
+	if before > 0 {
+		cmd.PrintErrf("resuming: %s shards already matched, says %s\n", count(before), path)
+	}
+	err = r.local.recompute(cmd, export, left, before, record)
+	err = cmp.Or(err, record.Close())
+	if r.record == "" && (err == nil || errors.As(err, new(*replay.Mismatch))) {
+		_ = os.Remove(path) // there is a verdict, so the next replay starts afresh
+	}
+	if err != nil && cmd.Context().Err() != nil {
+		return 0, errors.New("stopped: the same command resumes the replay")
+	}
 	return runs, err
+}
+
+func (r *replayCommand) openRecord(contractHash contract.Hash) (path string, record *replay.Record, err error) {
+	if path = r.record; path == "" {
+		if path, err = replay.DefaultRecordPath(contractHash, sandbox.Engine(r.local.engine)); err != nil {
+			return "", nil, err
+		}
+	}
+	record, err = replay.OpenRecord(path, contractHash, sandbox.Engine(r.local.engine))
+	return path, record, err
 }

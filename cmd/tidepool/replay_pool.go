@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/replay"
 )
@@ -27,25 +26,34 @@ const poolReplayTimeout = 7 * 24 * time.Hour
 // limitInFlux stands for the limit in a replay's note while that is changed, so that a pause then is known as the replay's own.
 const limitInFlux = "changing"
 
-// onPool lends work the pool that is to replay some exports.
-func (r *replayFlags) onPool(cmd *cobra.Command, work func(*poolReplay) error) error {
+// replayOnPool submits an export's contract as a new job, and compares every subtree of the two.
+func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration, group string, everyone bool) (client.Job, error) {
+	file, err := replay.Job(export)
+	if err != nil {
+		return client.Job{}, err
+	}
 	pool, err := connect()
 	if err != nil {
-		return err
+		return client.Job{}, err
 	}
 	defer pool.Close()
-	on := poolReplay{cmd: cmd, flags: r, pool: pool, started: map[contract.Hash]string{}}
-	if err = work(&on); err == nil || errors.As(err, new(*replay.Mismatch)) || errors.Is(err, errOtherFiles) {
-		for started := range on.started {
-			_ = os.Remove(poolNotePath(started)) // so that the next replay is a new one
+	if group == "" && !everyone {
+		if group, err = groupOfSealedJob(cmd.Context(), pool, export); err != nil {
+			return client.Job{}, err
 		}
 	}
-	return err
-}
-
-func poolNotePath(contractHash contract.Hash) string {
-	path, _ := replay.DefaultRecordPath(contractHash, "pool") // writing to it shows any fault
-	return path
+	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
+	r := poolReplay{cmd: cmd, pool: pool, sources: map[*bundle.Recipe]client.Job{}}
+	job, err := r.runAll(export, file)
+	if err == nil {
+		err = compareWithPool(cmd, pool, export, job.ID)
+	}
+	if err == nil || errors.As(err, new(*replay.Mismatch)) || errors.Is(err, errOtherFiles) {
+		for _, note := range r.notes {
+			_ = os.Remove(note) // so that the next replay is a new one
+		}
+	}
+	return job, err
 }
 
 var errOtherFiles = errors.New("its source does not make those files")
@@ -55,56 +63,10 @@ type poolReplay struct {
 	cmd     *cobra.Command
 	pool    *client.Client
 	sources map[*bundle.Recipe]client.Job
-	flags   *replayFlags
-	started map[contract.Hash]string // each job's id
-	warned  bool                     // that the pool is the export's own
-}
-
-// job returns an export's contract as a new job.
-func (r *poolReplay) job(export *bundle.Export) (*jobfile.Job, error) {
-	file, err := replay.Job(export)
-	if err != nil {
-		return nil, err
-	}
-	if file.Timeout, file.Group = cmp.Or(r.flags.local.timeout, poolReplayTimeout), r.flags.group; file.Group == "" && !r.flags.everyone {
-		file.Group, err = groupOfSealedJob(r.cmd.Context(), r.pool, export)
-	}
-	return file, err
-}
-
-// begin submits an export's job ahead of its check, so that several run together. One that has sources must wait for those.
-func (r *poolReplay) begin(export *bundle.Export) error {
-	file, err := r.job(export)
-	if err == nil && len(export.Sources) == 0 {
-		_, err = r.start(file)
-	}
-	return err
-}
-
-func (r *poolReplay) start(file *jobfile.Job) (id string, err error) {
-	hash := file.Contract.Hash()
-	if id = r.started[hash]; id == "" {
-		id, err = startOnPool(r.cmd, r.pool, file, poolNotePath(hash))
-		r.started[hash] = id
-	}
-	return id, err
-}
-
-// check runs an export's job, and compares every subtree of the two.
-func (r *poolReplay) check(export *bundle.Export) (client.Job, error) {
-	file, err := r.job(export)
-	if err != nil {
-		return client.Job{}, err
-	}
-	job, err := r.runAll(export, file)
-	if err == nil {
-		err = r.compare(export, job.ID)
-	}
-	return job, err
+	notes   []string
 }
 
 func (r *poolReplay) runAll(export *bundle.Export, file *jobfile.Job) (client.Job, error) {
-	r.sources = map[*bundle.Recipe]client.Job{}
 	for _, source := range export.Sources {
 		earlier, err := replay.SourceJob(export, source)
 		if err != nil {
@@ -126,7 +88,9 @@ func (r *poolReplay) run(recipe *bundle.Recipe, file *jobfile.Job) (client.Job, 
 		}
 		file.InputResults[input.Name] = jobfile.Result{Job: made.ID, Output: input.Source.Output}
 	}
-	id, err := r.start(file)
+	notePath, _ := replay.DefaultRecordPath(file.Contract.Hash(), "pool") // writing to it shows any fault
+	r.notes = append(r.notes, notePath)
+	id, err := startOnPool(r.cmd, r.pool, file, notePath)
 	if err != nil {
 		return client.Job{}, err
 	}
@@ -230,15 +194,14 @@ func downloadExport(write func(io.Writer) error) (export *bundle.Export, done fu
 	}, nil
 }
 
-func (r *poolReplay) compare(export *bundle.Export, id string) error {
-	other, done, err := downloadExport(func(w io.Writer) error { return r.pool.ExportEvenIfDisputed(r.cmd.Context(), id, w) })
+func compareWithPool(cmd *cobra.Command, pool *client.Client, export *bundle.Export, id string) error {
+	other, done, err := downloadExport(func(w io.Writer) error { return pool.ExportEvenIfDisputed(cmd.Context(), id, w) })
 	if err != nil {
 		return err
 	}
 	defer done()
-	if bytes.Equal(other.Seal.PoolKey, export.Seal.PoolKey) && !r.warned {
-		r.warned = true
-		r.cmd.PrintErrln("warning: this is the pool that sealed the export, so the replay is not independent of it")
+	if bytes.Equal(other.Seal.PoolKey, export.Seal.PoolKey) {
+		cmd.PrintErrln("warning: this is the pool that sealed the export, so the replay is not independent of it")
 	}
 	return replay.Compare(export, other)
 }

@@ -39,7 +39,6 @@ func newUpCommand() *cobra.Command {
 	cmd.Flags().IntVar(&options.Coordinators, "coordinators", 3, "how many coordinators")
 	cmd.Flags().IntVar(&options.Gateways, "gateways", 1, "how many gateways")
 	cmd.Flags().IntVar(&options.Agents, "agents", 0, "how many agents, each with one core and its own owner")
-	launch.AddCellFlags(cmd.Flags(), &options.Cells)
 	_ = cmd.MarkFlagRequired("dir")
 	return cmd
 }

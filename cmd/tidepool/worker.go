@@ -100,21 +100,5 @@ func newFleetCommand() *cobra.Command {
 			writeField(w, "standing", tally(fleet.Standings))
 			writeField(w, "versions", tally(fleet.Versions))
 			writeField(w, "platforms", tally(fleet.Platforms))
-			for number, cell := range fleet.Cells {
-				if len(fleet.Cells) > 1 {
-					writeField(w, fmt.Sprint("cell ", number), describeCell(cell))
-				}
-			}
 		}))
-}
-
-func describeCell(cell client.Cell) string {
-	if cell.Silent {
-		return fmt.Sprintf("on %s, which has not answered for it", cell.Coordinator)
-	}
-	text := fmt.Sprintf("on %s, %s connected, load %.0f%%", cell.Coordinator, count(cell.Connected), 100*cell.Load)
-	if cell.Overloaded {
-		text += ", overloaded"
-	}
-	return text
 }

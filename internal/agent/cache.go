@@ -190,12 +190,12 @@ func (c *cache) claim(hash contract.Hash) (_ *cached, busy <-chan struct{}) {
 func (c *cache) fill(ctx context.Context, from origin, f *cached, maxBytes uint64) (file *os.File, err error) {
 	d := download{path: c.path(f.hash) + partSuffix, hash: f.hash, maxBytes: maxBytes, paused: from.Paused, reserve: func(size uint64) error { return c.reserve(f, size) }}
 	_, limit := c.usage()
-	err = from.budget.allow(from.Job, limit)
+	err = from.thrift.allow(from.Job, limit)
 	if err == nil {
 		err = d.run(ctx, from)
 	}
 	if err == nil {
-		from.budget.spend(from.Job, uint64(d.furthest))
+		from.thrift.spend(from.Job, uint64(d.furthest))
 		err = os.Rename(d.path, c.path(f.hash))
 	}
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -33,12 +32,8 @@ type Shard struct {
 	Office *OfficeCache
 	// Gate is closed while the shard must stand still. Paused is closed while all the agent's work must.
 	Gate, Paused *sandbox.Gate
-	// Leave is closed just before a stopping agent cancels the run, which may then take a while to save its work.
-	Leave <-chan struct{}
 	// These two are as in [sandbox.RunOptions].
 	Room, RoomForRows func(bytes uint64) error
-
-	resumable bool // which form of its kernel it runs
 }
 
 // BlobSource downloads kernels, whole inputs, indexes and chunks.
@@ -58,8 +53,6 @@ type Job struct {
 	frame *wire.Job
 	// outBytes is the most that a shard has asked for its files, and outputBytes the size of its outputs. The agent's lock guards them.
 	outBytes, outputBytes uint64
-	// lengths has a [length] for each engine, by its number.
-	lengths [wire.Engine_ENGINE_INTERPRETER + 1]atomic.Int32
 }
 
 func decodeJob(frame *wire.Job) (*Job, error) {

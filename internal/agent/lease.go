@@ -25,8 +25,6 @@ type lease struct {
 	cancel context.CancelFunc
 	// deaths counts the times that the agent has died while the lease ran.
 	deaths int
-	// isSaved marks a lease whose shards have checkpoints.
-	isSaved bool
 	// withheld marks a lease that an agent which is draining will not start.
 	withheld bool
 	// withdrawn marks one that the pool took back during a pause. The pool hears nothing of it, unless it grants it again.
@@ -126,10 +124,7 @@ func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	answer.Lease, answer.ContractHash = l.grant, l.job.ContractHash[:]
 	answer.RunSeconds, answer.LongestSeconds = seconds(l.ranFor), seconds(l.longest)
 	l.answer = answer
-	a.warnOfSpool(a.config.Spool.spill(answer))
-	if l.isSaved {
-		a.config.Spool.savedWork().forgetBlock(l.key.Job, l.block())
-	}
+	a.warnOfSpool(a.config.Spool.shelve(answer))
 	if !l.withdrawn {
 		a.session.sendAnswer(l)
 	}

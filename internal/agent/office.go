@@ -81,6 +81,8 @@ func getEncrypted(ctx context.Context, client *http.Client, url string, pass Pas
 	if err != nil {
 		return nil, 0, err
 	}
-	body.Reader = cipher.StreamReader{S: pass.Secret.Stream(key, offset), R: body.Reader}
-	return body, size, nil
+	return struct {
+		io.Reader
+		io.Closer
+	}{cipher.StreamReader{S: pass.Secret.Stream(key, offset), R: body}, body}, size, nil
 }

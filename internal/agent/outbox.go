@@ -57,7 +57,7 @@ func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 			quiet.Reset(heartbeat)
 			select {
 			case <-s.wake:
-				pacer.Wait(ctx, wire.FrameGap)
+				pacer.Wait(ctx)
 				continue
 			case <-quiet.C:
 				frame = new(wire.FromAgent)

@@ -31,7 +31,7 @@ func (a *Agent) nextValue(s *session) *wire.FromAgent {
 	return nil
 }
 
-// readValue returns up to length bytes of a lease's cargo or packed value, and the size of the whole. It lets go of the lock as loadSpilled does.
+// readValue returns up to length bytes of a lease's cargo or packed value, and the size of the whole. It lets go of the lock as unshelve does.
 func (a *Agent) readValue(l *lease, offset, length uint64) (data []byte, size uint64, ok bool) {
 	if l.cargo != nil {
 		a.mu.Unlock()
@@ -42,7 +42,7 @@ func (a *Agent) readValue(l *lease, offset, length uint64) (data []byte, size ui
 		}
 		return data, size, a.holds(l)
 	}
-	if !a.loadSpilled(l) {
+	if !a.unshelve(l) {
 		return nil, 0, false
 	}
 	packed := l.answer.Value
@@ -53,9 +53,9 @@ func (a *Agent) readValue(l *lease, offset, length uint64) (data []byte, size ui
 	return rest[:min(uint64(len(rest)), length)], uint64(len(packed)), true
 }
 
-// loadSpilled reports whether the agent holds a lease, and has its value in memory. It lets go of the
+// unshelve reports whether the agent holds a lease, and has its value in memory. It lets go of the
 // agent's lock while it reads the spool. If the value is lost, the lease goes back, so that the pool asks another voter.
-func (a *Agent) loadSpilled(l *lease) bool {
+func (a *Agent) unshelve(l *lease) bool {
 	if a.holds(l) && l.answer.ValueBytes > 0 && l.answer.Value == nil {
 		a.mu.Unlock()
 		packed := a.config.Spool.packedValue(l.key)

@@ -134,7 +134,6 @@ func TestOneTabsLateChangeUndoesNoneOfAnothers(t *testing.T) {
 	second.shows("was not sent, because")
 	link.stalled.Store(false)
 	second.submit("share", "reviewer")
-	first.shows("was not done")
 	second.submit("unshare", "")
 	second.finds(`document.querySelector("[data-action=unshare]")`, "null")
 	link.deliverLate()

@@ -182,8 +182,6 @@ func TestTheOperatorsPageOnAPhone(t *testing.T) {
 		why.getBoundingClientRect().right <= innerWidth && why.parentNode.offsetHeight < 120).length`, "25")
 	b.click(`a[href*="banned="]`)
 	b.finds(`[document.querySelectorAll(".workers tbody tr").length, scrollY > 0]`, "15,true")
-	b.finds(`Math.abs(document.querySelector(".workers").closest(".card").getBoundingClientRect().top) < 2`, "true")
-	b.finds(`[...document.querySelectorAll(".findings td")].every((cell) => cell.getBoundingClientRect().right <= innerWidth)`, "true")
 }
 
 func TestThePageStartsAndSaysWhyWhileGatewaysAreDown(t *testing.T) {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/api/operator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -100,7 +99,7 @@ func (c crowd) get(account, path string) []byte {
 
 func TestLongListsAreWholeThoughTheyAreReadInSteps(t *testing.T) {
 	t.Parallel()
-	const enrolled, jobs = operator.ManyWorkers + 257, 50
+	const enrolled, jobs = manyWorkers + 257, 50
 	c := newCrowd(t, enrolled, 3000, jobs)
 	var fleet client.Fleet
 	var workers client.WorkerPage

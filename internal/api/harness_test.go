@@ -111,9 +111,8 @@ func (u user) finish(job kernels.Job) client.Job {
 func (u user) await(id string, condition func(client.Job) bool) (job client.Job) {
 	u.t.Helper()
 	pooltest.Eventually(u.t, "the job met the condition", func() bool {
-		var err error
-		job, err = u.Status(u.t.Context(), id)
-		return err == nil && condition(job)
+		job, _ = u.Status(u.t.Context(), id)
+		return condition(job)
 	})
 	return job
 }

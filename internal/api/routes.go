@@ -1,130 +1,114 @@
 package api
 
-import (
-	"cmp"
-	"errors"
-	"net/http"
-	"strings"
+import "net/http"
 
-	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/api/exchange"
-	"github.com/tidepool-compute/tidepool/internal/api/gate"
-	"github.com/tidepool-compute/tidepool/internal/api/jobs"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+// Rights say who may use a route.
+type rights uint8
+
+const (
+	analysts rights = 1 << iota
+	operators
+	// page lets the web page's session cookie stand in for a token.
+	page
 )
 
 type route struct {
 	method, path string
-	rights       gate.Rights
-	serve        gate.Handler
+	rights       rights
+	serve        handler
 }
 
+// A handler returns what to send as JSON, or a [download].
+type handler = func(*server, *call) (any, error)
+
 // withBody gives a handler the request's JSON.
-func withBody[T any](serve func(*gate.Call, T) (any, error)) gate.Handler {
-	return func(c *gate.Call) (any, error) {
+func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
+	return func(s *server, c *call) (any, error) {
 		var body T
-		stop := c.ShowLife() // a long body takes seconds on a slow link
-		err := c.Decode(exchange.MaxJSONBytes, &body)
+		stop := c.showLife() // a long body takes seconds on a slow link
+		err := c.decode(maxJSONBytes, &body)
 		if stop(); err != nil {
 			return nil, err
 		}
-		return serve(c, body)
+		return serve(s, c, body)
 	}
 }
 
 // ofOwnJob gives a handler the job or set in the request's path, if the caller may change it.
-func (s *server) ofOwnJob(serve func(*gate.Call, jobs.Snapshot) (any, error)) gate.Handler {
-	return func(c *gate.Call) (any, error) {
-		job, err := s.jobs.OwnJob(c)
+func ofOwnJob(serve func(*server, *call, snapshot) (any, error)) handler {
+	return func(s *server, c *call) (any, error) {
+		job, err := s.ownJob(c)
 		if err != nil {
 			return nil, err
 		}
-		return serve(c, job)
+		return serve(s, c, job)
 	}
 }
 
-func (s *server) routes() []route {
-	const analysts, operators, page = gate.Analysts, gate.Operators, gate.Page
-	return []route{
-		{http.MethodGet, "/me", analysts | operators | page, s.gate.GetMe},
-		{http.MethodPost, "/session", analysts | operators, s.gate.SignIn},
-		{http.MethodDelete, "/session", analysts | operators | page, s.gate.SignOut},
-		{http.MethodGet, "/authority", analysts | operators, s.operator.GetAuthority},
-		{http.MethodGet, "/fleet", analysts | operators | page, s.operator.GetFleet},
+var routes = []route{
+	{http.MethodGet, "/me", analysts | operators | page, (*server).getMe},
+	{http.MethodPost, "/session", analysts | operators, (*server).signIn},
+	{http.MethodDelete, "/session", analysts | operators | page, (*server).signOut},
+	{http.MethodGet, "/authority", analysts | operators, (*server).getAuthority},
+	{http.MethodGet, "/fleet", analysts | operators | page, (*server).getFleet},
 
-		{http.MethodPut, "/blobs/{hash}", analysts, s.uploads.PutBlob},
-		{http.MethodPost, "/blobs/{hash}", analysts, s.uploads.JoinBlob},
-		{http.MethodPost, "/blobs/{hash}/chunks", analysts, s.uploads.PutChunks},
-		{http.MethodPost, "/blobs/missing", analysts, s.uploads.ListMissingChunks},
-		{http.MethodGet, "/estimate", analysts, s.estimate.GetEstimate},
-		{http.MethodPost, "/sets", analysts, withBody(s.control.OpenSet)},
-		{http.MethodGet, "/sets", analysts, s.control.FindSet},
-		{http.MethodPost, "/jobs", analysts, withBody(s.control.SubmitJob)},
-		{http.MethodGet, "/jobs", analysts | page, s.jobs.ListJobs},
-		{http.MethodGet, "/jobs/{job}", analysts | page, s.jobs.GetJob},
-		{http.MethodPatch, "/jobs/{job}", analysts | page, withBody(s.control.ChangeJob)},
-		{http.MethodDelete, "/jobs/{job}", analysts, s.ofOwnJob(s.control.DeleteJob)},
-		{http.MethodPost, "/jobs/{job}/cancel", analysts | page, s.ofOwnJob(s.control.CancelJob)},
-		{http.MethodPost, "/jobs/{job}/stop", analysts, withBody(s.control.StopJob)},
-		{http.MethodPost, "/jobs/{job}/seal", analysts, s.ofOwnJob(s.control.SealJob)},
-		{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody(s.control.ExtendJob)},
-		{http.MethodGet, "/jobs/{job}/contract", analysts, s.jobs.GetContract},
-		{http.MethodGet, "/jobs/{job}/files/{hash}", analysts, s.ofOwnJob(s.results.GetJobFile)},
-		{http.MethodGet, "/jobs/{job}/inputs/{name}/{part}", analysts, s.ofOwnJob(s.results.GetInputPart)},
-		{http.MethodGet, "/jobs/{job}/outputs/{output}/{part}", analysts, s.results.GetOutputPart},
-		{http.MethodGet, "/jobs/{job}/outputs", analysts | page, s.results.GetOutputs},
-		{http.MethodGet, "/jobs/{job}/root", analysts, s.results.GetRoot},
-		{http.MethodGet, "/jobs/{job}/kept/{output}", analysts, s.results.GetKeptFiles},
-		{http.MethodGet, "/jobs/{job}/kept/{output}/digests", analysts | page, s.results.GetKeptDigests},
-		{http.MethodGet, "/jobs/{job}/kept/{output}/{shard}", analysts | page, s.results.GetKeptFile},
-		{http.MethodGet, "/jobs/{job}/preview", analysts | page, s.results.GetPreview},
-		{http.MethodGet, "/jobs/{job}/export", analysts | page, s.results.GetExport},
-		{http.MethodPut, "/jobs/{job}/report", analysts, s.ofOwnJob(s.reports.PutReport)},
-		{http.MethodPut, "/jobs/{job}/private-report", analysts, s.ofOwnJob(s.reports.PutReport)},
-		{http.MethodGet, "/jobs/{job}/report", analysts | page, s.reports.GetReport},
+	{http.MethodPut, "/blobs/{hash}", analysts, (*server).putBlob},
+	{http.MethodPost, "/blobs/{hash}", analysts, (*server).joinBlob},
+	{http.MethodPost, "/blobs/{hash}/chunks", analysts, (*server).putChunks},
+	{http.MethodPost, "/blobs/missing", analysts, (*server).listMissingChunks},
+	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
+	{http.MethodPost, "/sets", analysts, withBody((*server).openSet)},
+	{http.MethodGet, "/sets", analysts, (*server).findSet},
+	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
+	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
+	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},
+	{http.MethodPatch, "/jobs/{job}", analysts | page, withBody((*server).changeJob)},
+	{http.MethodDelete, "/jobs/{job}", analysts, ofOwnJob((*server).deleteJob)},
+	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, ofOwnJob((*server).cancelJob)},
+	{http.MethodPost, "/jobs/{job}/stop", analysts, withBody((*server).stopJob)},
+	{http.MethodPost, "/jobs/{job}/seal", analysts, ofOwnJob((*server).sealJob)},
+	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
+	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
+	{http.MethodGet, "/jobs/{job}/files/{hash}", analysts, ofOwnJob((*server).getJobFile)},
+	{http.MethodGet, "/jobs/{job}/inputs/{name}/{part}", analysts, ofOwnJob((*server).getInputPart)},
+	{http.MethodGet, "/jobs/{job}/outputs/{output}/{part}", analysts, (*server).getOutputPart},
+	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
+	{http.MethodGet, "/jobs/{job}/root", analysts, (*server).getRoot},
+	{http.MethodGet, "/jobs/{job}/kept/{output}", analysts, (*server).getKeptFiles},
+	{http.MethodGet, "/jobs/{job}/kept/{output}/digests", analysts | page, (*server).getKeptDigests},
+	{http.MethodGet, "/jobs/{job}/kept/{output}/{shard}", analysts | page, (*server).getKeptFile},
+	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
+	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
+	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},
+	{http.MethodPut, "/jobs/{job}/private-report", analysts, ofOwnJob((*server).putReport)},
+	{http.MethodGet, "/jobs/{job}/report", analysts | page, (*server).getReport},
 
-		{http.MethodGet, "/accounts", operators, s.operator.ListAccounts},
-		{http.MethodPost, "/accounts", operators, withBody(s.operator.AddAccount)},
-		{http.MethodPatch, "/accounts/{name}", operators, withBody(s.operator.ChangeAccount)},
-		{http.MethodPost, "/accounts/{name}/token", operators, s.operator.RenewToken},
-		{http.MethodDelete, "/accounts/{name}/token", operators, s.operator.RevokeToken},
-		{http.MethodGet, "/invitations", operators, s.operator.ListInvitations},
-		{http.MethodPost, "/invitations", operators, withBody(s.operator.AddInvitation)},
-		{http.MethodDelete, "/invitations/{id}", operators, s.operator.RevokeInvitation},
-		{http.MethodGet, "/workers", operators | page, s.operator.ListWorkers},
-		{http.MethodGet, "/workers/{id}", operators, s.operator.GetWorker},
-		{http.MethodPut, "/workers/{id}/ban", operators, s.operator.SetBan},
-		{http.MethodDelete, "/workers/{id}/ban", operators, s.operator.SetBan},
-		{http.MethodPut, "/workers/{id}/vouch", operators, s.operator.SetVouched},
-		{http.MethodDelete, "/workers/{id}/vouch", operators, s.operator.SetVouched},
-		{http.MethodGet, "/pool", operators | page, s.operator.GetPool},
-		{http.MethodPatch, "/pool", operators, withBody(s.operator.ChangePool)},
-		{http.MethodGet, "/pool/activity", operators | page, s.operator.GetActivity},
-		{http.MethodGet, "/pool/keys", operators, s.operator.GetNodeKeys},
-		{http.MethodGet, "/pool/jobs", operators, s.operator.ListLoads},
-		{http.MethodPost, "/pool/jobs/{job}/cancel", operators, s.operator.CancelAnyJob},
-		{http.MethodPost, "/pool/epoch", operators, s.operator.RaiseEpoch},
-		{http.MethodPost, "/coordinators", operators, withBody(s.operator.AddCoordinator)},
-		{http.MethodDelete, "/coordinators/{name}", operators, s.operator.RemoveCoordinator},
-		{http.MethodPost, "/coordinators/{name}/drain", operators, s.operator.DrainCoordinator},
-		{http.MethodDelete, "/gateways/{name}", operators, s.operator.RevokeGateway},
-		{http.MethodGet, "/backup", operators, s.operator.GetBackup},
-		{http.MethodGet, "/diagnosis", operators | page, s.doctor.GetDiagnosis},
-		{http.MethodGet, "/audit", operators, s.operator.GetAuditLog},
-	}
-}
-
-// answerRepeat gives what the first copy got, if it can.
-func (s *server) answerRepeat(c *gate.Call, r gate.Repeat) (any, error) {
-	if c.Method == http.MethodDelete && strings.HasPrefix(c.URL.Path, client.Prefix+"/coordinators/") {
-		return s.operator.ReadPool()
-	} else if c.Method == http.MethodDelete {
-		return struct{}{}, nil
-	}
-	named, _ := ledger.ParseJobName(c.PathValue("job"))
-	job, err := s.jobs.AnswerJob(c, cmp.Or(r.Job, named))
-	if _, noJob := errors.AsType[*client.Error](err); noJob {
-		return nil, gate.TookEffectBefore(r.Refusal)
-	}
-	return job, err
+	{http.MethodGet, "/accounts", operators, (*server).listAccounts},
+	{http.MethodPost, "/accounts", operators, withBody((*server).addAccount)},
+	{http.MethodPatch, "/accounts/{name}", operators, withBody((*server).changeAccount)},
+	{http.MethodPost, "/accounts/{name}/token", operators, (*server).renewToken},
+	{http.MethodDelete, "/accounts/{name}/token", operators, (*server).revokeToken},
+	{http.MethodGet, "/invitations", operators, (*server).listInvitations},
+	{http.MethodPost, "/invitations", operators, withBody((*server).addInvitation)},
+	{http.MethodDelete, "/invitations/{id}", operators, (*server).revokeInvitation},
+	{http.MethodGet, "/workers", operators | page, (*server).listWorkers},
+	{http.MethodGet, "/workers/{id}", operators, (*server).getWorker},
+	{http.MethodPut, "/workers/{id}/ban", operators, (*server).setBan},
+	{http.MethodDelete, "/workers/{id}/ban", operators, (*server).setBan},
+	{http.MethodPut, "/workers/{id}/vouch", operators, (*server).setVouched},
+	{http.MethodDelete, "/workers/{id}/vouch", operators, (*server).setVouched},
+	{http.MethodGet, "/pool", operators | page, (*server).getPool},
+	{http.MethodPatch, "/pool", operators, withBody((*server).changePool)},
+	{http.MethodGet, "/pool/activity", operators | page, (*server).getActivity},
+	{http.MethodGet, "/pool/keys", operators, (*server).getNodeKeys},
+	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},
+	{http.MethodPost, "/pool/jobs/{job}/cancel", operators, (*server).cancelAnyJob},
+	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},
+	{http.MethodPost, "/coordinators", operators, withBody((*server).addCoordinator)},
+	{http.MethodDelete, "/coordinators/{name}", operators, (*server).removeCoordinator},
+	{http.MethodPost, "/coordinators/{name}/drain", operators, (*server).drainCoordinator},
+	{http.MethodDelete, "/gateways/{name}", operators, (*server).revokeGateway},
+	{http.MethodGet, "/backup", operators, (*server).getBackup},
+	{http.MethodGet, "/diagnosis", operators | page, (*server).getDiagnosis},
+	{http.MethodGet, "/audit", operators, (*server).getAuditLog},
 }

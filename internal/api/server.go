@@ -1,43 +1,26 @@
 // Package api serves a pool's HTTP/JSON API and its web page from the leading
 // coordinator. docs/api.md describes it, and package client holds its types.
 //
-// This package only has the table of routes. Every one of those passes package gate, which checks who is calling and makes
-// each change take effect once. The handlers are in packages of their own, each with its own state:
-//
-//	uploads   analysts' files, and the room for them
-//	control   making, changing and stopping jobs
-//	jobs      showing and listing them
-//	results   their outputs, kept files and exports
-//	reports   the pages that analysts attach to them
-//	estimate  what a job would take
-//	operator  accounts, invitations, workers, coordinators and settings
-//	doctor    what is wrong with the pool
-//	seals     the one request that needs no account
-//
-// They share exchange (HTTP), refuse (errors), show (views), limit and receipt. The tests here drive all of them on real pools.
+// Every request but the check of a seal passes the same gate: a rate limit, a linearizable read, a
+// check of its receipt, its credentials and its role. So a node that does not
+// lead a majority answers nothing, and no handler can forget a check.
 package api
 
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/api/control"
-	"github.com/tidepool-compute/tidepool/internal/api/doctor"
-	"github.com/tidepool-compute/tidepool/internal/api/estimate"
-	"github.com/tidepool-compute/tidepool/internal/api/exchange"
-	"github.com/tidepool-compute/tidepool/internal/api/gate"
-	"github.com/tidepool-compute/tidepool/internal/api/jobs"
-	"github.com/tidepool-compute/tidepool/internal/api/operator"
-	"github.com/tidepool-compute/tidepool/internal/api/refuse"
-	"github.com/tidepool-compute/tidepool/internal/api/reports"
-	"github.com/tidepool-compute/tidepool/internal/api/results"
-	"github.com/tidepool-compute/tidepool/internal/api/seals"
-	"github.com/tidepool-compute/tidepool/internal/api/uploads"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
@@ -54,51 +37,52 @@ type Options struct {
 }
 
 type server struct {
-	gate     *gate.Gate
-	uploads  *uploads.Server
-	jobs     *jobs.Server
-	results  *results.Server
-	reports  *reports.Server
-	control  *control.Server
-	estimate *estimate.Server
-	seals    *seals.Server
-	operator *operator.Server
-	doctor   *doctor.Server
-}
-
-func newServer(node *coordinator.Coordinator, o Options) *server {
-	s := &server{gate: gate.New(node, o.SigningKey, o.Keys, o.Logger)}
-	s.uploads = uploads.New(node, s.gate, o.Logger)
-	s.jobs = jobs.New(node, s.gate)
-	s.results = results.New(node, s.gate, s.jobs)
-	s.reports = reports.New(node, s.gate, s.jobs, s.uploads)
-	s.control = control.New(node, s.gate, s.jobs, s.results, s.uploads)
-	s.estimate = estimate.New(node, s.gate, s.uploads)
-	s.seals = seals.New(node, s.gate, s.jobs, o.SigningKey, o.Keys)
-	s.operator = operator.New(node, s.gate, operator.Keys{
-		Signing: o.SigningKey.Public().(ed25519.PublicKey), History: o.Keys, Authority: o.Authority, OfNodes: o.NodeKeys,
-	})
-	s.doctor = doctor.New(node, s.gate, s.operator, o.Keys)
-	return s
+	Options
+	node        *coordinator.Coordinator
+	files       files.Store
+	parts       *files.Parts
+	limits      *limits
+	admissions  *admissions
+	fleet       reused[client.Fleet]
+	workerPages reused[client.WorkerPage]
+	owners      reused[[]ownerActivity]
+	samples     samples
+	reading     *readingRoom
+	arrivals    arrivals
+	submitters  submitters
+	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
+	editing sync.Mutex
+	// calls has each *call that is under way as a key.
+	calls sync.Map
+	// deeds keeps the copies of one request apart.
+	deeds turns
+	// changes is rung after each command.
+	changes        bell
+	laterOperators laterOperators
 }
 
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath].
-// It keeps a record of the pool's gateways, and trims its packs, until ctx ends.
+// It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
-	s := newServer(node, options)
-	go s.uploads.KeepTrimming(ctx)
-	go s.uploads.KeepRescuing(ctx)
-	go s.doctor.KeepNotingGateways(ctx)
+	s := &server{Options: options, node: node, files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
+	s.arrivals.requests = map[*room.Request]string{}
+	s.submitters.underWay = map[string]int{}
+	s.admissions = newAdmissions(s.files)
+	s.reading = newReadingRoom()
+	go s.keepSampling(ctx)
+	go s.keepTrimming(ctx)
+	go s.keepRescuing(ctx)
+	go s.keepNotingGateways(ctx)
 	mux := http.NewServeMux()
-	for _, route := range s.routes() {
-		mux.Handle(route.method+" "+client.Prefix+route.path, s.gate.Guard(route.rights, route.serve, s.answerRepeat))
+	for _, route := range routes {
+		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))
 	}
-	mux.HandleFunc("GET "+client.Prefix+"/seals/{job}/{hash}", s.seals.ServeSealCheck)
+	mux.HandleFunc("GET "+client.Prefix+"/seals/{job}/{hash}", s.serveSealCheck)
 	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
-		s.gate.WriteError(w, refuse.With(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
+		s.writeError(w, refuse(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
 	})
 	mux.Handle("/", web.Handler(http.NotFoundHandler()))
-	timed := exchange.EndingStalls(mux, exchange.BodyStall)
+	timed := endingStalls(mux, bodyStall)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
@@ -106,5 +90,42 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
 		timed.ServeHTTP(w, r)
-	}), s.gate.Witnesses()
+	}), http.MaxBytesHandler(peer.Handler(s.hearWitness), maxTestimonyBytes)
+}
+
+func (s *server) handler(route route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, end := context.WithCancelCause(r.Context())
+		defer end(nil)
+		c := &call{Request: r.WithContext(ctx), response: w, rights: route.rights, end: end, credentials: credentialsOf(r)}
+		c.Body = guardedBody{r.Body, c}
+		s.calls.Store(c, nil) // before the gate, so that no revocation falls between the two
+		defer s.calls.Delete(c)
+		defer c.releaseOutputs()
+		var answer any
+		err := s.admit(c)
+		if err == nil {
+			answer, err = route.serve(s, c)
+			err = s.closeRequest(c, err)
+		}
+		if repeated, ok := errors.AsType[repeat](err); ok {
+			answer, err = s.answerRepeat(c, repeated)
+		}
+		if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
+			err = revoked
+		}
+		if c.changed && err == nil {
+			s.giveChangeReceipt(c)
+		}
+		if c.changed && errors.Is(err, replica.ErrNotLeader) {
+			err = replica.ErrUnknown // the change was made, and only its answer is lost
+		}
+		if err != nil {
+			s.writeError(w, err)
+		} else if file, ok := answer.(download); ok {
+			s.writeDownload(c, file)
+		} else {
+			writeJSON(w, http.StatusOK, answer)
+		}
+	})
 }

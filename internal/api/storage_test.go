@@ -126,22 +126,3 @@ func TestJobsThatWriteMoreThanTheyDeclaredKeepToTheQuota(t *testing.T) {
 		p.analyst.sealsRightly(id, path)
 	}
 }
-
-func TestAnExtensionBooksTheRowsThatItsBaseWrote(t *testing.T) {
-	tier.Long(t)
-	p := startPool(t, smallPool(3))
-	p.operator.run("account", "quota", "analyst", "10MB")
-	path := writeRows(t, 1)
-	base := must(p.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{})).ID
-	p.analyst.sealsRightly(base, path)
-	longer, err := p.analyst.Extend(t.Context(), base, client.Extension{Shards: 1001})
-	if err == nil {
-		p.analyst.await(longer.ID, func(j client.Job) bool { return j.State == client.Sealed })
-		t.Fatalf("the extension was let in, and the analyst stores %d bytes", p.storedBytes())
-	} else if !strings.Contains(err.Error(), "quota") {
-		t.Fatal(err)
-	}
-	p.operator.run("account", "quota", "analyst", fmt.Sprint(p.storedBytes()*21/10))
-	longer = must(p.analyst.Extend(t.Context(), base, client.Extension{Shards: 1001}))
-	p.analyst.await(longer.ID, func(j client.Job) bool { return j.State == client.Sealed })
-}

@@ -16,10 +16,10 @@ import (
 const (
 	// An entry costs three disks a sync, so votes gather until ballotGap after
 	// the last one, or until they are worthVotes. They also gather while maxBallots
-	// entries are on their way, so batches grow with the load. Many cells share the log, so each then waits ballotGapPerCell for each.
-	ballotGap, ballotGapPerCell = 5 * time.Millisecond, 2500 * time.Microsecond
-	worthVotes                  = 512
-	maxBallots                  = 3
+	// entries are on their way, so batches grow with the load.
+	ballotGap  = 5 * time.Millisecond
+	worthVotes = 512
+	maxBallots = 3
 	// A ballot that reaches ballotBytes or ballotVotes goes anyway.
 	ballotBytes = 512 << 10
 	ballotVotes = 2048
@@ -108,9 +108,6 @@ func (r *ballotBox) cast(now time.Duration, vote *schema.Vote) {
 	if len(b.votes) == 0 {
 		b.opened = now
 	}
-	if s := r.sessionOf(ledger.WorkerID(vote.Worker)); vote.ValueLater && s != nil {
-		r.givePass(s) // now, so that it is a guest before its neighbours are fetched
-	}
 	b.votes = append(b.votes, vote)
 	b.bytes += voteBytes + len(vote.Value.GetData()) + len(vote.Failure.GetText())
 	if b.bytes >= ballotBytes || len(b.votes) >= ballotVotes {
@@ -142,7 +139,7 @@ func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 
 // proposeParts puts all but the last part of a value in the log, and returns
 // that one. The log has no gaps, so whatever carries it commits only after the others.
-func (t *cellContext) proposeParts(job uint64, key, value []byte) *schema.Tail {
+func (t *tenure) proposeParts(job uint64, key, value []byte) *schema.Tail {
 	var number uint32
 	for ; len(value) >= ledger.PartBytes; number++ {
 		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:ledger.PartBytes]}
@@ -165,8 +162,7 @@ func (r *ballotBox) proposeVotes() {
 func (r *ballotBox) proposeBallot() {
 	b := &r.ballot
 	votes, opened := b.votes, b.opened
-	b.votes, b.bytes = make([]*schema.Vote, 0, len(votes)), 0
-	b.due = r.config.Uptime() + max(ballotGap, time.Duration(r.ledger.Cells())*ballotGapPerCell)
+	b.votes, b.bytes, b.due = make([]*schema.Vote, 0, len(votes)), 0, r.config.Uptime()+ballotGap
 	b.underWay++
 	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome ledger.Outcome) {
 		b.underWay--
@@ -190,7 +186,7 @@ func (r *ballotBox) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome)
 		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
-		case s == nil, vote.ValueLater && slices.Contains(outcome.Holders, i):
+		case s == nil, vote.ValueLater && r.heldBy(s.worker.ID(), place{vote.Job, vote.Start}) != nil:
 		case outcome.Err != nil, slices.Contains(outcome.NeedValue, i):
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		default:

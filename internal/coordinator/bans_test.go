@@ -18,13 +18,13 @@ func TestABanReplacesTheCacheSecretForGood(t *testing.T) {
 		}
 		return jobs[0].CacheSecret
 	}
-	known, anothersGroup := announced(), r.core.firstRunner.cacheSecret("insurer")
+	known, anothersGroup := announced(), r.core.reign.cacheSecret("insurer")
 	r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
 	fresh := announced()
 	if bytes.Equal(fresh, known) {
 		t.Error("the banned machine still knows the secret")
 	}
-	if !bytes.Equal(r.core.firstRunner.cacheSecret("insurer"), anothersGroup) {
+	if !bytes.Equal(r.core.reign.cacheSecret("insurer"), anothersGroup) {
 		t.Error("a group that it was not in lost its caches")
 	}
 

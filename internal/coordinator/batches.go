@@ -33,13 +33,8 @@ const (
 	batchBytes     = 2 << 20
 	batchWaitShare = 50
 	batchWait      = 250 * time.Millisecond
-	// A cell has only its share of a job's values, so it waits at least batchWaitPerCell for each of the others.
-	batchWaitPerCell = 12 * time.Millisecond
 	// One that is still too small to be worth a file waits up to smallWaits times as long.
 	smallWaits = 4
-	// Each job fills batches of its own in each cell. When those are many they wait longer, up to longestBatchWait, so that
-	// the pool has about batchesPerSecond. Otherwise none would be worth a file, and all values would go through the log.
-	batchesPerSecond, longestBatchWait = 500, time.Second
 	// waitingBytes bounds the values of all batches that are not yet put. The log has its own way to slow an overload.
 	waitingBytes = 64 << 20
 )
@@ -72,8 +67,7 @@ func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byt
 	}
 	at := slices.IndexFunc(all.filling, func(b *batch) bool { return b.job == j && b.bytes < batchBytes })
 	if at < 0 {
-		wait := time.Duration(j.ShardSeconds() * float64(time.Second) / batchWaitShare)
-		wait = min(max(wait, time.Duration(r.ledger.Cells()-1)*batchWaitPerCell), batchWait)
+		wait := min(batchWait, time.Duration(j.ShardSeconds()*float64(time.Second)/batchWaitShare))
 		at, all.filling = len(all.filling), append(all.filling, &batch{job: j, since: now, wait: wait})
 	}
 	b := all.filling[at]
@@ -84,10 +78,9 @@ func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byt
 
 func (r *ballotBox) batchingChores() (chores []*Chore) {
 	now := r.config.Uptime()
-	crowdWait := time.Duration(len(r.batches.filling)*r.ledger.Cells()) * time.Second / batchesPerSecond
 	r.batches.filling = slices.DeleteFunc(r.batches.filling, func(b *batch) bool {
-		switch small := b.bytes < r.config.Batching.LeastBytes; {
-		case b.bytes < batchBytes && now-b.since < b.patience(crowdWait, small):
+		switch small, age := b.bytes < r.config.Batching.LeastBytes, now-b.since; {
+		case age < b.wait && b.bytes < batchBytes, small && age < min(smallWaits*b.wait, batchWait):
 			return false
 		case small || !b.job.Open():
 			r.castBatch(b, nil, nil)
@@ -97,14 +90,6 @@ func (r *ballotBox) batchingChores() (chores []*Chore) {
 		return true
 	})
 	return chores
-}
-
-func (b *batch) patience(crowdWait time.Duration, small bool) time.Duration {
-	times := time.Duration(1)
-	if small {
-		times = smallWaits
-	}
-	return max(min(times*b.wait, batchWait), min(times*crowdWait, longestBatchWait))
 }
 
 // batchingChore puts the values in the order of their shards, so that one read gets those of neighbouring pages.
@@ -142,7 +127,7 @@ func (r *ballotBox) castBatch(b *batch, object *schema.Object, err error) {
 }
 
 // logValue has a vote bring its value.
-func (t *cellContext) logValue(vote *schema.Vote, value []byte) {
+func (t *tenure) logValue(vote *schema.Vote, value []byte) {
 	key := ledger.ValueKey(t.ledger.Job(vote.Job).ValueSerial(), vote.Start, contract.Hash(vote.Hash))
 	vote.Value = t.proposeParts(vote.Job, key, value)
 }

@@ -18,7 +18,7 @@ type batchRig struct{ *mapsRig }
 const batchColumns = 100
 
 func newBatchRig(t *testing.T, shards uint64) batchRig {
-	m := &mapsRig{rig: newRig(t, shards, batchColumns), backend: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40}
+	m := &mapsRig{rig: newRig(t, shards, batchColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40}
 	m.core.config.Objects, m.core.config.Inventory, m.core.config.Batching = m, m.inventory, Batching{AfterBytes: 1}
 	m.job().Order().MaxBlock = 1
 	m.join(1, 2, 3, 4, 5, 6)
@@ -64,12 +64,12 @@ func (b batchRig) accepted(shards uint64) func() bool {
 func TestBatchedValuesStayOutOfTheLogAndGoWithTheirJob(t *testing.T) {
 	t.Parallel()
 	b := newBatchRig(t, 200)
-	if b.runUntil("most were accepted", b.accepted(150)); b.loggedValues() > 12 || len(b.backend) == 0 {
-		t.Errorf("%d values are in the log, and there are %d batches", b.loggedValues(), len(b.backend))
+	if b.runUntil("most were accepted", b.accepted(150)); b.loggedValues() > 12 || len(b.shelf) == 0 {
+		t.Errorf("%d values are in the log, and there are %d batches", b.loggedValues(), len(b.shelf))
 	}
 	b.wantSealedRight()
-	if b.pass(4 * floorInterval); len(b.backend) > 0 || b.damage != nil {
-		t.Errorf("%d batches are left, and the damage is %v", len(b.backend), b.damage)
+	if b.pass(4 * floorInterval); len(b.shelf) > 0 || b.damage != nil {
+		t.Errorf("%d batches are left, and the damage is %v", len(b.shelf), b.damage)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestLostBatchesAreRunAgain(t *testing.T) {
 	b := newBatchRig(t, 100)
 	b.runUntil("some were accepted", b.accepted(10))
 	b.runUntil("one was lost", func() bool {
-		clear(b.backend)
+		clear(b.shelf)
 		return b.damage != nil
 	})
 	b.wantSealedRight()
@@ -131,28 +131,7 @@ func TestAJobThatIsCutShortTakesOverTheBatches(t *testing.T) {
 	b.runUntil("some were settled", func() bool { return b.job().SettledPrefix() >= 64 })
 	b.do(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: testJob, NewId: testJob + 1, Shards: 64}}})
 	b.wantSealedRight()
-	if b.pass(4 * floorInterval); len(b.backend) > 0 || b.damage != nil {
-		t.Errorf("%d batches are left, and the damage is %v", len(b.backend), b.damage)
-	}
-}
-
-func TestManyThinStreamsOfValuesStillFillBatches(t *testing.T) {
-	t.Parallel()
-	b := newBatchRig(t, 10)
-	b.core.config.Batching = DefaultBatching()
-	const streams, bytesPerTick = 60 * 12, 1 << 10 // jobs and cells
-	r, put := b.core.firstRunner, 0
-	for range streams {
-		r.batches.filling = append(r.batches.filling, &batch{job: b.job(), since: b.now, wait: 4 * TickInterval})
-	}
-	for range longestBatchWait / TickInterval {
-		for _, filling := range r.batches.filling {
-			filling.bytes += bytesPerTick
-		}
-		b.now += TickInterval
-		put += len(r.batchingChores())
-	}
-	if put != streams {
-		t.Errorf("%d of %d batches were put", put, streams)
+	if b.pass(4 * floorInterval); len(b.shelf) > 0 || b.damage != nil {
+		t.Errorf("%d batches are left, and the damage is %v", len(b.shelf), b.damage)
 	}
 }

@@ -27,18 +27,18 @@ type finding struct {
 	valueMatchesHash, wellFormed bool
 
 	// handover is all that a finding for a new session has.
-	handover *keyHandover
+	handover *handover
 }
 
-// A keyHandover is a new session's vote key, as of one secret. To encrypt it for an agent that asks takes 300 µs.
-type keyHandover struct {
+// A handover is a new session's vote key, as of one secret. To encrypt it for an agent that asks takes 300 µs.
+type handover struct {
 	secret, encrypted []byte
 	key               *wire.VoteKey
 	err               error
 }
 
-func newHandover(secret []byte, hello *wire.Hello) *keyHandover {
-	h := &keyHandover{secret: secret, key: wire.DeriveVoteKey(secret, hello.PublicKey)}
+func newHandover(secret []byte, hello *wire.Hello) *handover {
+	h := &handover{secret: secret, key: wire.DeriveVoteKey(secret, hello.PublicKey)}
 	if hello.KeyRequest != nil {
 		h.encrypted, h.err = h.key.Encrypt(hello.PublicKey, hello.KeyRequest)
 	}

@@ -26,17 +26,18 @@ func (c *Core) Chores() []*Chore {
 		return nil
 	}
 	var chores []*Chore
-	for r := range c.runners() {
+	for r := range c.reigns() {
 		chores = append(chores, r.chores()...)
 	}
 	return chores
 }
 
-func (r *cellRunner) chores() []*Chore {
+func (r *reign) chores() []*Chore {
+	chores := append(r.batchingChores(), r.storingChores()...)
 	if r.cell != ledger.FirstCell {
-		return r.batchingChores()
+		return chores
 	}
-	return slices.Concat(r.batchingChores(), r.storingChores(), r.dueSealingChores())
+	return append(chores, r.dueSealingChores()...)
 }
 
 func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {
@@ -49,11 +50,11 @@ func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []kee
 		chore.panel.Writer = r.log.Status().Name
 	}
 	if product.MayPut() {
-		exempt := r.coordinatorToExempt(product)
+		spare := r.coordinatorToSpare(product)
 		for i, plan := range plans {
 			// What is kept with the result is on every disk, so that any one of them can restore the pool.
 			if product != keeper.Crate && (product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span()) {
-				plans[i].Spare = exempt
+				plans[i].Spare = spare
 			}
 		}
 		chore.permit = new(r.takePermit())

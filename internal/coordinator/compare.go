@@ -16,7 +16,7 @@ type comparison struct {
 
 // compareStates has every coordinator digest its ledger at one entry of the log, unless
 // nothing has happened since the last time. The replicas then compare the digests.
-func (r *cellRunner) compareStates() {
+func (r *reign) compareStates() {
 	last, applied := &r.comparison, r.ledger.Pool().Applied
 	if len(r.members) < 2 || last.underWay || last.index == applied && last.suspect == 0 {
 		return
@@ -39,8 +39,8 @@ func (r *cellRunner) compareStates() {
 // CompareJob has the coordinators compare their records of a job within a second, even in an idle pool.
 func (c *Coordinator) CompareJob(job uint64) {
 	c.locked(func() {
-		if c.core.firstRunner != nil {
-			c.core.firstRunner.comparison.suspect = job
+		if c.core.reign != nil {
+			c.core.reign.comparison.suspect = job
 		}
 	})
 }

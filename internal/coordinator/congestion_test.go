@@ -16,15 +16,15 @@ func TestCongestionLastsUntilProposalsEndEitherWay(t *testing.T) {
 	}
 	for _, end := range []func(){r.commit, lose} {
 		for range maxUncommittedBytes / ledger.PartBytes {
-			if r.core.Congested(ledger.FirstCell) {
+			if r.core.Congested() {
 				t.Fatalf("congested by %d proposals", len(r.proposals))
 			}
 			r.core.Propose(&schema.Command{Op: &schema.Command_Part{Part: &schema.Part{Job: testJob, Data: make([]byte, ledger.PartBytes)}}}, nil)
 		}
-		if !r.core.Congested(ledger.FirstCell) {
+		if !r.core.Congested() {
 			t.Fatal("not congested past the limit")
 		}
-		if end(); r.core.Congested(ledger.FirstCell) {
+		if end(); r.core.Congested() {
 			t.Fatal("still congested with nothing under way")
 		}
 	}
@@ -35,7 +35,7 @@ func TestOnlyAnOverloadedLeaderKeepsTheNextLeaseForTheAcknowledgement(t *testing
 		r := newRig(t, 1000, 1)
 		r.join(1)
 		for range 20 {
-			r.core.Spent(ledger.FirstCell, 0, spent)
+			r.core.Spent(0, spent)
 			r.tick()
 		}
 		r.reply(1, r.answer(r.inbox(1).Leases[0], 1))
@@ -45,32 +45,5 @@ func TestOnlyAnOverloadedLeaderKeepsTheNextLeaseForTheAcknowledgement(t *testing
 		if len(later.Acks) != 1 || len(atOnce.Leases)+len(later.Leases) == 0 || len(atOnce.Leases) > 0 != wantAtOnce {
 			t.Errorf("with %v of each tick spent, the agent got %v at once, and then %v", spent, atOnce, later)
 		}
-	}
-}
-
-func TestLeasesThatAllQueueBehindABusyLeaderAreNotRescued(t *testing.T) {
-	const shards, agents, queuedTicks = 600, 40, 50
-	r, leases := newRig(t, shards, 1), 0
-	for session := range uint64(agents) {
-		r.join(session + 1)
-	}
-	queued := map[int][]func(){}
-	for tick := 0; r.job().Running() && tick < 20_000; tick++ {
-		for session := uint64(1); session <= agents; session++ {
-			for _, lease := range r.inbox(session).Leases {
-				answer := r.answer(lease, 1)
-				answer.RunSeconds, leases = 0.001, leases+1
-				at := tick + queuedTicks + leases%10
-				queued[at] = append(queued[at], func() { r.reply(session, answer) })
-			}
-		}
-		for _, reply := range queued[tick] {
-			reply()
-		}
-		r.core.Spent(ledger.FirstCell, 0, TickInterval)
-		r.tick()
-	}
-	if !r.job().Sealed() || leases > 3.5*shards { // three votes each, and some while it learns the delay
-		t.Errorf("the job is %v after %d leases for %d shards", r.job().State(), leases, shards)
 	}
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/host"
 )
 
 // Config says where a coordinator keeps its data, and who it is.
@@ -37,28 +36,24 @@ type Config struct {
 	KeeperTLS *tls.Config
 	// Bucket, if set, holds bulk data in place of the coordinators' disks.
 	Bucket *objects.BucketConfig
-	Cells  CellPolicy
 	Logger *slog.Logger
 }
 
 // A Coordinator runs a [Core] on a real disk, clock and network. It is safe for concurrent use.
 type Coordinator struct {
-	host        *host.Host
-	objects     *objects.Store
-	peers       peer.Client
-	dock        keeper.Dock
-	taskTimeout objects.AdaptiveTimeout // of tasks
+	host    *replica.Host
+	objects *objects.Store
+	peers   peer.Client
+	dock    keeper.Dock
+	pace    objects.Pace // of tasks
 	// running ends the transfers of chores.
 	running context.Context
 	logger  *slog.Logger
 	metrics *metrics
-	lastDay lastDay
 	health  atomic.Pointer[Health]
+	stepper *stepper
 	entries decodings
-	relays  chan *schema.Relay
-	// turn has the commands that the machine is about to apply.
-	turn queue[decoded]
-	// links counts the gateways that are linked, for the replica, which may not wait for a step.
+	// links counts the gateways that are linked, for the replica, which may not wait for mu.
 	links atomic.Int64
 
 	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
@@ -67,31 +62,30 @@ type Coordinator struct {
 	walking sync.Mutex
 	// revoked is a copy of the ledger's names of revoked gateways and keepers.
 	revoked atomic.Value
-	// stepper guards the core. No step waits for a socket, and for the disk only to read what the ledger keeps in the store.
-	stepper  *stepper
+	// mu guards the core. No socket is waited for under it, and the disk only for what the ledger keeps in the store.
+	mu       timedLock
 	core     *Core
+	relieved *sync.Cond // the core may no longer be congested
 	watchers map[uint64]chan struct{}
 }
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
-	c.metrics, c.relays = newMetrics(c), make(chan *schema.Relay, queuedRelays)
-	c.stepper = newStepper(func(cells []int, work func(int)) { c.core.inCells(cells, work) }, c.metrics.steps.Observe)
+	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
+	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
-	backend, batching := config.Replica.Name, DefaultBatching()
+	shelf, batching := config.Replica.Name, DefaultBatching()
 	if config.Bucket != nil {
-		backend, batching = "", Batching{} // a bucket is too slow to give values one by one
+		shelf, batching = "", Batching{} // a bucket is too slow to give values one by one
 	}
 	c.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
-		Objects: reports{c}, Inventory: inventory, DiskName: backend, Batching: batching, OnHealth: c.health.Store,
-		Cores: runtime.GOMAXPROCS(0), Threads: true, Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
-		Cells: config.Cells.orDefaults(runtime.GOMAXPROCS(0)), Relay: c.queueRelay,
+		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
+		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
-	c.stepper.linger = 5 * TickInterval
 	config.Replica.Version, config.Replica.Halted, config.Replica.Timeline = schema.Version, c.core.halted.Load, c.core.Timeline
 	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
 	config.Replica.Failing = func() error { return c.objects.Failing() }
@@ -100,7 +94,7 @@ func Open(config Config) (*Coordinator, error) {
 		config.Replica.Incomplete = func() bool { return !inventory.BucketFilled() }
 	}
 	var err error
-	if c.host, err = host.Open(config.Replica, machine{c}); err != nil {
+	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {
 		return nil, err
 	}
 	if err := c.openObjects(config, inventory); err != nil {
@@ -111,20 +105,19 @@ func Open(config Config) (*Coordinator, error) {
 }
 
 // Replica returns the coordinator's member of the replicated log.
-func (c *Coordinator) Replica() *host.Host { return c.host }
+func (c *Coordinator) Replica() *replica.Host { return c.host }
 
 // Run works until ctx ends, or the disk cannot be trusted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	c.running = ctx
+	group.Go(func() error { c.stepper.run(ctx); return nil })
 	group.Go(func() error { return c.host.Run(ctx) })
 	group.Go(func() error { c.objects.Run(ctx); return nil })
-	group.Go(func() error { c.keepSampling(ctx); return nil })
-	group.Go(func() error { c.sendRelays(ctx); return nil })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	defer c.peers.CloseIdleConnections()
-	var told time.Duration // of the stepper's time
+	var told time.Duration // of the lock's total
 	for {
 		select {
 		case <-ctx.Done():
@@ -137,16 +130,12 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			if err := c.core.checkPeers(); err != nil {
 				group.Go(func() error { return err })
 			}
-			began := time.Now()
+			before := c.mu.soFar()
 			c.core.Tick()
 			chores = c.core.Chores()
-			inTick := time.Since(began)
-			c.stepper.makeUpFor(inTick)
-			// Cells wait for each other at each fork, so none has time to spare unless all do.
-			for cell := range c.core.Dispatchers() {
-				c.core.Spent(cell, inTick, max(c.stepper.worked-told, 0))
-			}
-			told = c.stepper.worked + inTick
+			after := c.mu.soFar()
+			c.core.Spent(after-before, max(before-told, 0))
+			told = after
 		})
 		for _, chore := range chores {
 			group.Go(func() error {
@@ -168,6 +157,7 @@ func (c *Coordinator) locked(do func()) {
 func (c *Coordinator) follow() {
 	c.core.Follow()
 	c.health.Store(nil)
+	c.relieved.Broadcast()
 	for job := range c.watchers {
 		c.wakeWatchers(job)
 	}
@@ -219,9 +209,10 @@ func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *disp
 
 // Peek is [Coordinator.Read] without asking the other coordinators, so a leader
 // that has been deposed unawares may show an old state.
-func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) (err error) {
-	c.stepper.ask(func() { err = c.show(visit) })
-	return err
+func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
+	c.mu.lockAhead()
+	defer c.mu.unlockAhead()
+	return c.show(visit)
 }
 
 func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
@@ -235,17 +226,16 @@ func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) erro
 
 // Changed returns a channel that is closed when the job's state or settings next
 // change, or this coordinator stops leading. Get it before reading the job. It is nil if the job has ended for good.
-func (c *Coordinator) Changed(job uint64) (changed <-chan struct{}) {
-	c.stepper.ask(func() {
-		if !c.core.ledger.IsOpen(job) {
-			return // nobody waits for this job, and nothing would ever forget its channel
-		}
-		if c.watchers[job] == nil {
-			c.watchers[job] = make(chan struct{})
-		}
-		changed = c.watchers[job]
-	})
-	return changed
+func (c *Coordinator) Changed(job uint64) <-chan struct{} {
+	c.mu.lockAhead()
+	defer c.mu.unlockAhead()
+	if !c.core.ledger.IsOpen(job) {
+		return nil // nobody waits for this job, and nothing would ever forget its channel
+	}
+	if c.watchers[job] == nil {
+		c.watchers[job] = make(chan struct{})
+	}
+	return c.watchers[job]
 }
 
 func (c *Coordinator) wakeWatchers(job uint64) {

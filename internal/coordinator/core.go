@@ -1,7 +1,14 @@
+// Package coordinator puts disks, sockets and time around the rules of package pool.
+//
+// A [Core] is a coordinator's whole logic, without goroutines, clocks or
+// sockets, so that a simulator can step it. It is the state machine of a
+// replicated log, and while it leads it turns gateways' frames into proposals,
+// and committed votes into acknowledgements. A [Coordinator] runs a Core for real.
 package coordinator
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -45,8 +52,8 @@ type CoreConfig struct {
 	// Objects keeps large values, and Inventory is told which. A simulator whose values are all small leaves them nil.
 	Objects   Objects
 	Inventory *objects.Inventory
-	// DiskName is the coordinator's name, if that inventory is of its own disk and not of a bucket.
-	DiskName string
+	// Shelf is the coordinator's name, if that inventory is of its own disk and not of a bucket.
+	Shelf string
 	// Batching says which small values are kept out of the log. The zero value keeps none out.
 	Batching Batching
 
@@ -57,8 +64,6 @@ type CoreConfig struct {
 	Cells CellPolicy
 	// Relay, if set, takes a message to the leader's [Core.HearRelay], if it can. It must not call back. Without it a follower gets no cell.
 	Relay func(*schema.Relay)
-	// Threads lets cells work side by side, and so call all else here at once. A simulator that must repeat its runs leaves it off.
-	Threads bool
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 
@@ -81,18 +86,16 @@ type Core struct {
 	links       []*Link
 	linksOpened uint64
 	added       addedKeepers
-	// leading is set from Lead to Follow. The runner starts once the pool is founded.
-	leading     bool
-	firstRunner *cellRunner
-	// otherRunners are those of the other cells that it holds, by cell.
-	otherRunners [ledger.MostCells]*cellRunner
-	// pastLosses are those of the runners that have ended.
-	pastLosses losses
+	// leading is set from Lead to Follow. The reign starts once the pool is founded.
+	leading bool
+	reign   *reign
+	// otherReigns are those of the other cells that it holds, by cell.
+	otherReigns [ledger.MostCells]*reign
 	// It asks for cells under its name and its run, as in [schema.Cell].
 	name    string
 	run     uint64
 	newsDue time.Duration
-	// lastTerm is that of the last runner. A failed handover starts another in it.
+	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
 	why      string // it waits, as gateways were last told
@@ -104,13 +107,8 @@ type Core struct {
 	halted   atomic.Bool
 	timeline atomic.Pointer[timeline.Timeline]
 
-	threads
-	// unobserved has only ballots, and those only while inTurn: see [Core.TakeTurn].
-	unobserved []applied
-	inTurn     bool
-
-	uncommittedBytes [ledger.MostCells]int // by the cell that they are from
-	loggedBytes      atomic.Uint64
+	uncommittedBytes int
+	loggedBytes      uint64
 	// refusals answer, at the next tick, the proposals that never reached the log.
 	refusals []func()
 }
@@ -127,8 +125,8 @@ const (
 
 // NewCore returns a core with an empty ledger.
 func NewCore(config CoreConfig) *Core {
+	config.Uptime = withoutLeaps(config.Uptime)
 	c := &Core{config: config}
-	c.config.Uptime = withoutLeaps(config.Uptime, &c.forked)
 	c.setLedger(ledger.New(config.Rules))
 	c.publish()
 	return c
@@ -136,7 +134,6 @@ func NewCore(config CoreConfig) *Core {
 
 func (c *Core) setLedger(l *ledger.Ledger) {
 	c.ledger = l
-	l.Share(c.alone)
 	if c.config.Aside != nil {
 		l.SetAside(c.config.Aside)
 	}
@@ -144,15 +141,11 @@ func (c *Core) setLedger(l *ledger.Ledger) {
 
 // withoutLeaps leaves out time in which the core did not run, as when its machine
 // was suspended. That would pass for the time that shards take, and stretch every wait.
-// It writes nothing while it is shared.
-func withoutLeaps(uptime func() time.Duration, shared *bool) func() time.Duration {
+func withoutLeaps(uptime func() time.Duration) func() time.Duration {
 	const longestStep = 2 * time.Second // a leader reads the clock at every tick
 	var last, now time.Duration
 	return func() time.Duration {
 		read := uptime()
-		if *shared {
-			return now + min(read-last, longestStep)
-		}
 		last, now = read, now+min(read-last, longestStep)
 		return now
 	}
@@ -164,10 +157,10 @@ func (c *Core) SetLog(log Log) { c.log = log }
 // Leader returns the leader's state, or [replica.ErrNotLeader]. What it holds
 // is known to be current only after a [replica.Log.Read].
 func (c *Core) Leader() (*ledger.Ledger, *dispatch.Dispatcher, error) {
-	if c.firstRunner == nil {
+	if c.reign == nil {
 		return nil, nil, replica.ErrNotLeader
 	}
-	return c.ledger, c.firstRunner.dispatcher, nil
+	return c.ledger, c.reign.dispatcher, nil
 }
 
 // Ledger returns this coordinator's copy of the ledger, which may be behind.
@@ -183,12 +176,102 @@ func (c *Core) publish() {
 	}
 }
 
+// Load implements [replica.Machine].
+func (c *Core) Load(store replica.Reader) error {
+	l, err := ledger.Load(c.config.Rules, store)
+	if err == nil {
+		c.Follow()
+		c.useLedger(l)
+	}
+	return err
+}
+
+// Apply implements [replica.Machine]. Its result is a [ledger.Outcome], or one of those that speak to the replica.
+func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
+	command, err := decodeCommand(entry)
+	if err != nil {
+		return replica.NotUnderstood{Reason: err}
+	}
+	return c.apply(index, command, store)
+}
+
+func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) (result any) {
+	c.guard(func() { result = c.applyUnguarded(index, command, store) })
+	if err := c.ledger.Err(); err != nil {
+		c.giveUpCells() // the ledger may hold half of a command
+		return replica.NotUnderstood{Reason: err}
+	}
+	return result
+}
+
+// guard takes one of the core's steps. If that is cut short because the store cannot be read, the leader's
+// own state may be half changed. So it stops leading, and the next entry stops it until its store is mended.
+func (c *Core) guard(step func()) {
+	if err := ledger.Reading(step); err != nil {
+		c.ledger.GiveUp(err)
+		if c.leading {
+			c.append(encodeCommand(&schema.Command{Op: &schema.Command_Note{}}, c.config.Date()), nil)
+		}
+		c.giveUpCells()
+	}
+}
+
+func (c *Core) applyUnguarded(index uint64, command *schema.Command, store ledger.Writer) any {
+	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
+	outcome := c.ledger.Apply(index, command, store)
+	if c.ledger.Err() != nil {
+		return nil
+	}
+	sender := command.Sender
+	if outcome.Repeated || errors.Is(outcome.Err, ledger.ErrFenced) || errors.Is(outcome.Err, ledger.ErrOutOfTurn) { // it did nothing, so nothing may follow from what it asked for
+		command = &schema.Command{Op: &schema.Command_Note{}}
+	}
+	c.followObjects(outcome)
+	if command.GetSweep() {
+		c.sweptAt = c.ticks
+	}
+	c.publish()
+	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
+		c.added.forget(name)
+	}
+	for r := range c.reigns() {
+		if !r.isOutdated() && c.ledger.Pool().Epoch == epoch {
+			r.observe(command, outcome)
+			r.noteLogged(sender, outcome)
+		}
+	}
+	switch {
+	case c.leading && c.ledger.Pool().Epoch != epoch:
+		c.beginReign() // the old secret's tickets are void
+	case c.leading && c.ledger.RulesVersion() != version, c.reign != nil && c.reign.isOutdated():
+		c.beginReign()
+	case c.ledger.Pool().Epoch != epoch || command.GetSetCells() != nil:
+		c.followTable()
+	}
+	if c.config.OnChange != nil {
+		for _, j := range outcome.Changed {
+			c.config.OnChange(j.ID())
+		}
+	}
+	if compare, asked := command.Op.(*schema.Command_Compare); asked {
+		// A digest reads old records that nobody else may need. Damage there only costs it its say, and the store is mended as for any failed read.
+		var digest uint64
+		if ledger.Reading(func() { digest = c.ledger.Digest(compare.Compare) }) == nil {
+			return replica.Digest(digest)
+		}
+	}
+	return outcome
+}
+
+// Checkpoint implements [replica.Machine].
+func (c *Core) Checkpoint(store replica.Writer) { c.ledger.Checkpoint(store) }
+
 // Lead implements [replica.Machine].
 func (c *Core) Lead() {
 	c.leading = true
 	if c.ledger.Founded() {
 		if !c.raiseRules() {
-			c.startRunner()
+			c.beginReign()
 		}
 		return
 	}
@@ -201,28 +284,27 @@ func (c *Core) Lead() {
 // Follow implements [replica.Machine].
 func (c *Core) Follow() {
 	c.leading = false
-	c.stopRunner()
+	c.endReign()
 }
 
-func (c *Core) stopRunner() {
-	if c.firstRunner != nil {
-		c.pastLosses.add(c.firstRunner.dispatcher)
-		c.firstRunner = nil
+func (c *Core) endReign() {
+	if c.reign != nil {
+		c.reign = nil
 		c.announceLeadership(ledger.FirstCell)
 		c.followTable()
 	}
 }
 
-func (c *Core) startRunner() {
+func (c *Core) beginReign() {
 	if c.ledger.RulesVersion() < schema.OldestVersion {
 		return // until they are raised
 	}
-	// A gateway reports its agents once in a term, so a second runner in one needs new links.
+	// A gateway reports its agents once in a term, so a second reign in one needs new links.
 	for c.lastTerm == c.log.Status().Term && len(c.links) > 0 {
 		c.CloseLink(c.links[0])
 	}
-	c.firstRunner = newCellRunner(c, ledger.FirstCell)
-	c.lastTerm = c.firstRunner.term
+	c.reign = newReign(c, ledger.FirstCell)
+	c.lastTerm = c.reign.term
 	c.members = memberAddresses(c.log.Status())
 	// Before any machine joins, since a later state may have given out the next ids.
 	if c.log.Status().FromCopies && !c.ledger.Pool().ForgotWorkers {
@@ -237,36 +319,30 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
-		c.tellMembers(status)
-		if c.firstRunner != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
+		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
+			c.members, c.why = members, status.Why
+			for _, l := range c.links {
+				l.frame().Leadership = c.leadership(l.cell)
+			}
+		}
+		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
 			c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
 		}
-		if c.firstRunner != nil && !c.raiseRules() && !status.AwaitsVerdict() {
-			c.firstRunner.compareStates()
+		if c.reign != nil && !c.raiseRules() && !status.AwaitsVerdict() {
+			c.reign.compareStates()
 		}
 	}
 	c.tellRefusals()
-	c.inEachRunner((*cellRunner).tick)
-	if c.firstRunner != nil {
-		c.firstRunner.tickForPool()
+	for r := range c.reigns() {
+		r.tick()
 	}
 	c.tellLeader()
 }
 
-// Spent says how long a cell has really worked since the last call: in the last tick, and on all else.
-func (c *Core) Spent(cell int, inTick, besides time.Duration) {
-	if r := c.runnerOf(cell); r != nil {
+// Spent says how long the core has really worked since the last call: in the last tick, and on all else.
+func (c *Core) Spent(inTick, besides time.Duration) {
+	for r := range c.reigns() {
 		r.dispatcher.Spent(inTick, besides)
-	}
-}
-
-// tellMembers tells the gateways of a change in the coordinators, or in why this one does not lead.
-func (c *Core) tellMembers(status replica.Status) {
-	if members := memberAddresses(status); !slices.Equal(members, c.members) || c.firstRunner == nil && status.Why != c.why {
-		c.members, c.why = members, status.Why
-		for _, l := range c.links {
-			l.frame().Leadership = c.leadership(l.cell)
-		}
 	}
 }
 
@@ -277,6 +353,41 @@ func memberAddresses(status replica.Status) []string {
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
+}
+
+// Propose dates a command and puts it in the log. done, which may be nil, gets
+// its outcome, whose Err may also be one of package replica's.
+func (c *Core) Propose(command *schema.Command, done func(ledger.Outcome)) {
+	entry := encodeCommand(command, c.config.Date())
+	if err := c.mayLog(entry); err != nil {
+		c.refuseLater(err, done)
+		return
+	}
+	c.append(entry, done)
+}
+
+func (c *Core) append(entry []byte, done func(ledger.Outcome)) {
+	bytes := len(entry)
+	c.uncommittedBytes += bytes
+	c.loggedBytes += uint64(bytes)
+	c.log.Propose(entry, func(result any, err error) {
+		c.uncommittedBytes -= bytes
+		if done != nil {
+			done(outcomeOf(result, err))
+		}
+	})
+}
+
+// Congested reports whether the caller should hold back gateways' frames until proposals have finished.
+func (c *Core) Congested() bool {
+	return (c.reign != nil || c.otherReigns != [ledger.MostCells]*reign{}) && c.uncommittedBytes > maxUncommittedBytes
+}
+
+func outcomeOf(result any, err error) ledger.Outcome {
+	if err != nil {
+		return ledger.Outcome{Err: err}
+	}
+	return result.(ledger.Outcome)
 }
 
 func (c *Core) randomBytes() (random [32]byte) {

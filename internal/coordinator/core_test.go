@@ -243,7 +243,7 @@ func TestALeaderStartsWithoutAGatewaysReportOnAClockThatNeverStandsStill(t *test
 	r.depose()
 	r.term++
 	r.core.Lead()
-	for !r.core.firstRunner.started {
+	for !r.core.reign.started {
 		r.tick()
 	}
 	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Reported: true})

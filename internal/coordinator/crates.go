@@ -31,8 +31,8 @@ const (
 	lossReview = 2 * time.Second
 )
 
-// A pendingCrate is the cargoes of one job that have come, and are not yet with a keeper.
-type pendingCrate struct {
+// A load is the cargoes of one job that have come, and are not yet with a keeper.
+type load struct {
 	job *ledger.Job
 	// began is when the job's first cargo came, and since when the first of these did.
 	began, since  time.Duration
@@ -45,9 +45,9 @@ type pendingCrate struct {
 
 // crating is what a leader knows of the files that are on their way.
 type crating struct {
-	pendingCrates []*pendingCrate
-	lossesDue     time.Duration
-	lossesAsked   int
+	loads       []*load
+	lossesDue   time.Duration
+	lossesAsked int
 }
 
 // timeForFiles is how much longer than a value a cargo may take, for what has come of it. Another volunteer's link may be no faster.
@@ -62,11 +62,11 @@ func (v *heldValue) timeForFiles() time.Duration {
 // addToLoad takes a cargo that has come, and returns a chore if its load is now full.
 func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
 	v, all := g.values[0], &r.fetching.crating
-	at := slices.IndexFunc(all.pendingCrates, func(l *pendingCrate) bool { return l.job == v.job })
+	at := slices.IndexFunc(all.loads, func(l *load) bool { return l.job == v.job })
 	if at < 0 {
-		at, all.pendingCrates = len(all.pendingCrates), append(all.pendingCrates, &pendingCrate{job: v.job, began: now})
+		at, all.loads = len(all.loads), append(all.loads, &load{job: v.job, began: now})
 	}
-	l := all.pendingCrates[at]
+	l := all.loads[at]
 	if len(l.cargoes) == 0 {
 		l.since = now
 	}
@@ -86,11 +86,11 @@ func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
 // cratingChores are for the loads that have waited long enough.
 func (r *valueFetcher) cratingChores() (chores []*Chore) {
 	now, all := r.config.Uptime(), &r.fetching.crating
-	all.pendingCrates = slices.DeleteFunc(all.pendingCrates, func(l *pendingCrate) bool {
+	all.loads = slices.DeleteFunc(all.loads, func(l *load) bool {
 		return !l.job.Open() || len(l.cargoes) == 0 && !l.job.Running()
 	})
 	var waiting uint64
-	for _, l := range all.pendingCrates {
+	for _, l := range all.loads {
 		j, wait := l.job, min(max((now-l.began)/crateWaitShare, shortestCrateWait), longestCrateWait)
 		if waiting += l.bytes; l.pressing || j.Settings().Paused || j.FailsAt() < j.Contract().Shards || waiting > fetchedBytes/2 {
 			wait = shortestCrateWait
@@ -104,10 +104,10 @@ func (r *valueFetcher) cratingChores() (chores []*Chore) {
 }
 
 // crate empties a load. It returns one chore, or none if all of its cargoes have gone meanwhile.
-func (r *valueFetcher) crate(l *pendingCrate) []*Chore {
+func (r *valueFetcher) crate(l *load) []*Chore {
 	j := l.job
 	cargoes := slices.DeleteFunc(l.cargoes, func(g *gathering) bool { return g.values[0].gathering != g || r.lostParcels(g.values[0]) })
-	if *l = (pendingCrate{job: j, began: l.began}); len(cargoes) == 0 {
+	if *l = (load{job: j, began: l.began}); len(cargoes) == 0 {
 		return nil
 	}
 	slices.SortStableFunc(cargoes, func(a, b *gathering) int { return cmp.Compare(a.span.Start, b.span.Start) })
@@ -154,9 +154,9 @@ func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made ke
 		return
 	}
 	for _, g := range sound {
-		r.sealerOf[j.ID()].noteSoundCargo(g.values[0], made.Object.Size/uint64(len(sound)))
+		r.sealerOf[j.ID()].countFiles(g.values[0], made.Object.Size/uint64(len(sound)))
 	}
-	add.WorkHash = made.CrateWord[:]
+	add.Word = made.CrateWord[:]
 	r.noteStoring(j.ID(), nil)
 	if len(votes.Votes) > 0 {
 		r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: votes}}, nil)

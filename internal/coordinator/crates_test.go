@@ -252,22 +252,6 @@ func TestAJobWhoseFilesFindNoRoomWaitsAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestAVoterWhoPadsItsFilesStopsNoJob(t *testing.T) {
-	f, padded := newFilesRig(t, 1, 1, 2, 3, 4, 5), false
-	f.setQuota(300 << 10)
-	j := f.submit(100, &schema.Order{MaxBlock: 1})
-	f.sends = func(session uint64, cargo []byte) []byte {
-		if session != 2 {
-			return cargo
-		}
-		padded = true
-		return append(cargo, make([]byte, 900<<10)...)
-	}
-	if f.wantEndedWithItsFiles(j); !padded {
-		t.Error("it was never asked")
-	}
-}
-
 func (f *filesRig) setQuota(bytes uint64) {
 	f.do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", QuotaBytes: bytes, TokenHash: make([]byte, 32)}}})
 }
@@ -288,7 +272,7 @@ func TestOnlyFilesThatNothingHasBookedPressOnAJob(t *testing.T) {
 		f.fileBytes = 10_000
 		j := f.submit(1000, &schema.Order{FileBytes: declared})
 		f.until("some were done", func() bool { return j.Accepted() > 20 })
-		if rest := f.core.firstRunner.reportOn(j).Rest; rest > 1<<20 != (declared == 0) {
+		if rest := f.core.reign.reportOn(j).Rest; rest > 1<<20 != (declared == 0) {
 			t.Errorf("with %v bytes declared for a shard, %v are yet to find room", declared, rest)
 		}
 	}
@@ -315,7 +299,7 @@ func TestALargeFileOnASlowLinkIsSentOnce(t *testing.T) {
 	f.delays = func(lease *wire.Lease) bool { return lease.Block.Start == 0 }
 	j := f.submit(2, &schema.Order{})
 	var v *heldValue
-	f.until("it was asked for", func() bool { v = f.core.firstRunner.bestCopy(place{j.ID(), 1}); return v != nil && v.gathering != nil })
+	f.until("it was asked for", func() bool { v = f.core.reign.bestCopy(place{j.ID(), 1}); return v != nil && v.gathering != nil })
 	runs, began := j.Runs(), f.now
 	for !v.whole() && v.promised {
 		f.pass(time.Second)

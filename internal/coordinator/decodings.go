@@ -43,13 +43,13 @@ func (d *decodings) begin(entry []byte) (forget func()) {
 // decode is [decodeCommand], for any entry.
 func (d *decodings) decode(entry []byte) (*schema.Command, error) {
 	d.mu.Lock()
-	var begun *decoding
-	if at := slices.IndexFunc(d.ahead, func(other *decoding) bool { return bytes.Equal(other.entry, entry) }); at >= 0 {
-		begun = d.ahead[at]
+	var first *decoding
+	if len(d.ahead) > 0 {
+		first = d.ahead[0]
 	}
 	d.mu.Unlock()
-	if begun != nil {
-		return begun.result()
+	if first != nil && bytes.Equal(first.entry, entry) {
+		return first.result()
 	}
 	return decodeCommand(entry)
 }

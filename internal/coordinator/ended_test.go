@@ -12,9 +12,9 @@ func TestAJobThatEndsWhileItsValuesComeIsNotAnnouncedAgain(t *testing.T) {
 	m := newMapsRig(t, 200, 1, 2, 3)
 	var sender *holder
 	m.until("a holder was asked for two values", func() bool {
-		i := slices.IndexFunc(m.core.firstRunner.held.holders, func(h *holder) bool { return h != nil && len(h.asked) > 1 })
+		i := slices.IndexFunc(m.core.reign.held.holders, func(h *holder) bool { return h != nil && len(h.asked) > 1 })
 		if i >= 0 {
-			sender = m.core.firstRunner.held.holders[i]
+			sender = m.core.reign.held.holders[i]
 		}
 		return i >= 0
 	})

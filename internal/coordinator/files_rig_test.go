@@ -140,7 +140,7 @@ func (f *filesRig) step() {
 	}
 	f.tick()
 	for _, name := range f.inventory.Dead() {
-		delete(f.backend, name)
+		delete(f.shelf, name)
 		f.inventory.SetHeld(false, name)
 	}
 }
@@ -204,7 +204,7 @@ func (f *filesRig) cratesOf(j *ledger.Job) []objects.Name {
 // loseCrateOf has every disk lose the crate with one shard's files.
 func (f *filesRig) loseCrateOf(j *ledger.Job, shard uint64) {
 	name := nameOf(f.core.ledger.CratedRuns(j, shard, shard+1)[0].Crate)
-	delete(f.backend, name)
+	delete(f.shelf, name)
 	f.inventory.SetHeld(false, name)
 	f.inventory.SetLost(name)
 }
@@ -222,7 +222,7 @@ func (f *filesRig) wantNothingKept() {
 	for _, session := range f.sessions {
 		cargoes += len(f.held[session])
 	}
-	if len(f.backend) > 0 || cargoes > 0 {
-		f.Errorf("the pool keeps %d objects, and its agents %d cargoes", len(f.backend), cargoes)
+	if len(f.shelf) > 0 || cargoes > 0 {
+		f.Errorf("the pool keeps %d objects, and its agents %d cargoes", len(f.shelf), cargoes)
 	}
 }

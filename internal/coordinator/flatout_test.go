@@ -101,9 +101,9 @@ func newFlatOut(agents int) *flatOut {
 func (f *flatOut) tick() (votes int) {
 	f.now += TickInterval
 	const looksPerVote = 40 // behind a busy leader, most lead to a forecast
-	before := f.core.firstRunner.dispatcher.Steps()
+	before := f.core.reign.dispatcher.Steps()
 	f.step("tick", f.core.Tick)
-	f.core.Spent(ledger.FirstCell, time.Duration(f.core.firstRunner.dispatcher.Steps()-before)*flatOutVoteTime/looksPerVote, TickInterval*9/10)
+	f.core.Spent(time.Duration(f.core.reign.dispatcher.Steps()-before)*flatOutVoteTime/looksPerVote, TickInterval*9/10)
 	f.waiting = append(f.waiting, f.due[f.now]...)
 	delete(f.due, f.now)
 	for range TickInterval / (eventsAtOnce * flatOutVoteTime) {

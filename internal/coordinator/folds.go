@@ -16,9 +16,6 @@ const (
 	foldPages = 1024
 	// To plan foldBlocks blocks takes the leader about 15 ms. They are shared out in tasks of about taskBlocks, whose pages then make one entry.
 	foldBlocks, taskBlocks = 48 << 10, 6 << 10
-	// A trip to the keepers costs as much as fifty votes, however little they fold. So a job that lacks votes pauses
-	// between its folds for foldPausePerJob for each job that has begun, up to longestFoldPause.
-	foldPausePerJob, longestFoldPause = 20 * time.Millisecond, 30 * time.Second
 	// mergesAtOnce bounds those that are under way, and so what is on the disks twice. They are shared out in tasks of mergesPerTask.
 	mergesAtOnce, mergesPerTask = 128, 4
 	// To plan merges the leader looks at all blocks that are in none, so it does that less often in a large job.
@@ -30,8 +27,6 @@ func (r *sealing) foldingChores(s *sealer) (chores []*Chore) {
 	all := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
 	if len(all) == foldPages || piecesIn(all) >= foldBlocks {
 		s.nextFold = 0 // there are more
-	} else if len(all) > 0 && piecesIn(all) < taskBlocks {
-		s.nextFold += min(time.Duration(len(r.sealers)-1)*foldPausePerJob, longestFoldPause)
 	}
 	for _, plans := range shareOut(all) {
 		chores = append(chores, r.step(s, keeper.Page, plans, func(agreed []keeper.Agreed) {
@@ -69,7 +64,7 @@ func (r *sealing) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.A
 		if made.Err() == nil {
 			page := j.PageOf(plans[i].Span.Start).Number()
 			fold := &schema.Fold{Page: uint32(page), Version: plans[i].Version, Value: r.proposeParts(j.ID(), j.KeptKey(page), made.Value)}
-			fold.Hash, fold.Attestation = made.Hash[:], made.Attestation
+			fold.Hash, fold.Witness = made.Hash[:], made.Witness
 			entry.Pages, bytes = append(entry.Pages, fold), bytes+len(fold.Value.Data)
 		}
 		if len(entry.Pages) > 0 && (bytes >= ledger.PartBytes || i == len(agreed)-1) {
@@ -117,7 +112,7 @@ func (r *sealing) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan,
 		}
 		merge := &schema.Merge{Subtree: subtreeOf(plans[i].Span), LoggedBytes: made.LoggedBytes}
 		merge.Subtree.Object = made.Object
-		merge.Subtree.Hash, merge.Attestation = made.Hash[:], made.Attestation
+		merge.Subtree.Hash, merge.Witness = made.Hash[:], made.Witness
 		merges.Merges = append(merges.Merges, merge)
 	}
 	if len(merges.Merges) == 0 {

@@ -14,7 +14,7 @@ func TestNoEntryFoldsManyBlocksAtOnce(t *testing.T) {
 		plans[page].Span.Start, plans[page].Pieces = uint64(page), make([]ledger.Piece, blocksPerPage)
 	}
 	for _, task := range shareOut(plans) {
-		r.core.firstRunner.proposeFolds(r.core.firstRunner.sealerOf[testJob], task, make([]keeper.Agreed, len(task)))
+		r.core.reign.proposeFolds(r.core.reign.sealerOf[testJob], task, make([]keeper.Agreed, len(task)))
 	}
 	folded := 0
 	for _, proposal := range r.proposals {

@@ -2,29 +2,20 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // ServeLink serves a gateway's link. The caller lets nobody else in.
 func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(wire.PaddingHeader, r.Header.Get(wire.PaddingHeader))
-	named := r.Header.Get(wire.CellHeader)
-	cell, err := strconv.Atoi(cmp.Or(named, "0"))
-	if err != nil || cell < 0 || cell >= ledger.MostCells {
-		http.Error(w, "no pool has such a cell", http.StatusBadRequest)
-		return
-	}
 	conn, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		return // Accept has answered
@@ -37,22 +28,20 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	wake := make(chan struct{}, 1)
 	var link *Link
 	c.locked(func() {
-		link = c.core.OpenCellLink(cell, func() {
+		link = c.core.OpenLink(func() {
 			select {
 			case wake <- struct{}{}:
 			default:
 			}
 		})
-		link.knowsOneCell = named == ""
 	})
 	ctx, end := context.WithCancelCause(r.Context())
 	go func() { end(c.writeLink(ctx, conn, link, wake)) }()
 	go func() { end(c.readLink(conn, link)) }()
 	<-ctx.Done()
 	c.locked(func() { c.core.CloseLink(link) })
-	if cell == ledger.FirstCell {
-		c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
-	}
+	c.relieved.Broadcast()
+	c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
 }
 
 // readLink reads and checks each frame while the core takes the one before.
@@ -78,8 +67,7 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		}
 		findings := link.check(nil, frame.Events)
 		receiving.Wait()
-		receiving.Add(1)
-		c.receive(link, frame, findings, receiving.Done)
+		receiving.Go(func() { c.receive(link, frame, findings) })
 		silence.Reset(wire.LinkSilence)
 	}
 }
@@ -88,24 +76,38 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 const eventsAtOnce = 256
 
 // receive hands the core a frame in parts, so that commits and requests get their turns between them.
-func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []finding, done func()) {
-	c.stepper.postIn(link.cell, func() progress {
-		if c.core.Congested(link.cell) && !link.Closed() {
-			return blocked
+func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []finding) {
+	take := func(part *wire.FromGateway) {
+		for !c.offer(link, part, findings) {
+			c.awaitRelief(link)
 		}
-		part := frame
-		if len(frame.Events) > eventsAtOnce {
-			part = &wire.FromGateway{Term: frame.Term, Since: frame.Since, Events: frame.Events[:eventsAtOnce]}
-			frame.Events = frame.Events[eventsAtOnce:]
-		}
-		found := findings
 		findings = findings[countFindings(part.Events):]
-		if c.core.guard(func() { c.core.receive(link, part, found) }); part != frame {
-			return unfinished
+	}
+	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
+		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})
+	}
+	take(frame)
+}
+
+func (c *Coordinator) offer(link *Link, part *wire.FromGateway, findings []finding) (taken bool) {
+	c.locked(func() {
+		taken = !c.holdsBack(link)
+		if taken {
+			c.core.receive(link, part, findings)
 		}
-		done()
-		return finished
 	})
+	return taken
+}
+
+func (c *Coordinator) holdsBack(link *Link) bool { return c.core.Congested() && !link.Closed() }
+
+// awaitRelief is no step, since it waits for others.
+func (c *Coordinator) awaitRelief(link *Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.holdsBack(link) {
+		c.relieved.Wait()
+	}
 }
 
 var errLinkClosed = errors.New("the coordinator closed it")
@@ -114,17 +116,17 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 	heartbeat := time.NewTicker(wire.LinkHeartbeat / 2)
 	defer heartbeat.Stop()
 	var pacer wire.Pacer
-	for gap := wire.FrameGap; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-wake:
 		case <-heartbeat.C:
 		}
-		pacer.Wait(ctx, gap)
+		pacer.Wait(ctx)
 		var frame *wire.ToGateway
 		var closed bool
-		c.stepper.doIn(link.cell, func() { frame, closed, gap = link.Take(), link.Closed(), wire.LinkGap(c.core.ledger.Cells()) })
+		c.locked(func() { frame, closed = link.Take(), link.Closed() })
 		if closed {
 			return errLinkClosed
 		}

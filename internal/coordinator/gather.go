@@ -166,7 +166,7 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 
 // mayFetch leaves a holder that is stalled to catch up first, so that it fills no room and keeps no neighbour waiting.
 func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
-	return v.gathering == nil && r.sessionOrGuest(v.holder.worker) != nil && !v.holder.stalled(now) && r.findRoomFor(v)
+	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now) && r.findRoomFor(v)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.

@@ -20,7 +20,7 @@ func flooded(t *testing.T, delays func(*wire.Lease) bool) *mapsRig {
 	m.job().Order().MaxBlock = 1
 	m.add(1, 2, 3, 4)
 	m.delays = func(lease *wire.Lease) bool {
-		m.core.firstRunner.fetching.inflow = inflow{since: m.now, groupLevel: leastGroupLevel}
+		m.core.reign.fetching.inflow = inflow{since: m.now, groupLevel: leastGroupLevel}
 		return delays(lease)
 	}
 	return m
@@ -45,7 +45,7 @@ func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
 	const shards, late, parked = floodedShards, 2000, 2002
 	m := flooded(t, holdBack(late))
 	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
-	r := m.core.firstRunner
+	r := m.core.reign
 	first := r.bestCopy(place{testJob, parked})
 	spare := first.vote.CloneVT()
 	spare.Worker = spare.Worker%4 + 1
@@ -58,7 +58,7 @@ func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
 }
 
 func TestASlowHolderLeavesItsNeighboursTogether(t *testing.T) {
-	values, r := make([]*heldValue, 8), new(cellRunner)
+	values, r := make([]*heldValue, 8), new(reign)
 	for i := range values {
 		values[i] = &heldValue{vote: &schema.Vote{Start: uint64(i)}}
 	}
@@ -139,7 +139,7 @@ func TestASilentHolderDoesNotLongHoldUpTheEndOfAJob(t *testing.T) {
 	}
 }
 
-func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInATerm(t *testing.T) {
+func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInAReign(t *testing.T) {
 	t.Parallel()
 	const shards = 16
 	m := newMapsRig(t, shards)
@@ -148,7 +148,7 @@ func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInATerm(t *testing.T) {
 	m.add(1, 2, 3, 4)
 	last := reduce.Block{Start: shards - 1}
 	m.until("the last value was promised", func() bool { return m.job().Block(last).Promised() })
-	m.core.firstRunner.held, m.core.firstRunner.fetching.due = newHoldings(), nil
+	m.core.reign.held, m.core.reign.fetching.due = newHoldings(), nil
 	m.wantSealedRight()
 }
 

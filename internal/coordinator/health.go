@@ -29,8 +29,6 @@ type Health struct {
 	room.Disks
 	// Hindrances says why a running job is slowed or stopped by storage, for each that is.
 	Hindrances map[uint64]string
-	// LastWaits says what a job waits for that has had all its votes for a while.
-	LastWaits map[uint64]string
 	// Stall is set if the pool has work and makes no progress, whatever the cause.
 	Stall string
 	// Overruled counts the servers that have lately got a value wrong.
@@ -65,30 +63,26 @@ func (m *mark) stillFor(now time.Duration, count uint64, shouldMove bool) time.D
 	return now - m.since
 }
 
-// stallWatch is what a leader needs to notice a stall.
-type stallWatch struct {
+// watch is what a leader needs to notice a stall.
+type watch struct {
 	due, busyUntil     time.Duration
 	busy               bool
 	log                mark
 	keepersBehindUntil time.Duration
 }
 
-func (r *cellRunner) reviewHealth(now time.Duration) {
-	if now < r.stallWatch.due || r.config.OnHealth == nil {
+func (r *reign) reviewHealth(now time.Duration) {
+	if now < r.watch.due || r.config.OnHealth == nil {
 		return
 	}
-	r.stallWatch.due = now + healthInterval + healthPausePerJob*time.Duration(len(r.sealers))
-	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes.Load()}
+	r.watch.due = now + healthInterval + healthPausePerJob*time.Duration(len(r.sealers))
+	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
 	if r.keepersAreFull() && len(r.fetching.arrived) > 0 {
-		r.stallWatch.keepersBehindUntil = now + lately
+		r.watch.keepersBehindUntil = now + lately
 	}
-	health.KeepersBehind = now < r.stallWatch.keepersBehindUntil
+	health.KeepersBehind = now < r.watch.keepersBehindUntil
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
-	health.LastWaits = map[uint64]string{}
 	for _, s := range r.sealers {
-		if s.job.Unsettled() == 0 && s.busyAt != 0 && now > s.busyAt+lately {
-			health.LastWaits[s.job.ID()] = "it has all its votes, and its outputs are being added up"
-		}
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)
 		if why := r.hindrance(s); why != "" {
 			health.Hindrances[s.job.ID()] = why
@@ -97,8 +91,8 @@ func (r *cellRunner) reviewHealth(now time.Duration) {
 	r.config.OnHealth(health)
 }
 
-func (r *cellRunner) findStall(now time.Duration) string {
-	if still := r.stallWatch.log.stillFor(now, r.ledger.Pool().Applied, r.uncommittedBytes != [ledger.MostCells]int{}); still > logPatience {
+func (r *reign) findStall(now time.Duration) string {
+	if still := r.watch.log.stillFor(now, r.ledger.Pool().Applied, r.uncommittedBytes > 0); still > logPatience {
 		return fmt.Sprintf("the log has committed nothing for %v", still.Round(time.Second))
 	}
 	shortest, mayBeRunning := time.Duration(math.MaxInt64), false
@@ -125,11 +119,11 @@ func blockPatience(j *ledger.Job) time.Duration {
 	return time.Duration(stallShards * j.ShardSeconds() * float64(time.Second))
 }
 
-// anySlotBusy may go through the whole fleet, so it remembers its answer for a while. It cannot see other cells' slots, and takes those to be busy.
-func (r *cellRunner) anySlotBusy(now time.Duration) bool {
+// anySlotBusy may go through the whole fleet, so it remembers its answer for a while.
+func (r *reign) anySlotBusy(now time.Duration) bool {
 	const keepFor = 10 * time.Second
-	if now >= r.stallWatch.busyUntil {
-		r.stallWatch.busy, r.stallWatch.busyUntil = r.ledger.Cells() > 1 || r.dispatcher.Busy(), now+keepFor
+	if now >= r.watch.busyUntil {
+		r.watch.busy, r.watch.busyUntil = r.dispatcher.Busy(), now+keepFor
 	}
-	return r.stallWatch.busy
+	return r.watch.busy
 }

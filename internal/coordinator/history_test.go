@@ -176,22 +176,22 @@ func (p *oldPool) seal(id uint64) {
 		}
 		p.do(&schema.Command{Op: &schema.Command_Votes{Votes: votes}})
 	}
-	attestation := func(pieces []ledger.Piece, outputs ...[]byte) *schema.Attestation {
+	witness := func(pieces []ledger.Piece, outputs ...[]byte) *schema.Witness {
 		inputs := ledger.InputsHash(j.ContractHash(), pieces)
-		work := ledger.WorkHash(inputs, outputs...)
-		return &schema.Attestation{Inputs: inputs[:], WorkHashes: [][]byte{work[:], work[:]}}
+		word := ledger.Word(inputs, outputs...)
+		return &schema.Witness{Inputs: inputs[:], Words: [][]byte{word[:], word[:]}}
 	}
 	folds := &schema.Folds{Job: id}
 	for _, plan := range l.FoldPlans(j, math.MaxInt, math.MaxInt) {
-		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(j.PageOf(plan.Span.Start).Number()), Version: plan.Version, Attestation: attestation(plan.Pieces)})
+		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(j.PageOf(plan.Span.Start).Number()), Version: plan.Version, Witness: witness(plan.Pieces)})
 	}
 	p.do(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
 	version, _ := j.Complete()
 	text := slices.Repeat(hash[:], 8)
 	p.do(&schema.Command{Op: &schema.Command_Finish{Finish: &schema.Finish{
 		Job: id, Version: version, PoolKey: p.key.Public().(ed25519.PublicKey),
-		Result:      &schema.Result{Root: hash[:], Hash: hash[:], Seal: slices.Concat(text, ed25519.Sign(p.key, text))},
-		Attestation: attestation(j.KeptPieces(), hash[:], hash[:], j.Order().SubmittedKernel, text),
+		Result:  &schema.Result{Root: hash[:], Hash: hash[:], Seal: slices.Concat(text, ed25519.Sign(p.key, text))},
+		Witness: witness(j.KeptPieces(), hash[:], hash[:], j.Order().SubmittedKernel, text),
 	}}})
 }
 
@@ -245,7 +245,7 @@ func (p *oldPool) measure() {
 			p.seal(p.submit(4))
 		}
 	}, p.checkpoint)
-	p.report("fail-over", 5, p.core.Follow, func() { p.core.Lead(); p.core.firstRunner.start() })
+	p.report("fail-over", 5, p.core.Follow, func() { p.core.Lead(); p.core.reign.start() })
 	p.report("second-of-ticks", 11, nil, func() {
 		for range time.Second / TickInterval {
 			p.tick()

@@ -45,8 +45,6 @@ type heldValue struct {
 	// counted says that its job has been given the room for countedBytes of rows or files.
 	counted      bool
 	countedBytes uint64
-	// sizeDoubts counts the runs that were asked for to confirm its size.
-	sizeDoubts int
 	// gathering is nil while it is parked.
 	gathering *gathering
 	upload
@@ -83,7 +81,7 @@ type holder struct {
 
 // A valueFetcher knows which agents hold which values, and when to ask for them.
 type valueFetcher struct {
-	*cellContext
+	*tenure
 	sessionTable
 	sealing
 	held     holdings
@@ -133,8 +131,10 @@ func (r *valueFetcher) bestCopy(at place) *heldValue {
 
 // followValues acts on a command that the ledger has applied.
 func (r *valueFetcher) followValues(command *schema.Command, outcome ledger.Outcome) {
-	for _, at := range outcome.Holders {
-		r.hold(command.GetVotes().Votes[at])
+	for _, vote := range command.GetVotes().GetVotes() {
+		if vote.ValueLater && outcome.Err == nil && r.proposed(command) && r.ledger.AwaitsValue(vote) {
+			r.hold(vote)
+		}
 	}
 	if len(r.held.copies) == 0 {
 		return
@@ -179,7 +179,7 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 // letGo forgets a value, and tells its holder to do so too, or to send its answer again.
 func (r *valueFetcher) letGo(v *heldValue, outcome wire.Ack_Outcome) {
 	h, copies := v.holder, r.held.copies
-	if s := r.sessionOrGuest(h.worker); s != nil {
+	if s := r.sessionOf(h.worker); s != nil {
 		s.acknowledge(v.block(), outcome)
 	}
 	r.park(v)
@@ -233,18 +233,15 @@ func (r *valueFetcher) reviewPromises(onlyLast bool) {
 			continue
 		}
 		for _, span := range spans {
-			r.withdrawPromise(j, span)
+			if r.ledger.CellOfPromise(j.Block(span)) == r.cell {
+				r.withdrawPromise(j, span)
+			}
 		}
 	}
 }
 
-// reviewHolder keeps one slow or silent agent from holding a job up, and wastes as little of its work as it can. In rising order of cost:
-//
-//   - A stalled holder's values leave their gatherings, so that their neighbours can be stored without them.
-//   - A late value loses its promise, so that another agent runs its block. It is still taken if it comes first.
-//   - A value is given up if its holder stays away, or is connected and yet sends nothing.
 func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) {
-	attached, sending := r.sessionOrGuest(h.worker) != nil, h.sending()
+	attached, sending := r.sessionOf(h.worker) != nil, h.sending()
 	if attached && sending == nil {
 		h.heard = now
 	}

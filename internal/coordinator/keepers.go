@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +30,7 @@ const (
 
 // A keeperPool hands out chores, and keeps the objects that they put from being deleted meanwhile.
 type keeperPool struct {
-	*cellContext
+	*tenure
 	keepers keepers
 	stamps  stamps
 }
@@ -39,7 +38,6 @@ type keeperPool struct {
 // keepers is what a leader knows of the servers that do its chores, by name.
 type keepers struct {
 	tasks        map[string]int // under way
-	chores       int
 	shunnedUntil map[string]time.Duration
 	nextFault    map[string]time.Duration
 	lagsUntil    map[string]time.Duration
@@ -55,7 +53,6 @@ func newKeepers() keepers {
 
 // book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.
 func (k *keepers) book(chore *Chore, sign int) {
-	k.chores += sign
 	for _, name := range chore.panel.Pick(chore.task.Product, 0) {
 		k.tasks[name] += sign
 	}
@@ -146,15 +143,11 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	}
 	k.turn++
 	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])
-	readsBatches := slices.ContainsFunc(task.Plans, keeper.Plan.ReadsBatches)
 	load := func(name string) int {
-		switch {
-		case name != status.Name:
-			return k.tasks[name]
-		case readsBatches:
-			return math.MaxInt // the others would have to send it those, which costs them more than to add them up
+		if name == status.Name {
+			return 2*k.tasks[name] + 1 // it has the votes to count too
 		}
-		return 2*k.tasks[name] + 1 // it has the votes to count too
+		return k.tasks[name]
 	}
 	lag := func(name string) time.Duration {
 		if task.Applied == 0 { // it need not wait for the log
@@ -172,9 +165,9 @@ func (r *keeperPool) panel(j *ledger.Job, task *keeper.Task) keeper.Panel {
 	return panel
 }
 
-// coordinatorToExempt returns one that is down, which then has less to fetch when it is back, or else one that lags. Otherwise the leader
-// is exempt from all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
-func (r *keeperPool) coordinatorToExempt(product keeper.Product) string {
+// coordinatorToSpare returns one that is down, which then has less to fetch when it is back, or else one that lags. Otherwise the leader
+// is spared all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
+func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
 	// No learner, since its vote may count on a copy that a smaller majority did without.
 	voters := slices.DeleteFunc(slices.Clone(status.Members), func(m replica.Member) bool { return !m.Voter })
@@ -189,7 +182,7 @@ func (r *keeperPool) coordinatorToExempt(product keeper.Product) string {
 	case lagsUntil[slowest.Name] > r.config.Uptime():
 		return slowest.Name
 	case product == keeper.Batch:
-		return cmp.Or(status.Leader, status.Name)
+		return status.Name
 	}
 	return voters[r.keepers.turn%len(voters)].Name
 }
@@ -238,7 +231,7 @@ func (r *keeperPool) blame(name string, j *ledger.Job, fault error) {
 // proposeAgreed is [Core.Propose] for what keepers have made. If the ledger finds that it has changed since, it has changed here.
 func (r *keeperPool) proposeAgreed(j *ledger.Job, command *schema.Command, done func()) {
 	r.Propose(command, func(outcome ledger.Outcome) {
-		if errors.Is(outcome.Err, ledger.ErrUnattested) && !r.over() {
+		if errors.Is(outcome.Err, ledger.ErrUnwitnessed) && !r.over() {
 			r.blame(r.log.Status().Name, j, outcome.Err)
 		}
 		done()

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -49,51 +47,20 @@ func TestNoTaskWaitsForAFollowerThatLags(t *testing.T) {
 	r.core.log = r
 	for range 3 {
 		r.now += roomInterval
-		r.core.firstRunner.reviewKeepers()
+		r.core.reign.reviewKeepers()
 	}
 	asked := map[string]bool{}
 	for range 6 {
-		panel := r.core.firstRunner.panel(r.job(), &keeper.Task{Product: keeper.Page, Applied: 1})
+		panel := r.core.reign.panel(r.job(), &keeper.Task{Product: keeper.Page, Applied: 1})
 		if pair := panel.Pick(keeper.Page, 0); slices.Contains(pair, "c2") || len(panel.Names) < 3 {
 			t.Fatalf("%v were asked, of %v", pair, panel.Names)
 		}
-		if exempt := r.core.firstRunner.coordinatorToExempt(keeper.Subtree); exempt != "c2" {
-			t.Fatalf("a put does without %s", exempt)
+		if spared := r.core.reign.coordinatorToSpare(keeper.Subtree); spared != "c2" {
+			t.Fatalf("a put does without %s", spared)
 		}
-		asked[r.core.firstRunner.panel(r.job(), &keeper.Task{Product: keeper.Intake}).Names[0]] = true
+		asked[r.core.reign.panel(r.job(), &keeper.Task{Product: keeper.Intake}).Names[0]] = true
 	}
 	if !asked["c2"] {
 		t.Error("its cores are not used for tasks that need no log")
-	}
-}
-
-// A memberRig is one of three coordinators that all keep up, and of which c1 leads.
-type memberRig struct {
-	*rig
-	name string
-}
-
-func (r memberRig) Status() replica.Status {
-	status := replica.Status{Name: r.name, Leader: "c1", Term: r.term}
-	for _, name := range []string{"c1", "c2", "c3"} {
-		status.Members = append(status.Members, replica.Member{Name: name, Voter: true, Reachable: true})
-	}
-	return status
-}
-
-func TestBatchesOfEveryCellAreAddedUpWhereTheyAreKept(t *testing.T) {
-	r := newRig(t, 4, 1)
-	runner := r.core.firstRunner
-	for _, name := range []string{"c3", "c2", "c1"} {
-		r.core.log = memberRig{r, name}
-		if exempt := runner.coordinatorToExempt(keeper.Batch); exempt != "c1" {
-			t.Errorf("a batch of %s does without %s", name, exempt)
-		}
-	}
-	runner.keepers.tasks["c2"], runner.keepers.tasks["c3"] = 5, 5
-	plans := keeper.Stored([]ledger.Plan{{Pieces: []ledger.Piece{{Batch: &schema.Object{}}}}})
-	panel := runner.panel(r.job(), &keeper.Task{Product: keeper.Page, Plans: plans})
-	if pair := panel.Pick(keeper.Page, 0); slices.Contains(pair, "c1") || len(panel.Names) < 3 {
-		t.Errorf("%v were asked, of %v", pair, panel.Names)
 	}
 }

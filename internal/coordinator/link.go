@@ -19,10 +19,8 @@ type Link struct {
 	pending *wire.ToGateway
 	spoken  []*session // those with a delivery in pending
 	closed  bool
-	// knowsOneCell says that its gateway is of release 0.5.0.
-	knowsOneCell bool
 
-	// Of the current runner.
+	// Of the current reign.
 	reported   bool
 	sessions   map[uint64]*session
 	announced  map[uint64]*wire.Job
@@ -49,7 +47,7 @@ func (c *Core) CloseLink(l *Link) {
 	}
 	l.closed = true
 	c.links = slices.DeleteFunc(c.links, func(other *Link) bool { return other == l })
-	if r := c.runnerOf(l.cell); r != nil {
+	if r := c.reignOf(l.cell); r != nil {
 		r.links = c.linksOf(l.cell)
 		for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
 			r.detach(l.sessions[id])
@@ -81,19 +79,15 @@ func (l *Link) frame() *wire.ToGateway {
 }
 
 func (c *Core) leadership(cell int) *wire.Leadership {
-	r := c.runnerOf(cell)
+	r := c.reignOf(cell)
 	if r == nil {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
 	line := c.ledger.Timeline()
-	news := &wire.Leadership{
+	return &wire.Leadership{
 		Leading: true, Term: r.term, Coordinators: c.members, TakesParcels: true,
-		Founded: line.First, Epoch: line.Epoch, Since: r.sinceOnWire(),
+		Founded: line.First, Epoch: line.Epoch, Cells: uint32(len(c.ledger.Pool().Cells.GetCells())), Since: r.sinceOnWire(),
 	}
-	for _, row := range c.ledger.Pool().Cells.GetCells() {
-		news.Grants = append(news.Grants, row.Since)
-	}
-	return news
 }
 
 func (c *Core) linksOf(cell int) []*Link {
@@ -106,14 +100,14 @@ func (c *Core) announceLeadership(cell int) {
 	}
 }
 
-// greet starts a link afresh. What an earlier runner had yet to send is dropped.
+// greet starts a link afresh. What an earlier reign had yet to send is dropped.
 func (c *Core) greet(l *Link) {
 	l.Take()
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]*wire.Job{}
 	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.references.secret.Store(new([]byte))
 	l.frame().Leadership = c.leadership(l.cell)
-	if r := c.runnerOf(l.cell); r != nil {
+	if r := c.reignOf(l.cell); r != nil {
 		r.links = c.linksOf(l.cell)
 		l.references.secret.Store(new(c.ledger.Pool().Secret))
 		for _, s := range r.sealers {
@@ -123,29 +117,15 @@ func (c *Core) greet(l *Link) {
 }
 
 // announce tells the gateway of a job, unless it has been told the job as it is now.
-func (l *Link) announce(j *ledger.Job) { announceTo([]*Link{l}, j) }
-
-// announceTo is [Link.announce] for some links of one cell. Each lease comes this way, so it looks the job up only once.
-func announceTo(links []*Link, j *ledger.Job) {
-	if len(links) == 0 {
-		return
+func (l *Link) announce(j *ledger.Job) {
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != l.core.reignOf(l.cell).dispatcher.TimeoutMs(j) {
+		l.announceAfresh(j)
 	}
-	first := links[0]
-	id, timeoutMs, isLong := j.ID(), first.core.runnerOf(first.cell).dispatcher.TimeoutMs(j), first.isLong(j)
-	for _, l := range links {
-		if told := l.announced[id]; told == nil || told.TimeoutMs != timeoutMs || !told.IsLong && isLong {
-			l.announceAfresh(j)
-		}
-	}
-}
-
-func (l *Link) isLong(j *ledger.Job) bool {
-	return l.core.runnerOf(l.cell).dispatcher.GuessShardSeconds(j) > wire.LongShard.Seconds()
 }
 
 func (l *Link) announceAfresh(j *ledger.Job) {
-	r := l.core.runnerOf(l.cell)
-	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), IsLong: l.isLong(j), CacheSecret: r.cacheSecret(j.Order().Group)}
+	r := l.core.reignOf(l.cell)
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(j.Order().Group)}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()
@@ -166,13 +146,13 @@ func (l *Link) retire(job uint64) {
 // Receive handles a gateway's frame, and keeps parts of it.
 func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
 	var space [1]finding
-	c.guard(func() { c.receive(l, frame, l.check(space[:0], frame.Events)) })
+	c.receive(l, frame, l.check(space[:0], frame.Events))
 }
 
 // receive takes what [Link.check] has found in the frame.
 func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
-	r := c.runnerOf(l.cell)
-	if r == nil || l.closed || c.ledger.Err() != nil || frame.Term != r.term || frame.Since != r.sinceOnWire() {
+	r := c.reignOf(l.cell)
+	if r == nil || l.closed || frame.Term != r.term || frame.Since != r.sinceOnWire() {
 		return
 	}
 	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {

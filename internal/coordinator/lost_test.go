@@ -11,7 +11,7 @@ func TestAJobSaysThatItRunsLostValuesAgain(t *testing.T) {
 	m := newMapsRig(t, 16, 1, 2, 3)
 	m.delays = holdBack(15)
 	m.until("most was merged", func() bool { return m.job().FoldedPages() > 8 })
-	clear(m.backend)
+	clear(m.shelf)
 	m.delays = holdBack(m.contract.Shards)
 	m.until("it said so", func() bool { return strings.Contains(m.health.Hindrances[testJob], "lost") })
 	m.wantSealedRight()

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,7 +20,7 @@ type metrics struct {
 func newMetrics(c *Coordinator) *metrics {
 	return &metrics{
 		c:     c,
-		votes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tidepool_votes_total", Help: "Votes that this coordinator's cells have made durable."}),
+		votes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tidepool_votes_total", Help: "Votes made durable while leading."}),
 		voteWait: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidepool_vote_commit_seconds", Help: "From a batch's first vote arriving to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
@@ -82,28 +81,18 @@ func (m *metrics) collectState(s *samples) {
 	}
 	s.gauge("state_differences", "Coordinators whose state has differed from the others', as far as this one knows.", len(differed))
 	m.c.locked(func() {
-		l, _, notLeading := m.c.core.Leader()
+		l, dispatcher, notLeading := m.c.core.Leader()
 		s.flag("coordinator_leading", "1 on the coordinator that leads.", notLeading == nil)
 		s.flag("halted", "1 if the pool has stopped because it was rolled back.", m.c.core.ledger.Pool().Halted != "")
 		s.gauge("rules_version", "The version of the rules in force.", int(m.c.core.ledger.RulesVersion()))
-		losses := m.c.core.pastLosses
-		for _, d := range m.c.core.Dispatchers() {
-			losses.add(d)
-		}
-		s.add(prometheus.CounterValue, "expired_lease_shards_total", "Shards whose leases expired in this coordinator's cells.", int(losses.expiredShards), nil)
-		s.add(prometheus.CounterValue, "late_answers_total", "Answers that came to its cells after their lease had ended.", int(losses.lateAnswers), nil)
 		if notLeading != nil {
 			return
 		}
+		expired, late := dispatcher.Losses()
+		s.add(prometheus.CounterValue, "expired_lease_shards_total", "Shards whose leases expired, since this leader began.", int(expired), nil)
+		s.add(prometheus.CounterValue, "late_answers_total", "Answers that came after their lease had ended, since this leader began.", int(late), nil)
 		s.gauge("disputed_jobs", "Sealed jobs on which a recheck disagreed.", len(slices.DeleteFunc(slices.Clone(l.DisputedJobs()), (*ledger.Job).Deleted)))
 	})
-}
-
-type losses struct{ expiredShards, lateAnswers uint64 }
-
-func (l *losses) add(d *dispatch.Dispatcher) {
-	expired, late := d.Losses()
-	l.expiredShards, l.lateAnswers = l.expiredShards+expired, l.lateAnswers+late
 }
 
 func (m *metrics) collectStorage(s *samples) {
@@ -122,7 +111,7 @@ func (m *metrics) collectStorage(s *samples) {
 }
 
 func (m *metrics) collectFleet(s *samples) {
-	fleet, notLeading := m.c.Survey(Question{})
+	fleet, _, notLeading := m.c.Fleet("", 0)
 	if notLeading != nil {
 		return
 	}
@@ -130,12 +119,6 @@ func (m *metrics) collectFleet(s *samples) {
 	s.gauge("busy_slots", "Slots that hold a lease.", fleet.BusySlots)
 	for _, standing := range []ledger.Standing{ledger.Novice, ledger.Trusted, ledger.Caught} {
 		s.add(prometheus.GaugeValue, "agents", "Connected agents.", fleet.Standings[standing], prometheus.Labels{"standing": string(standing)})
-	}
-	for _, cell := range fleet.Cells {
-		if labels := (prometheus.Labels{"cell": strconv.Itoa(cell.Cell), "coordinator": cell.Holder}); cell.Answered {
-			s.add(prometheus.GaugeValue, "cell_agents", "Agents that are connected to a cell.", cell.Agents, labels)
-			s.add(prometheus.GaugeValue, "cell_load_percent", "The part of its time that a cell has lately worked.", int(100*cell.Load.TimeShare), labels)
-		}
 	}
 }
 

@@ -53,8 +53,8 @@ func (c *Core) changeOf(names []ledger.ObjectName) objects.Change {
 			continue
 		}
 		change.Added = append(change.Added, objects.Name(name))
-		if c.ledger.Exempts(c.config.DiskName, name) {
-			change.Optional = append(change.Optional, objects.Name(name))
+		if c.ledger.Spares(c.config.Shelf, name) {
+			change.Spared = append(change.Spared, objects.Name(name))
 		}
 	}
 	return change
@@ -124,11 +124,11 @@ func (r *keeperPool) returnPermit(p permit) (safe bool) {
 // Fence returns a floor that the ledger will soon reach. By then it names each object
 // whose put has begun so far, or never will. It is false unless this coordinator leads.
 func (c *Core) Fence() (floor uint64, ok bool) {
-	if c.firstRunner == nil {
+	if c.reign == nil {
 		return 0, false
 	}
-	c.firstRunner.stamps.used = true
-	return c.firstRunner.stamps.current + 1, true
+	c.reign.stamps.used = true
+	return c.reign.stamps.current + 1, true
 }
 
 // DiskIDs returns the disks that a coordinator counts its majorities among.
@@ -141,8 +141,7 @@ func DiskIDs(status replica.Status) (ids []uint64) {
 
 func (r *keeperPool) raiseFloor(now time.Duration) {
 	s := &r.stamps
-	// Only the first cell puts anything in a bucket, and the pool's floor never passes its own.
-	if inventory := r.config.Inventory; now < s.due || r.cell == ledger.FirstCell && inventory != nil && !inventory.Claimed() {
+	if inventory := r.config.Inventory; now < s.due || inventory != nil && !inventory.Claimed() {
 		return
 	}
 	s.due = now + floorInterval

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -9,52 +10,48 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// The leader decides who holds each cell. One that moves costs its open blocks a third vote each, so that must be rare.
+// The leader decides how many cells there are, and who holds each. A cell that moves costs its open blocks a third
+// vote each. A new layout costs that in every cell, and the runs that are under way too. So both must be rare.
 const (
 	// cellRules is the first version of the rules that has cells.
 	cellRules = 5
-	// A coordinator loses its cells once it has been silent for silencePatience, or has applied nothing that was due for lagLimit.
-	// To start a large cell is one long step, so it has startPatience more for that.
-	silencePatience, lagLimit, startPatience = time.Second, 1500 * time.Millisecond, 1500 * time.Millisecond
-	// One that goes on, but is lagLimit behind, may only have too many. It loses them one at a time, and gets no more than
-	// it could run until it has kept up for lightDuty.
-	lightDuty = 10 * time.Minute
-	// A move costs a cell about moveTimePerMachine, so a holder may lag, or take to start it, for that much longer.
-	moveTimePerMachine = 100 * time.Microsecond
-	// It gets one after it has kept up for firstProving. That doubles with each loss, or an overloaded
-	// pool would pass its cells round for ever. It is forgiven once it has kept up for longestProving twice over.
-	firstProving, longestProving = 2 * time.Second, 32 * time.Second
+	// A coordinator loses its cells once it is holderPatience behind the leader, or silent. It gets one after provingTime without that.
+	holderPatience, provingTime = time.Second, 2 * time.Second
+	// A layout is replaced once it has not suited the fleet for layoutPatience.
+	layoutPatience = 5 * time.Second
+	// A group is spread once each cell would have leastOfAGroup of its machines.
+	leastOfAGroup = 32
+	// A stripe has up to mostStripeShards, so that a small job's first votes, which tell its cost, are in one cell.
+	mostStripeShards = 128
 )
+
+// CellPolicy says how many cells a pool gets. With the zero value it stays one.
+//
+// Real pools leave it zero, since their gateways link to the first cell alone, and nothing carries relays.
+// journal/cells.md has what cells gain, and what is needed before they are turned on.
+type CellPolicy struct {
+	// A pool has up to PerCoordinator cells for each coordinator, as far as each gets LeastMachines. They last until they have half as many.
+	PerCoordinator, LeastMachines int
+}
 
 // placing is what the leader knows of the cells and their holders.
 type placing struct {
 	followers []*follower
-	marks     []logMark // one for each review that a follower may be behind
-	// moveTime is what a move costs a cell of the present size.
-	moveTime time.Duration
-	cells    [ledger.MostCells]heardCell
-	due      time.Duration
+	cells     [ledger.MostCells]heardCell
+	due       time.Duration
 	// suitedAt is when the layout last suited the fleet.
 	suitedAt  time.Duration
 	proposing bool
 }
 
-// A logMark says how much of the log the leader had applied at some time.
-type logMark struct {
-	applied uint64
-	at      time.Duration
-}
-
 // A follower is one run of a coordinator. It has applied all that the leader had at caughtUpAt, and has kept up since fitSince.
 type follower struct {
-	name                          string
-	run                           uint64
-	heardAt, caughtUpAt, fitSince time.Duration
-	proving                       time.Duration
-	// progress is when it last applied more of the log.
-	progress logMark
-	// mostCells is zero, unless it has lagged with one more.
-	mostCells int
+	name                 string
+	run                  uint64
+	caughtUpAt, fitSince time.Duration
+	// The leader had applied so much at markedAt.
+	mark     uint64
+	markedAt time.Duration
 }
 
 // A heardCell is the last news of a follower's cell, and how many of its commands the leader has proposed.
@@ -63,14 +60,7 @@ type heardCell struct {
 	machines        int
 }
 
-// hasStopped allows far less for the cell's size than a lag does, since none of its agents is heard meanwhile.
-func (p *placing) hasStopped(f *follower, now time.Duration) bool {
-	return now-f.heardAt > silencePatience+p.moveTime/4 || p.lags(f, now) && now-f.progress.at > silencePatience+p.moveTime
-}
-
-func (p *placing) lags(f *follower, now time.Duration) bool {
-	return now-f.caughtUpAt > lagLimit+p.moveTime
-}
+func (f *follower) keepsUp(now time.Duration) bool { return now-f.caughtUpAt <= holderPatience }
 
 func (p *placing) find(run uint64) *follower {
 	if at := slices.IndexFunc(p.followers, func(f *follower) bool { return f.run == run }); at >= 0 {
@@ -79,91 +69,75 @@ func (p *placing) find(run uint64) *follower {
 	return nil
 }
 
-func (r *cellRunner) noteFollower(message *schema.Relay) {
-	p := &r.placing
-	f, now := p.find(message.Run), r.config.Uptime()
+func (r *reign) noteFollower(message *schema.Relay) {
+	f, now := r.placing.find(message.Run), r.config.Uptime()
 	if f == nil {
-		f = &follower{name: message.Holder, run: message.Run, heardAt: now, caughtUpAt: now - silencePatience, fitSince: now, proving: firstProving}
-		p.followers = append(p.followers, f)
+		f = &follower{name: message.Holder, run: message.Run, caughtUpAt: now, fitSince: now, mark: r.ledger.Pool().Applied, markedAt: now}
+		r.placing.followers = append(r.placing.followers, f)
 	}
-	if int(message.Gateways) >= len(r.links) { // or else it is silent to some agents
-		f.heardAt = max(f.heardAt, now)
-	}
-	if message.Applied > f.progress.applied {
-		f.progress = logMark{message.Applied, now}
-	}
-	for _, mark := range p.marks {
-		if mark.applied <= message.Applied {
-			f.caughtUpAt = max(f.caughtUpAt, mark.at)
-		}
+	if message.Applied >= f.mark && int(message.Gateways) >= len(r.links) {
+		f.caughtUpAt, f.mark, f.markedAt = f.markedAt, r.ledger.Pool().Applied, now
 	}
 }
 
-func (r *cellRunner) reviewFollowers(now time.Duration) {
-	p := &r.placing
-	p.moveTime = moveTimePerMachine * time.Duration(r.machinesIn(ledger.FirstCell))
-	p.marks = slices.DeleteFunc(p.marks, func(mark logMark) bool { return now-mark.at > lagLimit+p.moveTime })
-	p.marks = append(p.marks, logMark{r.ledger.Pool().Applied, now})
-	p.followers = slices.DeleteFunc(p.followers, func(f *follower) bool { return now-f.heardAt > 2*longestProving })
-	deaf := max(now-p.due-newsInterval, 0) // it is no follower's fault if the leader has not listened
-	for _, f := range p.followers {
-		f.heardAt += min(deaf, max(now-f.heardAt, 0))
-		f.caughtUpAt += min(deaf, max(now-f.caughtUpAt, 0))
-		holdsOne := slices.ContainsFunc(r.ledger.Pool().Cells.GetCells(), func(cell *schema.Cell) bool { return cell.Run == f.run })
-		switch fails := p.hasStopped(f, now) || p.lags(f, now); {
-		case fails && holdsOne:
-			f.fitSince, f.proving = now, min(2*f.proving, longestProving)
-		case fails:
-			f.fitSince = now
-		case now-f.fitSince > lightDuty:
-			f.mostCells = 0
-		case now-f.fitSince > 2*longestProving:
-			f.proving = firstProving
-		}
-	}
-}
-
-func (r *cellRunner) reviewCells(now time.Duration) {
+func (r *reign) reviewCells(now time.Duration) {
 	p := &r.placing
 	if now < p.due || p.proposing || r.ledger.RulesVersion() < cellRules || r.ledger.Pool().Halted != "" {
 		return
 	}
-	r.reviewFollowers(now)
 	p.due = now + newsInterval
-	table := r.nextLayout(now)
-	isNew := table != nil
-	if !isNew {
-		table = r.ledger.Pool().Cells.CloneVT()
+	p.followers = slices.DeleteFunc(p.followers, func(f *follower) bool { return !f.keepsUp(now) })
+	old := r.ledger.Pool().Cells
+	table := old.CloneVT()
+	cells, suits := r.judgeLayout()
+	if suits {
+		p.suitedAt = now
+	}
+	isNew := now-max(p.suitedAt, r.began) >= layoutPatience
+	if isNew {
+		table = r.layOut(cells)
 	}
 	if moved := r.chooseHolders(table.GetCells(), now); moved || isNew {
 		p.proposing = true
-		r.logHolders(table)
 		r.Propose(&schema.Command{Op: &schema.Command_SetCells{SetCells: table}}, func(ledger.Outcome) { p.proposing = false })
 	}
 }
 
-func (r *cellRunner) logHolders(table *schema.Cells) {
-	var holders []string
-	for _, cell := range table.Cells {
-		holders = append(holders, cmp.Or(cell.Holder, r.name))
-	}
-	r.config.Logger.Info("giving out the cells", "coordinators", holders)
+func (r *reign) layOut(cells int) *schema.Cells {
+	const machinesPerShard = 4 // of a stripe, so that a cell can start all of one at once
+	least := r.config.Cells.LeastMachines
+	table := r.ledger.PlanCells(cells, leastOfAGroup*cells)
+	table.StripeLevel = uint32(bits.Len(uint(max(min(least/machinesPerShard, mostStripeShards), 1))) - 1)
+	return table
 }
 
 // machinesIn returns how many are connected to a cell, as far as the leader has heard.
-func (r *cellRunner) machinesIn(cell int) int {
-	if own := r.runnerOf(cell); own != nil {
+func (r *reign) machinesIn(cell int) int {
+	if own := r.reignOf(cell); own != nil {
 		return own.dispatcher.Machines()
 	}
 	return r.placing.cells[cell].machines
 }
 
+// judgeLayout returns how many cells the fleet should have, and whether the present ones are near enough.
+func (r *reign) judgeLayout() (wanted int, suits bool) {
+	policy, cells, machines := r.config.Cells, r.ledger.Cells(), 0
+	for cell := range cells {
+		machines += r.machinesIn(cell)
+	}
+	most := max(min(policy.PerCoordinator*max(len(r.members), 1), ledger.MostCells), 1)
+	wanted = max(min(machines/max(policy.LeastMachines, 1), most), 1)
+	tooFew := wanted > cells && wanted >= min(2*cells, most)
+	tooMany := wanted < cells && (cells > most || 2*machines < cells*policy.LeastMachines)
+	return wanted, !tooFew && !tooMany
+}
+
 // chooseHolders takes cells from coordinators that do not keep up, and then evens out how many each has.
-func (r *cellRunner) chooseHolders(cells []*schema.Cell, now time.Duration) (moved bool) {
+func (r *reign) chooseHolders(cells []*schema.Cell, now time.Duration) (moved bool) {
 	leader := &follower{}
 	takers, holders := []*follower{leader}, make([]*follower, len(cells))
 	for _, f := range r.placing.followers {
-		if f.run != r.run && now-f.fitSince >= f.proving && !r.config.Cells.LeaderOnly {
+		if f.run != r.run && now-f.fitSince >= provingTime && !r.rooms.InBucket { // only the leader writes to a bucket
 			takers = append(takers, f)
 		}
 	}
@@ -171,39 +145,18 @@ func (r *cellRunner) chooseHolders(cells []*schema.Cell, now time.Duration) (mov
 	for i, cell := range cells {
 		if holders[i] = r.placing.find(cell.Run); cell.Holder == "" || cell.Run == r.run {
 			holders[i] = leader
-		} else if f := holders[i]; f != nil && r.placing.hasStopped(f, now) {
-			holders[i] = nil
 		}
 		load[holders[i]]++
 	}
 	for i := len(cells) - 1; i > ledger.FirstCell; i-- {
-		from, to := holders[i], leastLoaded(takers, load)
-		isTooMany := from != nil && from != leader && r.placing.lags(from, now) && now-r.began > silencePatience
-		if from == nil && now-r.began > silencePatience || isTooMany || from != nil && load[from] > load[to]+1 {
+		from, to := holders[i], slices.MinFunc(takers, func(a, b *follower) int { return cmp.Compare(load[a], load[b]) })
+		if from == nil && now-r.began > holderPatience || from != nil && load[from] > load[to]+1 {
 			cells[i].Holder, cells[i].Run, moved = to.name, to.run, true
-			to.heardAt = now + startPatience + r.placing.moveTime
-			to.caughtUpAt, load[from], load[to] = to.heardAt, load[from]-1, load[to]+1
-		}
-		if isTooMany {
-			r.config.Logger.Warn("a coordinator is behind with the log, so it loses a cell", "coordinator", from.name, "left", load[from])
-			if from.mostCells = max(load[from], 1); load[from] > 0 {
-				from.caughtUpAt = to.caughtUpAt // so that it has time to show whether that was enough
-			}
+			load[from], load[to] = load[from]-1, load[to]+1
 		}
 		if roster := r.roster(); cells[i].Holder != "" && cells[i].Roster != roster {
 			cells[i].Roster, moved = roster, true
 		}
 	}
 	return moved
-}
-
-// leastLoaded passes over those that can run no more. The first always can.
-func leastLoaded(takers []*follower, load map[*follower]int) *follower {
-	least := takers[0]
-	for _, f := range takers {
-		if load[f] < load[least] && (f.mostCells == 0 || load[f] < f.mostCells) {
-			least = f
-		}
-	}
-	return least
 }

@@ -10,7 +10,7 @@ import (
 // Nothing in this file changes anything but the time. Package prefetch explains it.
 
 // prefetchEvents asks for what handling some events will read.
-func (r *cellRunner) prefetchEvents(l *Link, events []*wire.Event) {
+func (r *reign) prefetchEvents(l *Link, events []*wire.Event) {
 	sessions := make([]*session, 0, prefetch.Batch)
 	for _, event := range events {
 		sessions = append(sessions, l.sessions[event.Session])
@@ -18,7 +18,7 @@ func (r *cellRunner) prefetchEvents(l *Link, events []*wire.Event) {
 	}
 	workers, blocks := make([]ledger.WorkerID, 0, prefetch.Batch), make([]ledger.BlockRef, 0, 2*prefetch.Batch)
 	for i, s := range sessions {
-		if s == nil || s.worker == nil || s.isGuest {
+		if s == nil || s.worker == nil {
 			continue
 		}
 		workers = append(workers, s.worker.ID())

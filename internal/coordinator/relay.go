@@ -30,14 +30,14 @@ type unlogged struct {
 }
 
 // Propose is [Core.Propose] in a cell's name, so that the ledger refuses the command if the cell has moved.
-func (t *cellContext) Propose(command *schema.Command, done func(ledger.Outcome)) {
+func (t *tenure) Propose(command *schema.Command, done func(ledger.Outcome)) {
 	if t.since != 0 {
 		command.Sender = &schema.Sender{Cell: uint32(t.cell), Since: t.since}
 	}
 	u := t.unlogged
 	switch {
 	case u == nil:
-		t.proposeFrom(t.cell, command, done)
+		t.Core.Propose(command, done)
 		return
 	case t.over():
 		t.refuseLater(ledger.ErrFenced, done)
@@ -48,12 +48,12 @@ func (t *cellContext) Propose(command *schema.Command, done func(ledger.Outcome)
 	command.Sender.Number = u.logged + uint64(len(u.entries)) + 1
 	entry := encodeCommand(command, t.config.Date())
 	u.entries, u.dones = append(u.entries, entry), append(u.dones, done)
-	t.uncommittedBytes[t.cell] += len(entry)
+	t.uncommittedBytes += len(entry)
 	t.relay(t.news(len(u.entries) - 1))
 }
 
 // news has the cell's unlogged commands from a place on.
-func (t *cellContext) news(from int) *schema.CellNews {
+func (t *tenure) news(from int) *schema.CellNews {
 	return &schema.CellNews{
 		Cell: uint32(t.cell), Since: t.since, Machines: uint32(t.dispatcher.Machines()),
 		Entries: t.unlogged.entries[from:], First: t.unlogged.logged + uint64(from) + 1,
@@ -61,25 +61,25 @@ func (t *cellContext) news(from int) *schema.CellNews {
 }
 
 // noteLogged follows each command that the ledger has applied.
-func (t *cellContext) noteLogged(sender *schema.Sender, outcome ledger.Outcome) {
+func (t *tenure) noteLogged(sender *schema.Sender, outcome ledger.Outcome) {
 	u := t.unlogged
 	if u == nil || int(sender.GetCell()) != t.cell || sender.Since != t.since || sender.Number != u.logged+1 {
 		return
 	}
 	done := u.dones[0]
-	t.uncommittedBytes[t.cell] -= len(u.entries[0])
+	t.uncommittedBytes -= len(u.entries[0])
 	u.entries, u.dones, u.logged, u.resendAt = u.entries[1:], u.dones[1:], u.logged+1, t.config.Uptime()+resendInterval
 	if done != nil {
 		done(outcome)
 	}
 }
 
-func (t *cellContext) abandonUnlogged() {
+func (t *tenure) abandonUnlogged() {
 	if t.unlogged == nil {
 		return
 	}
 	for i, done := range t.unlogged.dones {
-		if t.uncommittedBytes[t.cell] -= len(t.unlogged.entries[i]); done != nil {
+		if t.uncommittedBytes -= len(t.unlogged.entries[i]); done != nil {
 			t.refusals = append(t.refusals, func() { done(ledger.Outcome{Err: replica.ErrUnknown}) })
 		}
 	}
@@ -94,13 +94,10 @@ func (c *Core) tellLeader() {
 		random := c.randomBytes()
 		c.run = binary.BigEndian.Uint64(random[:]) | 1
 	}
-	now, status := c.config.Uptime(), c.log.Status()
-	c.newsDue, c.name = now+newsInterval, status.Name
-	if status.Role == replica.Waiting || status.Role == replica.Learner { // its ledger may be of a disk that it has given up
-		return
-	}
+	now := c.config.Uptime()
+	c.newsDue, c.name = now+newsInterval, c.log.Status().Name
 	var cells []*schema.CellNews
-	for r := range c.runners() {
+	for r := range c.reigns() {
 		switch u := r.unlogged; {
 		case u == nil:
 		case now < u.resendAt:
@@ -113,21 +110,26 @@ func (c *Core) tellLeader() {
 }
 
 func (c *Core) relay(cells ...*schema.CellNews) {
-	c.config.Relay(&schema.Relay{
+	message := &schema.Relay{
 		Holder: c.name, Run: c.run, Epoch: c.ledger.Pool().Epoch, Applied: c.ledger.Pool().Applied,
 		Gateways: uint32(len(c.linksOf(ledger.FirstCell))), Cells: cells,
-	})
+	}
+	if c.leading { // it has kept its cell through its election
+		c.HearRelay(message)
+	} else {
+		c.config.Relay(message)
+	}
 }
 
 // HearRelay takes what another coordinator has given to its [CoreConfig.Relay]. It ignores that unless it leads.
 func (c *Core) HearRelay(message *schema.Relay) {
-	if c.firstRunner == nil || message.Epoch != c.ledger.Pool().Epoch {
+	if c.reign == nil || message.Epoch != c.ledger.Pool().Epoch {
 		return
 	}
-	c.firstRunner.noteFollower(message)
+	c.reign.noteFollower(message)
 	for _, news := range message.Cells {
 		if row := c.ledger.Cell(int(news.Cell)); row != nil && row.Since == news.Since && row.Roster == c.roster() {
-			c.firstRunner.takeNews(row, news)
+			c.reign.takeNews(row, news)
 		}
 	}
 }
@@ -143,7 +145,7 @@ func (c *Core) roster() uint64 {
 }
 
 // takeNews logs the commands that are next. The ledger would refuse all others, but they would fill the log.
-func (r *cellRunner) takeNews(row *schema.Cell, news *schema.CellNews) {
+func (r *reign) takeNews(row *schema.Cell, news *schema.CellNews) {
 	heard := &r.placing.cells[news.Cell]
 	if heard.since != row.Since {
 		*heard = heardCell{since: row.Since}
@@ -154,7 +156,7 @@ func (r *cellRunner) takeNews(row *schema.Cell, news *schema.CellNews) {
 			continue
 		}
 		heard.proposed++
-		r.appendFrom(int(news.Cell), entry, func(outcome ledger.Outcome) {
+		r.append(entry, func(outcome ledger.Outcome) {
 			if outcome.Err != nil {
 				heard.proposed = 0 // the ledger knows how far it has come
 			}

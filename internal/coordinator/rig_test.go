@@ -143,8 +143,8 @@ func (r *rig) tick() {
 }
 
 func (r *rig) ask(_ string, task *keeper.Task) func() ([]keeper.Outcome, error) {
-	backend, _ := r.core.config.Objects.(keeper.Objects)
-	outcomes := keeper.Keeper{Store: r.store, Objects: backend}.Do(task)
+	shelf, _ := r.core.config.Objects.(keeper.Objects)
+	outcomes := keeper.Keeper{Store: r.store, Objects: shelf}.Do(task)
 	if r.spoil != nil {
 		r.spoil(task, outcomes)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -71,8 +70,7 @@ type rooms struct {
 	reviewBelowBytes uint64
 }
 
-// reviewRoom looks at the disks, and shares their room out again if some job is short of it, or much has changed.
-func (r *cellRunner) reviewRoom(now time.Duration) {
+func (r *reign) reviewRoom(now time.Duration) {
 	all := &r.rooms
 	if now < all.due {
 		return
@@ -97,14 +95,14 @@ func (r *cellRunner) reviewRoom(now time.Duration) {
 }
 
 // isStuck reports whether a job waits for something other than room. That may be a job which waits for this one's room.
-func (r *cellRunner) isStuck(now time.Duration, s *sealer) bool {
+func (r *reign) isStuck(now time.Duration, s *sealer) bool {
 	j := s.job
 	return j.Unsettled() == 0 && j.UnsealedSource() != nil || now < s.orphanedUntil ||
 		!r.dispatcher.Attends(j.ID()) || r.dispatcher.Waiting(j.ID()) != ""
 }
 
 // openRooms is for a new leader.
-func (t *cellContext) openRooms() {
+func (t *tenure) openRooms() {
 	t.rooms.Disks = t.Storage()
 	t.rooms.tenants.Review(t.ledger.RoomOn(t.rooms.Disks))
 }
@@ -133,7 +131,7 @@ func (r *sealing) reportOn(j *ledger.Job) room.Report {
 	return report
 }
 
-func (r *cellRunner) applyPressure(s *sealer) {
+func (r *reign) applyPressure(s *sealer) {
 	level := patientLevel(s.job.Unsettled(), r.dispatcher.Slots(s.job.ID()))
 	r.regrouped = r.regrouped || s.groupLevels != s.GroupLevels || level < s.patientLevel && s.job.Bulky()
 	s.groupLevels, s.patientLevel, s.runsTo = s.GroupLevels, level, math.MaxUint64
@@ -175,37 +173,17 @@ func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 }
 
 // findRoomFor reports whether a held value may be fetched. If so it counts against its job's room, but only once.
-func (r *valueFetcher) findRoomFor(v *heldValue) bool {
+func (r *sealing) findRoomFor(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
 	if s == nil || v.counted {
 		return true
 	}
 	v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes)
-	if s.MayBeStoppedBy(v.countedBytes) && !r.isSizeConfirmed(v) { // so another runs the block, and says its size
-		if v.promised {
-			v.promised, v.sizeDoubts = false, v.sizeDoubts+1
-			r.withdrawPromise(v.job, v.span())
-		}
-		return false
-	}
 	if s.job.KeepsFiles() { // whose size shows only in their crate
 		v.countedBytes += s.expectedFileBytes(v)
 	}
 	v.counted = r.rooms.tenants.Write(&s.Tenant, v.countedBytes, v.span().Size())
 	return v.counted
-}
-
-// isSizeConfirmed reports whether so many owners say that the value is as large that they could have forged the value itself.
-// No vote is on its size. Fewer must do if there are no more, or if those never answer.
-func (r *valueFetcher) isSizeConfirmed(v *heldValue) bool {
-	const mostRuns = 32
-	owners, runs := map[uint32]bool{}, 0
-	for _, other := range r.held.copies[v.place()] {
-		if other.vote.ValueBytes >= v.vote.ValueBytes {
-			owners[r.ledger.Worker(other.holder.worker).Owner()], runs = true, runs+other.sizeDoubts
-		}
-	}
-	return runs >= mostRuns || len(owners) >= r.dispatcher.OwnersAtWork(v.vote.Job, quorum.Full)
 }
 
 // expectedFileBytes errs upwards once a job has passed what it declared. So it is told to wait before
@@ -222,26 +200,16 @@ func (s *sealer) expectedFileBytes(v *heldValue) uint64 {
 func (s *sealer) noteSizeOf(v *heldValue) {
 	s.packedBytes = max(v.size, s.packedBytes-s.packedBytes/16)
 	if s.job.KeepsFiles() {
-		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), v.leastFileBytes()), v.size))
+		// A cargo ends with its value, which is added to others and so takes no room for long.
+		leastFileBytes := v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
+		s.fileBytes = max(leastFileBytes, s.fileBytes-s.fileBytes/16)
+		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), leastFileBytes), v.size))
 	}
 }
 
-// leastFileBytes leaves out the value that a cargo ends with, which is added to others and so takes no room for long.
-func (v *heldValue) leastFileBytes() uint64 {
-	return v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
-}
-
-// noteSoundCargo does nothing to a nil sealer. A cargo that has yet to be checked must set no size for the next, since a liar can pad it.
-func (s *sealer) noteSoundCargo(v *heldValue, cratedBytes uint64) {
-	if s != nil {
-		s.fileBytes = max(v.leastFileBytes(), s.fileBytes-s.fileBytes/16)
-		s.countFiles(v, cratedBytes)
-	}
-}
-
-// countFiles corrects what a cargo's files were taken to need.
+// countFiles corrects what a cargo's files were taken to need. It does nothing to a nil sealer.
 func (s *sealer) countFiles(v *heldValue, bytes uint64) {
-	if v.counted {
+	if s != nil && v.counted {
 		s.Uncount(v.countedBytes, 0)
 		v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes) + bytes
 		s.Count(v.countedBytes, 0)

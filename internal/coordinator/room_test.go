@@ -126,7 +126,7 @@ func TestAJobInLineBehindOneThatLacksRoomHasTheSameHindrance(t *testing.T) {
 	m, first, second := blockedLine(t)
 	m.add(1, 2, 3)
 	m.until("the first job was held back", func() bool { return m.health.Hindrances[first.ID()] != "" })
-	if why := m.health.Hindrances[m.core.firstRunner.dispatcher.AsksForRoom(second.ID())]; !strings.Contains(why, "working room") {
+	if why := m.health.Hindrances[m.core.reign.dispatcher.AsksForRoom(second.ID())]; !strings.Contains(why, "working room") {
 		t.Errorf("the second job says %q", why)
 	}
 }

@@ -60,8 +60,8 @@ type sealer struct {
 	overflow   *overflow
 	// rootBytes bounds its value, during a step that adds all of that up.
 	rootBytes int
-	// attested says that all its sums have their hashes in the ledger.
-	attested bool
+	// witnessed says that all its sums have their hashes in the ledger.
+	witnessed bool
 
 	room.Tenant
 	// The job runs only blocks that start before runsTo.
@@ -120,7 +120,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	if s.overflow != nil && s.overflow.overturns != j.Overturns() {
 		s.overflow, s.triedPages = nil, 0
 	}
-	dropped := r.dropUnattested(s)
+	dropped := r.dropUnwitnessed(s)
 	switch version, complete := j.Complete(); {
 	case dropped:
 	case s.underWay > 0: // merges differ so much in length that more start before the last has ended
@@ -263,7 +263,7 @@ func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 		if made.SealText != nil {
 			finish.Result.Hash, finish.Result.Seal = made.Result[:], slices.Concat(made.SealText, ed25519.Sign(key, made.SealText))
 		}
-		finish.Attestation, finish.PoolKey = made.Attestation, key.Public().(ed25519.PublicKey)
+		finish.Witness, finish.PoolKey = made.Witness, key.Public().(ed25519.PublicKey)
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Finish{Finish: finish}})
 	})
 	if !j.Screening() {

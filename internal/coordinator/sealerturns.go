@@ -13,8 +13,6 @@ import (
 
 const (
 	sealersPerTick = 4
-	// No step starts while mostChores are under way. Each takes a socket or two, and ten sweeps that are stopped at once ask for thousands.
-	mostChores = 256
 	// A job whose values take room until they are merged is looked at in each tick for mergeWatch after a vote or a merge.
 	mergeWatch = time.Second
 )
@@ -36,9 +34,6 @@ func (r *sealing) dueSealingChores() (chores []*Chore) {
 		if r.sealerOf[s.job.ID()] != s {
 			return true
 		}
-		if r.keepers.chores >= mostChores {
-			return false
-		}
 		chores = append(chores, r.sealingChores(s)...)
 		if len(s.merging) > 0 {
 			s.watchUntil = now + mergeWatch
@@ -55,7 +50,6 @@ func (t *sealerTurns) press(s *sealer) {
 	}
 }
 
-// cannotWait reports that a job lacks only its seal, is in the middle of its sums, or has values that take room until they are merged.
 func (s *sealer) cannotWait(now time.Duration) bool {
 	hasMore := s.underWay > 0 || s.nextFold == 0 || s.overflow != nil
 	return s.job.Unsettled() == 0 || hasMore || now < s.watchUntil

@@ -27,15 +27,13 @@ type session struct {
 	version  string
 	// hello and handover are kept until the session has a worker.
 	hello    *wire.Hello
-	handover *keyHandover
+	handover *handover
 	worker   *ledger.Worker
 	voteKey  *wire.VoteKey
 	pending  *wire.ToAgent
 	// window is how much of a value it is asked for at once.
 	window uint64
-	// pass is the one that it was given, or that it showed as a guest.
-	pass           *wire.Pass
-	isGuest, ended bool
+	ended  bool
 }
 
 // frame returns what will next be sent to the agent.
@@ -57,17 +55,16 @@ func (s *session) frame() *wire.ToAgent {
 
 // A sessionTable has the sessions that a leader has admitted. It knows nothing of votes or values.
 type sessionTable struct {
-	*cellContext
+	*tenure
 	sessions []*session // by worker id
-	guests   map[ledger.WorkerID]*session
 	onAttach func(*session)
 	// lastBans has, for each group, the log index at which a machine that may run its jobs was last banned.
 	// It follows from the workers' records, so every leader gives the same secrets.
 	lastBans map[string]uint64
 }
 
-func newSessionTable(t *cellContext, onAttach func(*session)) sessionTable {
-	table := sessionTable{cellContext: t, guests: map[ledger.WorkerID]*session{}, onAttach: onAttach, lastBans: map[string]uint64{}}
+func newSessionTable(t *tenure, onAttach func(*session)) sessionTable {
+	table := sessionTable{tenure: t, onAttach: onAttach, lastBans: map[string]uint64{}}
 	for _, w := range t.ledger.NotableWorkers() {
 		table.noteBan(w)
 	}
@@ -138,13 +135,8 @@ func (t *sessionTable) detach(s *session) {
 	s.ended = true
 	delete(s.link.sessions, s.id)
 	s.link.references.change(func() { delete(s.link.references.keys, s.id) })
-	switch {
-	case s.worker == nil:
-	case s.isGuest:
-		delete(t.guests, s.worker.ID())
-	default:
+	if s.worker != nil {
 		t.dispatcher.Detach(t.config.Uptime(), s.worker.ID())
-		t.sessions[s.worker.ID()] = nil
+		t.sessions[s.worker.ID()], s.worker = nil, nil
 	}
-	s.worker = nil
 }

@@ -1,264 +1,136 @@
 package coordinator
 
 import (
-	"fmt"
-	"runtime/debug"
+	"context"
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-const (
-	// While other steps wait, requests get one part of the time for each requestsShare parts that those have had.
-	requestsShare = 3
-	// A cell starts no step after cellsTurn, so that commits and requests wait little longer.
-	cellsTurn, longestTurn = 3 * time.Millisecond, 100 * time.Millisecond
-)
+// Steps keep the lock for stepsShare times as long as they have waited for it, but start none after longestTurn.
+const stepsShare, longestTurn = 3, 100 * time.Millisecond
 
-// A stepper takes all steps that touch the core. It goes in rounds: first the pool's own steps, one at a time,
-// then some requests, and then the cells' steps, with a thread for each cell. Each kind keeps its order.
+// A stepper takes steps under a lock, in the order that they come, and all on one goroutine.
 //
-// It stands in for a lock. That would lie unused while each next holder woke up, which on a busy server takes
-// far longer than most steps do. It would also give a thousand waiting clients a thousand turns for the log's one.
+// A busy leader has a step ready at all times. If each caller took the lock itself, it would lie
+// unused while the next one's thread woke up, and the core's state would move between processors'
+// caches with every turn. Before and after [stepper.run], callers do take it themselves.
 type stepper struct {
-	// fork calls work for each of the cells, perhaps all at once.
-	fork func(cells []int, work func(cell int))
-	// onStep is told how long each step has kept all others waiting.
-	onStep func(seconds float64)
-	// Its goroutine ends once it has been idle for linger. A new one must grow its stack again.
-	linger time.Duration
-	posted chan struct{} // wakes that goroutine
+	lock sync.Locker
+	wake chan struct{} // has a token while the queue has steps
 
-	mu             sync.Mutex
-	busy           bool // a goroutine is going round
-	pool, requests queue[func()]
-	cells          [ledger.MostCells]struct{ ready, blocked queue[cellStep] }
-
-	// All the rest belongs to the goroutine that is going round.
-	since time.Time
-	// worked is the time of all steps before since.
-	worked time.Duration
-	// owed is what the cells get on top of their next turn.
-	owed time.Duration
-	// answeredAt is what worked was when requests last had their turn.
-	answeredAt time.Duration
+	mu      sync.Mutex
+	running bool
+	queue   []func()
 }
 
-// A cellStep touches only its own cell. It is taken again until it has finished.
-type cellStep func() progress
+func newStepper(lock sync.Locker) *stepper { return &stepper{lock: lock, wake: make(chan struct{}, 1)} }
 
-type progress int
-
-const (
-	finished progress = iota
-	unfinished
-	// A blocked step can go on only after one of the pool's.
-	blocked
-)
-
-type queue[T any] []T
-
-func (q *queue[T]) pop() (first T, ok bool) {
-	if ok = len(*q) > 0; ok {
-		first, (*q)[0] = (*q)[0], first
-		*q = (*q)[1:]
-	}
-	return first, ok
-}
-
-func newStepper(fork func([]int, func(int)), onStep func(seconds float64)) *stepper {
-	return &stepper{fork: fork, onStep: onStep, posted: make(chan struct{}, 1)}
-}
-
-func enqueue[T any](s *stepper, q *queue[T], step T) {
+// post has a step taken after all earlier ones, and need not wait for it.
+func (s *stepper) post(step func()) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	*q = append(*q, step)
-	if !s.busy {
-		s.busy = true
-		go s.run()
+	if !s.running {
+		s.mu.Unlock()
+		s.take(step)
+		return
 	}
+	s.queue = append(s.queue, step)
+	s.signal()
+	s.mu.Unlock()
+}
+
+func (s *stepper) signal() {
 	select {
-	case s.posted <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
 
-func dequeue[T any](s *stepper, q *queue[T]) (step T, ok bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return q.pop()
-}
-
-// post has one of the pool's steps taken, and does not wait for it.
-func (s *stepper) post(step func()) { enqueue(s, &s.pool, step) }
-
-// postIn is post for a cell's step.
-func (s *stepper) postIn(cell int, step cellStep) { enqueue(s, &s.cells[cell].ready, step) }
-
 // do returns once the step has been taken.
 func (s *stepper) do(step func()) {
-	taken := make(chan struct{})
-	s.post(func() { step(); close(taken) })
-	<-taken
-}
-
-// doIn is do for a step that touches only one cell.
-func (s *stepper) doIn(cell int, step func()) {
-	taken := make(chan struct{})
-	s.postIn(cell, func() progress { step(); close(taken); return finished })
-	<-taken
-}
-
-// ask is do for a request. That leaves the core sound if it panics, so the panic is its caller's.
-func (s *stepper) ask(request func()) {
-	panicked := make(chan string, 1)
-	enqueue(s, &s.requests, func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				panicked <- fmt.Sprintf("%v\n%s", cause, debug.Stack())
-			}
-			close(panicked)
-		}()
-		request()
+	var taken sync.WaitGroup
+	taken.Add(1)
+	s.post(func() {
+		defer taken.Done()
+		step()
 	})
-	if cause, did := <-panicked; did {
-		panic(cause)
+	taken.Wait()
+}
+
+func (s *stepper) take(step func()) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	step()
+}
+
+// run takes the steps until ctx has ended and none is left.
+func (s *stepper) run(ctx context.Context) {
+	for s.keepRunning(ctx) {
+		s.serve(ctx.Done())
 	}
 }
 
-func (s *stepper) run() {
-	s.since = time.Now()
-	for idle := time.NewTimer(s.linger); ; {
-		for s.goRound() {
-			continue
-		}
-		idle.Reset(s.linger)
+func (s *stepper) keepRunning(ctx context.Context) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = ctx.Err() == nil || len(s.queue) > 0
+	return s.running
+}
+
+// aside is for a step that has slow work which needs no lock. Later steps are taken meanwhile.
+func (s *stepper) aside(work func()) {
+	s.lock.Unlock()
+	defer s.lock.Lock()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	s.serve(done)
+}
+
+// serve takes steps as they come, and returns soon after done is closed.
+func (s *stepper) serve(done <-chan struct{}) {
+	for {
 		select {
-		case <-s.posted:
-		case <-idle.C:
-			if s.rest() {
+		case <-s.wake:
+			s.takeTurn(done)
+		case <-done:
+			return
+		}
+	}
+}
+
+// takeTurn takes one step, and more if others have kept the lock from it. All waiting requests go between
+// two turns. With one step in each, a thousand clients who wait for their jobs would starve those very jobs.
+func (s *stepper) takeTurn(done <-chan struct{}) {
+	asked := time.Now()
+	s.take(func() {
+		ends := time.Now().Add(min(stepsShare*time.Since(asked), longestTurn))
+		for s.next(); time.Now().Before(ends); s.next() {
+			select {
+			case <-s.wake:
+			case <-done:
+				return
+			default:
 				return
 			}
 		}
-		s.since = time.Now()
-	}
+	})
 }
 
-func (s *stepper) rest() (mayEnd bool) {
+// next takes the oldest step, if there is one. The caller holds the lock.
+func (s *stepper) next() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.busy = len(s.pool)+len(s.requests)+len(s.readyCells()) > 0
-	return !s.busy
-}
-
-// aside is for a step of the pool's that has slow work which touches nothing. Later steps are taken meanwhile.
-func (s *stepper) aside(work func()) {
-	s.endStep()
-	var done bool
-	go func() {
-		work()
-		s.post(func() { done = true })
-	}()
-	for !done {
-		if !s.goRound() {
-			<-s.posted
-			s.since = time.Now()
-		}
+	if len(s.queue) == 0 {
+		s.mu.Unlock()
+		return
 	}
-}
-
-func (s *stepper) goRound() (tookAny bool) {
-	pool, requests, cells := s.takePoolSteps(), s.takeRequests(), s.takeCellSteps()
-	return pool || requests || cells
-}
-
-// readyCells is for the holder of mu.
-func (s *stepper) readyCells() (cells []int) {
-	for cell := range s.cells {
-		if len(s.cells[cell].ready) > 0 {
-			cells = append(cells, cell)
-		}
+	step := s.queue[0]
+	s.queue = slices.Delete(s.queue, 0, 1)
+	if len(s.queue) > 0 {
+		s.signal()
 	}
-	return cells
-}
-
-// takePoolSteps leaves those that come meanwhile for the next round.
-func (s *stepper) takePoolSteps() (tookAny bool) {
-	s.mu.Lock()
-	due := len(s.pool)
 	s.mu.Unlock()
-	if due == 0 {
-		return false
-	}
-	for range due {
-		if step, ok := dequeue(s, &s.pool); ok {
-			step()
-			s.endStep()
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i := range s.cells {
-		cell := &s.cells[i]
-		cell.ready, cell.blocked = append(cell.ready, cell.blocked...), nil
-	}
-	return true
+	step()
 }
-
-// takeRequests takes at least one. If it took all, a thousand clients who wait for their jobs would starve those very jobs.
-func (s *stepper) takeRequests() (tookAny bool) {
-	ends := s.worked + (s.worked-s.answeredAt)/requestsShare
-	for !tookAny || s.worked < ends {
-		request, ok := dequeue(s, &s.requests)
-		if !ok {
-			break
-		}
-		request()
-		s.endStep()
-		tookAny = true
-	}
-	s.answeredAt = s.worked
-	return tookAny
-}
-
-func (s *stepper) takeCellSteps() (tookAny bool) {
-	s.mu.Lock()
-	cells := s.readyCells()
-	s.mu.Unlock()
-	if len(cells) == 0 {
-		return false
-	}
-	s.fork(cells, s.takeTurnOf)
-	s.endStep()
-	s.owed = 0
-	return true
-}
-
-func (s *stepper) takeTurnOf(number int) {
-	cell := &s.cells[number]
-	for more := true; more; more = time.Since(s.since) < cellsTurn+s.owed {
-		step, ok := dequeue(s, &cell.ready)
-		if !ok {
-			return
-		}
-		switch step() {
-		case unfinished:
-			enqueue(s, &cell.ready, step)
-		case blocked:
-			enqueue(s, &cell.blocked, step)
-		}
-	}
-}
-
-func (s *stepper) endStep() {
-	now := time.Now()
-	took := now.Sub(s.since)
-	s.worked, s.since = s.worked+took, now
-	s.onStep(took.Seconds())
-}
-
-// makeUpFor is for a step of the pool's that comes again however long it takes, as a tick does. If such steps had
-// most of each round, few votes would get through, and the dispatchers would give the time that those seem to leave to their ticks.
-func (s *stepper) makeUpFor(took time.Duration) { s.owed = min(took, longestTurn) }

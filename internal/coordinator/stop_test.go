@@ -23,8 +23,8 @@ func (m *mapsRig) stop(shards uint64) (runs uint64) {
 
 func (m *mapsRig) wantOnlyKeptSubtrees() {
 	m.Helper()
-	if m.pass(2 * time.Second); len(m.backend) != len(reduce.Kept(m.contract)) {
-		m.Errorf("%d objects are left for %d kept subtrees", len(m.backend), len(reduce.Kept(m.contract)))
+	if m.pass(2 * time.Second); len(m.shelf) != len(reduce.Kept(m.contract)) {
+		m.Errorf("%d objects are left for %d kept subtrees", len(m.shelf), len(reduce.Kept(m.contract)))
 	}
 }
 

@@ -21,8 +21,8 @@ import (
 // ErrNotStored means that too few coordinators could take an object just now.
 var ErrNotStored = errors.New("the pool cannot store this now")
 
-// OpenBackends returns the folder of a coordinator whose data folder is locked, and its bucket if it has one.
-func (config Config) OpenBackends() (folder *objects.Folder, bucket *objects.Bucket, err error) {
+// OpenShelves returns the folder of a coordinator whose data folder is locked, and its bucket if it has one.
+func (config Config) OpenShelves() (folder *objects.Folder, bucket *objects.Bucket, err error) {
 	if config.Bucket != nil {
 		if bucket, err = objects.OpenBucket(*config.Bucket); err != nil {
 			return nil, nil, err
@@ -33,7 +33,7 @@ func (config Config) OpenBackends() (folder *objects.Folder, bucket *objects.Buc
 }
 
 func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) error {
-	folder, bucket, err := config.OpenBackends()
+	folder, bucket, err := config.OpenShelves()
 	if err != nil {
 		return err
 	}
@@ -61,13 +61,6 @@ func (c *Coordinator) group() objects.Group {
 		}
 	}
 	return group
-}
-
-// AddMember makes a seat for a coordinator, and tells the gateways at once. It may vote within
-// milliseconds, and a gateway that knew only the leader would lose the pool with that leader.
-func (c *Coordinator) AddMember(ctx context.Context, name, address string) error {
-	defer c.locked(func() { c.core.tellMembers(c.host.Status()) })
-	return c.host.AddMember(ctx, name, address)
 }
 
 // RemoveMember takes a coordinator out of the pool, once the rest hold its objects.
@@ -104,7 +97,7 @@ func (c *Coordinator) awaitFence(ctx context.Context) error {
 		if !wait.For(ctx, TickInterval) {
 			return errors.New("objects are still being stored: try again later")
 		}
-		c.locked(func() { leads, passed = c.core.firstRunner != nil, c.core.ledger.Pool().ObjectFloor >= fence })
+		c.locked(func() { leads, passed = c.core.reign != nil, c.core.ledger.Pool().ObjectFloor >= fence })
 	}
 	if !leads {
 		return replica.ErrNotLeader
@@ -135,13 +128,13 @@ func (c *Coordinator) ReplaceObject(ctx context.Context, former objects.Name, da
 }
 
 func (c *Coordinator) putAndName(ctx context.Context, data []byte, put func(context.Context, objects.Name, []byte) error, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
-	var r *cellRunner
+	var r *reign
 	var p permit
 	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		if halted := l.Pool().Halted; halted != "" { // it would refuse the command, and delete nothing
 			return fmt.Errorf("%w: %s", ledger.ErrHalted, halted)
 		}
-		r = c.core.firstRunner
+		r = c.core.reign
 		p = r.takePermit()
 		return nil
 	})

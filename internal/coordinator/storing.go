@@ -97,7 +97,7 @@ func (r *valueFetcher) finishStoring(g *gathering, err error) {
 func (r *valueFetcher) judgeUnstored(v *heldValue, err error) {
 	switch {
 	case errors.Is(err, keeper.ErrNotTheValue):
-		if s := r.sessionOrGuest(v.holder.worker); s != nil {
+		if s := r.sessionOf(v.holder.worker); s != nil {
 			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		}
 		r.letGo(v, wire.Ack_OUTCOME_DONE)

@@ -39,15 +39,15 @@ func (c *Coordinator) DoTask(r *http.Request, task *keeper.Task) ([]keeper.Outco
 	return c.keeper(c.objects.Unhurried(r.Context())).Do(task), nil
 }
 
-func (c *Coordinator) roster() keeper.Coordinators {
-	return keeper.Coordinators{Disks: DiskIDs(c.host.Status()), Group: c.group()}
+func (c *Coordinator) roster() keeper.Roster {
+	return keeper.Roster{Disks: DiskIDs(c.host.Status()), Group: c.group()}
 }
 
 // Dock returns the handler for gateways' shipments.
 func (c *Coordinator) Dock() http.Handler { return &c.dock }
 
 // Greet answers the added keeper with a name.
-func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Coordinators {
+func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster {
 	c.core.HearKeeper(name, greeting, time.Now())
 	roster, status := c.roster(), c.host.Status()
 	roster.Addresses = memberAddresses(status)
@@ -66,7 +66,7 @@ func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.
 // run gives keepers more time from now on if no pair of them has had enough, as when many tasks share a slow link to the bucket.
 func (c *Coordinator) run(chore *Chore) {
 	usual := chore.task.Patience()
-	c.taskTimeout.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {
+	c.pace.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {
 		chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 			return c.ask(name, objects.Stretch(ctx, usual), task)
 		})

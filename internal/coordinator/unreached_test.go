@@ -28,7 +28,7 @@ func TestAValueGoesToTheOneKeeperThatItsGatewayReaches(t *testing.T) {
 	plan := keeper.Plan{Plan: ledger.Plan{Pieces: make([]ledger.Piece, 1)}, Sent: []keeper.Sent{sent}}
 	reached := false
 	for range 3 {
-		chore := r.core.firstRunner.newChore(r.job(), keeper.Intake, []keeper.Plan{plan}, func([]keeper.Agreed) {})
+		chore := r.core.reign.newChore(r.job(), keeper.Intake, []keeper.Plan{plan}, func([]keeper.Agreed) {})
 		chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 			reached = reached || name == "c1"
 			return keeper.Keeper{Receive: func(uint64, [][]byte) error { return errors.New("nothing came") }}.Ask(name, task)

@@ -36,7 +36,7 @@ func TestAValueTooLargeToStoreFailsItsJobOnceItHasAQuorum(t *testing.T) {
 // noMerges takes only values that a voter holds.
 type noMerges struct{ *mapsRig }
 
-func (n noMerges) PutExempting(name objects.Name, data []byte, _ string) (bool, error) {
+func (n noMerges) PutSparing(name objects.Name, data []byte, _ string) (bool, error) {
 	return false, n.Put(name, data)
 }
 
@@ -66,8 +66,8 @@ func TestAnExtensionSaysThatWhatItInheritsIsLost(t *testing.T) {
 	t.Parallel()
 	m := newMapsRig(t, 2, 1, 2, 3)
 	m.wantSealedRight()
-	kept := maps.Clone(m.backend)
-	clear(m.backend)
+	kept := maps.Clone(m.shelf)
+	clear(m.shelf)
 	const extension = testJob + 1
 	longer := *m.contract
 	longer.Shards++
@@ -81,6 +81,6 @@ func TestAnExtensionSaysThatWhatItInheritsIsLost(t *testing.T) {
 			t.Fatalf("the reason is %q", m.health.Hindrances[extension])
 		}
 	}
-	maps.Copy(m.backend, kept)
+	maps.Copy(m.shelf, kept)
 	m.until("it was sealed", m.core.Ledger().Job(extension).Sealed)
 }

@@ -34,7 +34,7 @@ func (c *Core) checkPeers() error {
 
 // raiseRules starts that version, if it is newer than the one in force.
 //
-// The runner ends first, and another begins once the raise is applied. So nothing that was
+// The reign ends first, and another begins once the raise is applied. So nothing that was
 // worked out under the old rules follows the raise in the log, and a dispatcher sees one
 // version all its life. To gateways and agents it is one more change of leader.
 func (c *Core) raiseRules() (proposed bool) {
@@ -46,7 +46,7 @@ func (c *Core) raiseRules() (proposed bool) {
 		return false
 	}
 	c.config.Logger.Info("starting newer rules", "version", version)
-	c.stopRunner()
+	c.endReign()
 	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: version}}, c.config.Date()), nil)
 	return true
 }
@@ -54,7 +54,7 @@ func (c *Core) raiseRules() (proposed bool) {
 // mayLog keeps out of the log what the rules in force lack, since some coordinator may not know it.
 func (c *Core) mayLog(entry []byte) error {
 	version := c.ledger.RulesVersion()
-	if c.firstRunner == nil {
+	if c.reign == nil {
 		return replica.ErrNotLeader
 	}
 	if version == schema.Version {
@@ -70,7 +70,6 @@ func (c *Core) mayLog(entry []byte) error {
 func (c *Core) refuseLater(err error, done func(ledger.Outcome)) {
 	c.config.Logger.Warn("a command was not logged", "error", err)
 	if done != nil {
-		c.alone()
 		c.refusals = append(c.refusals, func() { done(ledger.Outcome{Err: err}) })
 	}
 }

@@ -61,7 +61,7 @@ func (r *valueFetcher) stopAsking(v *heldValue) {
 }
 
 func (r *valueFetcher) askForWindow(now time.Duration, h *holder) {
-	v, s := h.sending(), r.sessionOrGuest(h.worker)
+	v, s := h.sending(), r.sessionOf(h.worker)
 	if v == nil || s == nil || !v.job.Open() { // asking would announce a job that has ended
 		return
 	}

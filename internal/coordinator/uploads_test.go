@@ -26,10 +26,10 @@ const mapColumns = 10_000
 // A mapsRig is a rig whose job writes large values, with agents that send them in pieces.
 type mapsRig struct {
 	*rig
-	backend   map[objects.Name][]byte
+	shelf     map[objects.Name][]byte
 	inventory *objects.Inventory
 	health    *Health
-	// diskBytes is the size of the one disk, which holds the objects and otherBytes.
+	// diskBytes is the size of the one disk, which holds the shelf and otherBytes.
 	diskBytes, otherBytes uint64
 	failPuts              error
 	peakBytes             uint64
@@ -56,7 +56,7 @@ func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
 		t.Skip("it folds hundreds of megabytes on one goroutine")
 	}
 	m := &mapsRig{
-		rig: newRig(t, shards, mapColumns), backend: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
+		rig: newRig(t, shards, mapColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
 		held: map[uint64]map[wire.BlockKey]*keptAnswer{}, later: map[uint64][]*wire.Lease{},
 		lies: func(uint64, uint64) bool { return false }, delays: func(*wire.Lease) bool { return false },
 	}
@@ -73,13 +73,13 @@ func (m *mapsRig) add(sessions ...uint64) {
 	m.join(sessions...)
 }
 
-func (m *mapsRig) PutExempting(name objects.Name, data []byte, _ string) (bool, error) {
+func (m *mapsRig) PutSparing(name objects.Name, data []byte, _ string) (bool, error) {
 	return false, m.Put(name, data)
 }
 
 func (m *mapsRig) Put(name objects.Name, data []byte) error {
 	if m.failPuts == nil {
-		m.backend[name] = data
+		m.shelf[name] = data
 		m.puts++
 		m.inventory.SetHeld(true, name)
 		m.peakBytes = max(m.peakBytes, m.inventory.Counts().HeldBytes)
@@ -88,7 +88,7 @@ func (m *mapsRig) Put(name objects.Name, data []byte) error {
 }
 
 func (m *mapsRig) Get(name objects.Name) ([]byte, error) {
-	if data, ok := m.backend[name]; ok {
+	if data, ok := m.shelf[name]; ok {
 		return data, nil
 	}
 	return nil, objects.ErrNotFound
@@ -97,7 +97,7 @@ func (m *mapsRig) Get(name objects.Name) ([]byte, error) {
 func (m *mapsRig) ReadParts(parts []objects.Part) [][]byte {
 	found := make([][]byte, len(parts))
 	for i, part := range parts {
-		if data, ok := m.backend[part.Name]; ok {
+		if data, ok := m.shelf[part.Name]; ok {
 			found[i] = data[part.Range.Offset:][:part.Range.Length]
 		}
 	}
@@ -183,7 +183,7 @@ func (m *mapsRig) step() {
 	}
 	m.tick()
 	for _, name := range m.inventory.Dead() {
-		delete(m.backend, name)
+		delete(m.shelf, name)
 		m.inventory.SetHeld(false, name)
 	}
 	if missing := m.inventory.Missing(1, true); len(missing) > 0 {
@@ -236,7 +236,7 @@ func (m *mapsRig) wantSealedRight() {
 	}
 	m.reload()
 	m.pass(2 * holderReview)
-	if r := m.core.firstRunner; len(r.held.copies)+len(r.fetching.waiting)+len(r.fetching.due)+len(r.fetching.arrived) > 0 || r.fetching.claimedBytes+r.fetching.storingBytes > 0 {
+	if r := m.core.reign; len(r.held.copies)+len(r.fetching.waiting)+len(r.fetching.due)+len(r.fetching.arrived) > 0 || r.fetching.claimedBytes+r.fetching.storingBytes > 0 {
 		m.Fatalf("the leader still counts on %d values, and has %+v", len(r.held.copies), r.fetching)
 	}
 }
@@ -261,12 +261,12 @@ func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
 		}
 	}
 	m.pass(2 * time.Second)
-	if kept := len(reduce.Kept(m.contract)); len(m.backend) != kept {
-		t.Errorf("%d objects are left, for %d kept subtrees", len(m.backend), kept)
+	if kept := len(reduce.Kept(m.contract)); len(m.shelf) != kept {
+		t.Errorf("%d objects are left, for %d kept subtrees", len(m.shelf), kept)
 	}
 	m.do(&schema.Command{Op: &schema.Command_Delete{Delete: testJob}})
-	if m.pass(2 * time.Second); len(m.backend) > 0 {
-		t.Errorf("a deleted job has left %d objects", len(m.backend))
+	if m.pass(2 * time.Second); len(m.shelf) > 0 {
+		t.Errorf("a deleted job has left %d objects", len(m.shelf))
 	}
 }
 
@@ -407,7 +407,7 @@ func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
 	t.Parallel()
 	m := newMapsRig(t, 2048, 1, 2, 3)
 	m.until("some were accepted", func() bool { return m.job().Accepted() > 300 })
-	clear(m.backend)
+	clear(m.shelf)
 	m.wantSealedRight()
 }
 
@@ -471,13 +471,13 @@ func shortOfRoom(t *testing.T) *mapsRig {
 	m.add(1, 2, 3)
 	m.job().Order().MaxBlock = 1
 	m.delays = func(lease *wire.Lease) bool {
-		return holdBack(parkedShard-1)(lease) || holdBack(parkedShard)(lease) && m.core.firstRunner.sealerOf[testJob].groupLevels == 0
+		return holdBack(parkedShard-1)(lease) || holdBack(parkedShard)(lease) && m.core.reign.sealerOf[testJob].groupLevels == 0
 	}
 	m.until("a value was parked", func() bool {
 		if m.job().SettledPrefix() >= 768 { // a third as much as it stores is free, beside the reserve
 			m.diskBytes = (m.inventory.Counts().HeldBytes + m.job().StoredBytes()/3) * 8 / 7
 		}
-		return len(m.core.firstRunner.fetching.waiting) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
+		return len(m.core.reign.fetching.waiting) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
 	})
 	m.diskBytes = 56 << 20
 	m.delays = holdBack(m.contract.Shards)
@@ -548,8 +548,8 @@ func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
 		t.Fatalf("runs went from %d to %d, and the reason is %q", runs, m.job().Runs(), why)
 	}
 	m.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: testJob}})
-	if m.pass(2 * time.Second); len(m.backend) > 0 {
-		t.Errorf("a cancelled job has left %d objects", len(m.backend))
+	if m.pass(2 * time.Second); len(m.shelf) > 0 {
+		t.Errorf("a cancelled job has left %d objects", len(m.shelf))
 	}
 }
 
@@ -625,7 +625,7 @@ func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
 func TestNoJobIsSaidToLackRoomUnderRulesThatKnowNoObjects(t *testing.T) {
 	r := newRig(t, 1, 1)
 	var health *Health
-	r.core.config.OnHealth, r.core.firstRunner.stallWatch.due = func(h *Health) { health = h }, 0
+	r.core.config.OnHealth, r.core.reign.watch.due = func(h *Health) { health = h }, 0
 	if r.tick(); len(health.Hindrances) > 0 {
 		t.Errorf("with no disk measured: %v", health.Hindrances)
 	}

@@ -7,7 +7,7 @@ import (
 
 func TestUptimeLeavesOutLeaps(t *testing.T) {
 	var clock time.Duration
-	uptime := withoutLeaps(func() time.Duration { return clock }, new(bool))
+	uptime := withoutLeaps(func() time.Duration { return clock })
 	for _, step := range []struct{ clock, want time.Duration }{
 		{time.Second, time.Second},
 		{time.Hour, 3 * time.Second},

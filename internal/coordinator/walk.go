@@ -21,12 +21,14 @@ const (
 func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more bool)) error {
 	for more := true; more; {
 		c.walking.Lock()
-		err := c.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+		c.mu.Lock()
+		err := c.show(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
 			for began := time.Now(); more && time.Since(began) < walkStep; {
 				more = next(l, d)
 			}
 			return nil
 		})
+		c.mu.Unlock()
 		c.walking.Unlock()
 		if err != nil {
 			return err
@@ -57,6 +59,37 @@ func VisitSome[T any](all iter.Seq[T], visit func(T) (more bool)) (more bool) {
 		}
 	}
 	return false
+}
+
+// WalkPresentWorkers visits those that are attached, or are among [ledger.Ledger.WorkersAtHand].
+func (c *Coordinator) WalkPresentWorkers(visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker)) error {
+	var id ledger.WorkerID
+	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		for range min(workersAtOnce, l.WorkerCount()-int(id)) {
+			id++
+			if s := c.core.reign.sessionOf(id); s != nil {
+				visit(l, d, s.worker)
+			} else if w := l.WorkerAtHand(id); w != nil {
+				visit(l, d, w)
+			}
+		}
+		return int(id) < l.WorkerCount()
+	})
+}
+
+// Fleet returns the figures for a group's agents, or for all if group is empty. It leaves out those that offer under so much memory, and counts them.
+func (c *Coordinator) Fleet(group string, memoryBytes uint64) (fleet dispatch.Fleet, tooSmall int, err error) {
+	fleet = dispatch.NewFleet()
+	err = c.WalkPresentWorkers(func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) {
+		switch presence, _, attached := d.Presence(w.ID()); {
+		case !attached || group != "" && group != w.Group():
+		case presence.Capacity.Slots > 0 && presence.Capacity.MemoryBytes < memoryBytes:
+			tooSmall++
+		default:
+			d.AddToFleet(&fleet, w.ID())
+		}
+	})
+	return fleet, tooSmall, err
 }
 
 // WalkJobs visits the jobs that are open when it starts, until visit returns false.

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -16,8 +18,6 @@ const (
 	challengeBytes = 32
 	// helloTimeout is how long a stranger may hold a connection.
 	helloTimeout = 15 * time.Second
-	// newcomersAtOnce hold a link up for about 20 ms.
-	newcomersAtOnce = 64
 )
 
 func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
@@ -30,14 +30,14 @@ func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this gateway has all the agents that it can take", http.StatusServiceUnavailable)
 		return
 	}
-	conn, socket, err := acceptSocket(w, r)
+	conn, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		g.connections.Release(1)
 		return
 	}
 	conn.SetReadLimit(-1) // readFrame has a limit of its own
 	// Returning frees the request, and the stack that the TLS handshake grew.
-	go g.runSession(newSession(g.ctx, conn, socket))
+	go g.runSession(newSession(g.ctx, conn))
 }
 
 func (g *Gateway) runSession(s *session) {
@@ -82,27 +82,8 @@ func (g *Gateway) greet(s *session) error {
 		return endRefused
 	}
 	s.startPulse()
-	if hello.KeyRequest != nil {
-		g.awaitTurn(s)
-	}
 	g.attach(s, hello)
 	return nil
-}
-
-// awaitTurn is for a newcomer, or an agent that has just started. Its vote key costs a coordinator as much as a hundred
-// answers, which wait behind it on the link. So in a rush it is the newcomers who wait, and not the machines that are at work.
-func (g *Gateway) awaitTurn(s *session) {
-	patience, stop := context.WithTimeout(s.ctx, g.limits.turnWait)
-	defer stop()
-	s.hasTurn = g.newcomers.Acquire(patience, 1) == nil
-}
-
-// endTurn is for a session that has been answered, or has ended. The caller holds g.mu.
-func (g *Gateway) endTurn(s *session) {
-	if s.hasTurn {
-		s.hasTurn = false
-		g.newcomers.Release(1)
-	}
 }
 
 // A longHello is one that is being read, and has outgrown a small frame. Its agent holds hundreds of leases.
@@ -155,16 +136,15 @@ func (g *Gateway) readEvent(s *session) error {
 	return s.ctx.Err()
 }
 
-// pass hands an event to the session's cell, waiting while that is behind. It
+// pass hands an event to the leader, waiting while the leader is behind. It
 // returns how long the agent must pause for having sent too much.
 func (g *Gateway) pass(s *session, event *wire.Event, cost int) (debt time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !isEmpty(event) {
-		g.awaitRoom(s, s.cell)
-	}
-	if s.pass != nil && len(event.Pieces) > 0 {
-		g.awaitRoom(s, g.first)
+	for !isEmpty(event) && g.leader != nil && g.leader.queuedBytes > maxQueuedBytes {
+		s.pulse.noteDeaf()
+		g.leader.drained.Wait()
+		s.pulse.noteHeard()
 	}
 	if event.Capacity != nil {
 		s.hello = copyHello(s.hello)
@@ -173,30 +153,18 @@ func (g *Gateway) pass(s *session, event *wire.Event, cost int) (debt time.Durat
 	for _, block := range event.Released {
 		delete(s.held, block.Key())
 	}
-	if leader := g.first.holder; leader != nil && leader.link.takesParcels && (s.pass != nil || s.welcomedBy == leader) {
-		leader.depot.keep(event.Pieces)
-	}
-	if s.pass != nil {
-		g.passAsGuest(s, event)
-	}
 	// The next Welcome makes the agent send them again.
-	if s.welcomedBy == nil || s.welcomedBy != s.cell.holder {
+	if g.leader == nil || s.welcomedBy != g.leader {
 		event.Answers, event.Progress, event.Pieces = nil, nil, nil
+	} else if g.leader.link.takesParcels {
+		g.leader.depot.keep(event.Pieces)
 	}
 	if !isEmpty(event) {
 		g.metrics.answers.Add(float64(len(event.Answers)))
 		event.Session = s.id
-		s.report(event)
+		g.report(event)
 	}
 	return s.allowance.spend(cost, uptime())
-}
-
-func (g *Gateway) awaitRoom(s *session, c *cell) {
-	for c.holder != nil && c.holder.queuedBytes > maxQueuedBytes/len(g.cells) {
-		s.pulse.noteDeaf()
-		c.holder.drained.Wait()
-		s.pulse.noteHeard()
-	}
 }
 
 func isEmpty(event *wire.Event) bool {

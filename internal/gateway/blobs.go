@@ -89,12 +89,11 @@ func (g *Gateway) beginDownload(token string, hash contract.Hash) (_ *session, _
 	}
 	refusal = http.StatusNotFound
 	for _, j := range s.jobs {
-		files := j.filesFor(s)
-		switch _, found, sure := files.find(files.secret.Name(hash)); {
-		case found && s.downloads < maxDownloads && files.downloads[s] < maxDownloadsOfJob:
+		switch _, found, sure := j.files.find(j.files.secret.Name(hash)); {
+		case found && s.downloads < maxDownloads && j.files.downloads[s] < maxDownloadsOfJob:
 			s.downloads++
-			files.downloads[s]++
-			return s, files, 0
+			j.files.downloads[s]++
+			return s, j.files, 0
 		case found || !sure:
 			refusal = http.StatusTooManyRequests
 		}

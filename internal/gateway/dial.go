@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -34,28 +33,18 @@ var errSecondAddress = errors.New("already linked under another address")
 
 // dialAll keeps dialling the coordinators that are known, and no others. The caller holds g.mu.
 func (g *Gateway) dialAll() {
-	g.dial(g.first, g.pool.Addresses())
-	var linked []string
-	for _, l := range g.first.links {
-		linked = append(linked, l.address)
-	}
-	for _, c := range g.cells[1:] {
-		g.dial(c, linked)
-	}
-}
-
-func (g *Gateway) dial(c *cell, wanted []string) {
-	for address, stop := range c.dialers {
+	wanted := g.pool.Addresses()
+	for address, stop := range g.dialers {
 		if !slices.Contains(wanted, address) {
 			stop()
-			delete(c.dialers, address)
+			delete(g.dialers, address)
 		}
 	}
 	for _, address := range wanted {
-		if c.dialers[address] == nil {
+		if g.dialers[address] == nil {
 			ctx, stop := context.WithCancel(g.ctx)
-			c.dialers[address] = stop
-			g.dialling.Go(func() { g.keepLink(ctx, c, address) })
+			g.dialers[address] = stop
+			g.dialling.Go(func() { g.keepLink(ctx, address) })
 		}
 	}
 }
@@ -64,12 +53,12 @@ func (g *Gateway) dial(c *cell, wanted []string) {
 func (g *Gateway) whyNoLeader() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.first.links) == 0 {
+	if len(g.links) == 0 {
 		return "the gateway finds no leader, as it reaches none of the coordinators that it knows of: they are down or cut off, " +
 			"or were all replaced while it was away, and then its node.toml needs the new ones"
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
-	for _, l := range slices.SortedFunc(maps.Values(g.first.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
+	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
 		if refusal := g.pool.Check(l.timeline); l.leading && refusal != nil {
 			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
 		} else if l.why != "" {
@@ -80,18 +69,18 @@ func (g *Gateway) whyNoLeader() string {
 }
 
 // keepLink dials one address again and again until ctx ends.
-func (g *Gateway) keepLink(ctx context.Context, c *cell, address string) {
+func (g *Gateway) keepLink(ctx context.Context, address string) {
 	pause, complained := firstRedial, false
 	for {
 		began := uptime()
-		err := g.runLink(ctx, c, address)
+		err := g.runLink(ctx, address)
 		if ctx.Err() != nil {
 			return
 		}
 		if uptime()-began > dialTimeout+wire.LinkHeartbeat {
 			pause, complained = firstRedial, false
 		}
-		if c == g.first && !complained && !errors.Is(err, errSecondAddress) {
+		if !complained && !errors.Is(err, errSecondAddress) {
 			g.log.Warn("no link to coordinator", "address", address, "error", err)
 			complained = true
 		}
@@ -100,8 +89,8 @@ func (g *Gateway) keepLink(ctx context.Context, c *cell, address string) {
 	}
 }
 
-func (g *Gateway) runLink(ctx context.Context, c *cell, address string) error {
-	l := &link{cell: c, address: address}
+func (g *Gateway) runLink(ctx context.Context, address string) error {
+	l := &link{address: address}
 	l.ctx, l.close = context.WithCancelCause(ctx)
 	defer l.close(nil)
 	dialCtx, cancel := context.WithTimeout(l.ctx, dialTimeout)
@@ -122,12 +111,11 @@ func (g *Gateway) runLink(ctx context.Context, c *cell, address string) error {
 	if l.name = certificate.Subject.CommonName; !g.addLink(key, l) {
 		return errSecondAddress
 	}
-	defer g.removeLink(key, l)
+	defer g.removeLink(key)
 
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
 	header := padding()
 	maps.Copy(header, g.pool.Header())
-	header.Set(wire.CellHeader, strconv.Itoa(c.number))
 	//nolint:bodyclose // Dial owns the body
 	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header})
 	if err != nil {

@@ -15,9 +15,6 @@ func (g *Gateway) LongHellos() int {
 	return len(g.longHellos.taken)
 }
 
-// StretchTurnWait multiplies it, so that a test still fails if newcomers do not wait at all.
-func (g *Gateway) StretchTurnWait(times int) { g.limits.turnWait *= time.Duration(times) }
-
 func (g *Gateway) SetRequests(most int) { g.limits.requests = most }
 
 func (g *Gateway) SetStalls(read, write time.Duration) {
@@ -38,5 +35,3 @@ func (g *Gateway) DownloadsOf(id uint64) func() int {
 
 // SetUpstream has answer stand in for the connection over which requests reach the leader.
 func (g *Gateway) SetUpstream(answer http.RoundTripper) { g.upstream.RegisterProtocol("https", answer) }
-
-const NewcomersAtOnce = newcomersAtOnce

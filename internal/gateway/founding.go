@@ -27,7 +27,7 @@ func (g *Gateway) serveFounding(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	g.mu.Lock()
-	links := slices.SortedFunc(maps.Values(g.first.links), func(a, b *link) int { return strings.Compare(a.name, b.name) })
+	links := slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) })
 	g.mu.Unlock()
 	ctx, stop := context.WithTimeout(r.Context(), foundingPatience)
 	defer stop()

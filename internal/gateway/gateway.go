@@ -1,15 +1,15 @@
 // Package gateway stands between a pool's coordinators and everyone else.
 //
 // All work that grows with the number of agents happens here: TLS, proof of
-// keys, heartbeats, checks of values, and serving kernels and inputs. Each
-// cell of the pool sees one link for each gateway, which carries batches of events that
-// are known to be well formed. Analysts' requests are passed on to the leader.
+// keys, heartbeats, checks of values, and serving kernels and inputs. The
+// leader sees one link for each gateway, which carries batches of events that
+// are known to be well formed. Analysts' requests are passed on to it.
 //
 // A gateway decides nothing and stores nothing that it cannot fetch again. It
-// remembers each agent's leases only to report them to a cell's new holder.
+// remembers each agent's leases only to report them to a new leader.
 //
-// One mutex guards sessions, jobs and the choice of holders, so events reach a
-// holder in the order in which they took effect. Nothing slow runs under it.
+// One mutex guards sessions, jobs and the choice of leader, so events reach a
+// leader in the order in which they took effect. Nothing slow runs under it.
 package gateway
 
 import (
@@ -72,22 +72,21 @@ type Gateway struct {
 	toKeepers peer.Client
 
 	connections                           *semaphore.Weighted // agents, whether or not they have proved a key
-	newcomers                             *semaphore.Weighted // those that a coordinator is yet to answer
 	requests, cachedDownloads, longHellos places
 	limits                                limits
 
-	first *cell        // whose holder is the leader
-	led   atomic.Int64 // uptime of the last frame from a leader that it follows
+	led atomic.Int64 // uptime of the last frame from a leader that it follows
 
 	// ctx ends when Run does.
 	ctx  context.Context
 	stop context.CancelFunc
 
 	mu          sync.Mutex
+	dialers     map[string]context.CancelFunc // by address
 	dialling    sync.WaitGroup
-	cells       []*cell
-	timeline    timeline.Timeline // that of the leader who told of those
-	elected     chan struct{}     // closed and replaced when a cell's holder changes
+	links       map[string]*link // by the key that each coordinator makes as it starts, since a replaced host that boots again has another's name
+	leader      *leader          // nil while there is none
+	elected     chan struct{}    // closed and replaced when leader changes
 	sessions    map[uint64]*session
 	byToken     map[string]*session
 	lastSession uint64
@@ -104,20 +103,19 @@ func New(config Config) (*Gateway, error) {
 		upstream:        newUpstream(config.Identity.DialTLS()),
 		toKeepers:       peer.NewClient(config.Identity.DialKeeperTLS()),
 		connections:     semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
-		newcomers:       semaphore.NewWeighted(newcomersAtOnce),
 		requests:        places{taken: map[occupant]struct{}{}},
 		cachedDownloads: places{taken: map[occupant]struct{}{}},
 		longHellos:      places{taken: map[occupant]struct{}{}},
 		limits:          newLimits(),
 		smallParts:      memo.OfBytes[contract.Hash](smallPartsBytes),
-		first:           newCell(0),
+		dialers:         map[string]context.CancelFunc{},
+		links:           map[string]*link{},
 		elected:         make(chan struct{}),
 		sessions:        map[uint64]*session{},
 		byToken:         map[string]*session{},
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
-	g.cells = []*cell{g.first}
 	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
@@ -165,7 +163,9 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-sweep.C:
 			g.endUnannouncedJobs()
 			g.dropOldParcels()
-			g.sendAgentsAway()
+			if g.isCutOff() {
+				g.sendAgentsAway()
+			}
 		case <-ctx.Done():
 			g.shutDown()
 			return
@@ -183,14 +183,12 @@ func (g *Gateway) isCutOff() bool { return g.leaderless() > g.config.CutOffAfter
 // leaderless returns the time since the gateway last heard a leader, or else since it started.
 func (g *Gateway) leaderless() time.Duration { return uptime() - time.Duration(g.led.Load()) }
 
-// sendAgentsAway lets agents look for a gateway that is cut off from neither the leader nor their cell.
+// sendAgentsAway lets agents look for a gateway that is not cut off.
 func (g *Gateway) sendAgentsAway() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.sessions {
-		if g.isCutOff() || uptime()-s.cell.heard > g.config.CutOffAfter {
-			s.refuse(wire.Refusal_REASON_BUSY, cutOffReason)
-		}
+		s.refuse(wire.Refusal_REASON_BUSY, cutOffReason)
 	}
 }
 
@@ -211,10 +209,10 @@ func (g *Gateway) shutDown() {
 func (g *Gateway) Leader() (address string, ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.first.holder == nil || g.first.holder.link.quiet() {
+	if g.leader == nil || g.leader.link.quiet() {
 		return "", false
 	}
-	return g.first.holder.link.address, true
+	return g.leader.link.address, true
 }
 
 // Coordinators returns the addresses of all coordinators that the gateway knows of.

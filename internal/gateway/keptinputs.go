@@ -93,11 +93,11 @@ func (k keptInput) fetch(part inputs.KeptPart, maxBytes uint64, offset int64) (i
 func (g *Gateway) jobOf(l *listing) (id uint64, running bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if j := g.jobs[l.lastJob]; j != nil && j.isListedIn(l) {
+	if j := g.jobs[l.lastJob]; j != nil && j.files == l {
 		return l.lastJob, true
 	}
 	for id, j := range g.jobs {
-		if j.isListedIn(l) {
+		if j.files == l {
 			l.lastJob = id
 			return id, true
 		}

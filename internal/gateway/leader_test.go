@@ -165,36 +165,6 @@ func TestRequestsReachTheLeaderMarkedAsPublic(t *testing.T) {
 	}
 }
 
-func TestSignsOfLifePassOnlyOnceTheBodyHasCome(t *testing.T) {
-	r, c, _ := withLeader(t)
-	sent := make(chan bool, 1)
-	c.HandleFunc("/api/", func(w http.ResponseWriter, request *http.Request) {
-		w.WriteHeader(http.StatusProcessing)
-		sent <- true
-		_, _ = io.Copy(io.Discard, request.Body)
-		w.WriteHeader(http.StatusProcessing)
-	})
-	conn := must(tls.Dial("tcp", r.address, pki.ClientTLS(r.authority.Pin())))
-	defer conn.Close()
-	half := strings.Repeat("x", 100_000)
-	fmt.Fprint(conn, "PUT /api/file HTTP/1.1\r\nHost: pool\r\nContent-Length: 200000\r\n\r\n", half)
-	receive(t, sent)
-	must(0, conn.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
-	if early, _ := io.ReadAll(conn); len(early) > 0 {
-		t.Fatalf("after %q nginx would send no more of the body", early)
-	}
-	must(0, conn.SetReadDeadline(time.Now().Add(time.Minute)))
-	fmt.Fprint(conn, half)
-	got := string(must(io.ReadAll(conn)))
-	interim, final, answered := strings.Cut(got, "HTTP/1.1 200 OK")
-	if !strings.HasPrefix(interim, "HTTP/1.1 102") || !answered {
-		t.Errorf("got %q", got)
-	}
-	if !strings.Contains(final, "\r\nConnection: close\r\n") {
-		t.Errorf("the answer that follows a sign of life leaves its connection open: %q", final)
-	}
-}
-
 func TestAStalledUploadIsEndedButASlowAnswerIsNot(t *testing.T) {
 	t.Parallel()
 	r, c, _ := withLimits(t, func(g *gateway.Gateway) { g.SetStalls(2*time.Second, time.Second) })
@@ -269,34 +239,5 @@ func TestAnAnswerToTheGatewaysHangingUpIsNotPassedOn(t *testing.T) {
 	go func() { <-leader.asked; _ = l.conn.CloseNow() }()
 	if got := r.get("/api/jobs/1"); got.status != http.StatusBadGateway {
 		t.Errorf("got %v", got)
-	}
-}
-
-// A leader ends its links whenever the number of cells changes.
-func TestARequestOutlastsItsLeadersLinkButNotItsTerm(t *testing.T) {
-	t.Parallel()
-	for term, want := range map[uint64]int{1: http.StatusOK, 2: http.StatusBadGateway} {
-		r, c, l := withLeader(t)
-		asked, mayAnswer, got := make(chan bool, 1), make(chan bool), make(chan reply, 1)
-		c.HandleFunc("/api/", func(_ http.ResponseWriter, request *http.Request) {
-			asked <- true
-			select {
-			case <-mayAnswer:
-			case <-request.Context().Done():
-			}
-		})
-		go func() { got <- r.get("/api/jobs/1") }()
-		receive(t, asked)
-		for _, next := range []uint64{1, term} {
-			_ = l.conn.CloseNow()
-			l = receive(t, c.links)
-			l.lead(next)
-		}
-		if want == http.StatusOK {
-			close(mayAnswer)
-		}
-		if answer := receive(t, got); answer.status != want {
-			t.Errorf("with a new link in term %d, got %v", term, answer)
-		}
 	}
 }

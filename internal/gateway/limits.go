@@ -7,8 +7,6 @@ type limits struct {
 	// longHellos bounds the memory of strangers. Each may take longHelloTime before it counts as falling behind.
 	longHellos    int
 	longHelloTime time.Duration
-	// turnWait is a small part of a newcomer's patience. A longer queue would serve only those who are about to give up.
-	turnWait time.Duration
 	// requests bounds the sockets that API requests take from a coordinator. Most are long polls.
 	requests int
 	// cachedDownloads bounds the files and sockets that offices' caches keep open.
@@ -24,7 +22,6 @@ func newLimits() limits {
 	return limits{
 		longHellos:      256,
 		longHelloTime:   2 * time.Second,
-		turnWait:        2 * time.Second,
 		requests:        2048,
 		cachedDownloads: 4096,
 		readStall:       30 * time.Second,

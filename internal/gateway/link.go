@@ -22,13 +22,12 @@ const quietAfter = 3 * wire.LinkHeartbeat
 
 var (
 	errLinkSilent = errors.New("the coordinator fell silent")
-	errDeposed    = errors.New("another coordinator has taken over from it")
+	errDeposed    = errors.New("another coordinator leads in a later term")
 	errMissedNews = errors.New("the coordinator told of its jobs before it was followed")
 )
 
-// A link is one connection to one coordinator for one cell, whether or not that coordinator holds it.
+// A link is one connection to one coordinator, whether or not it leads.
 type link struct {
-	cell    *cell
 	address string
 	name    string
 	socket  *corkedConn
@@ -41,13 +40,12 @@ type link struct {
 
 	// What the coordinator last said of itself. Guarded by Gateway.mu.
 	leading, takesParcels bool
-	holderID
-	grants       []uint64
-	timeline     timeline.Timeline
-	coordinators []string
-	why          string
-	// unheard is the last in which it held the cell, and was not listened to. A holder tells of each job once on a link.
-	unheard holderID
+	term                  uint64
+	timeline              timeline.Timeline
+	coordinators          []string
+	why                   string
+	// unheardTerm is the last in which it led, and was not listened to. A leader tells of each job once on a link.
+	unheardTerm uint64
 }
 
 func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
@@ -73,18 +71,18 @@ func (l *link) keepAlive() {
 func (g *Gateway) addLink(key string, l *link) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.cell.links[key] != nil {
+	if g.links[key] != nil {
 		return false
 	}
-	l.cell.links[key] = l
+	g.links[key] = l
 	return true
 }
 
-func (g *Gateway) removeLink(key string, l *link) {
+func (g *Gateway) removeLink(key string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(l.cell.links, key)
-	g.chooseHolder(l.cell)
+	delete(g.links, key)
+	g.chooseLeader()
 }
 
 // readLink handles a coordinator's frames until the link fails.
@@ -111,24 +109,12 @@ func (g *Gateway) readLink(l *link) error {
 		if frame.Leadership != nil {
 			g.hearLeadership(l, frame.Leadership)
 		}
-		g.hearHolder(l, frame)
+		g.hearLeader(l, frame)
 	}
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	line := timeline.Timeline{Epoch: news.Epoch, First: news.Founded}
-	if l.cell == g.first {
-		g.tellDirectory(l, news, line)
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	l.leading, l.takesParcels, l.holderID, l.timeline, l.why = news.Leading, news.TakesParcels, holderID{news.Since, news.Term}, line, news.Why
-	l.coordinators, l.grants = news.Coordinators, news.Grants
-	g.chooseHolder(l.cell)
-	g.dialAll()
-}
-
-func (g *Gateway) tellDirectory(l *link, news *wire.Leadership, line timeline.Timeline) {
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
@@ -138,6 +124,12 @@ func (g *Gateway) tellDirectory(l *link, news *wire.Leadership, line timeline.Ti
 	} else if err := g.pool.HearLeader(news.Coordinators, line); err != nil {
 		g.log.Error("refusing a leader", "address", l.address, "error", err)
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l.leading, l.takesParcels, l.term, l.timeline, l.why = news.Leading, news.TakesParcels, news.Term, line, news.Why
+	l.coordinators = news.Coordinators
+	g.chooseLeader()
+	g.dialAll()
 }
 
 // confirmLeader tells the directory that the pool is still led, or by whom it is now that a refusal has lapsed.
@@ -145,11 +137,8 @@ func (g *Gateway) confirmLeader() {
 	var coordinators []string
 	var line timeline.Timeline
 	g.mu.Lock()
-	for cell := 0; cell < len(g.cells); cell++ { // which the first may change
-		g.chooseHolder(g.cells[cell])
-	}
-	if leader := g.first.holder; leader != nil {
-		coordinators, line = leader.link.coordinators, leader.link.timeline
+	if g.chooseLeader(); g.leader != nil {
+		coordinators, line = g.leader.link.coordinators, g.leader.link.timeline
 	}
 	g.mu.Unlock()
 	if len(coordinators) > 0 {
@@ -161,52 +150,39 @@ func (g *Gateway) confirmLeader() {
 func (g *Gateway) followsLaterTerm(line timeline.Timeline, term uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	leader := g.first.holder
-	return leader != nil && leader.term > term && leader.link.timeline == line
+	return g.leader != nil && g.leader.term > term && g.leader.link.timeline == line
 }
 
-// hearHolder acts on a frame, unless it is from a coordinator that the gateway does not follow.
-func (g *Gateway) hearHolder(l *link, frame *wire.ToGateway) {
-	contracts := g.decodeContracts(frame.Jobs)
+// hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.
+func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
+	announced := g.decodeJobs(frame.Jobs)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	c := l.cell
-	if c.holder == nil || c.holder.link != l {
+	if g.leader == nil || g.leader.link != l {
 		if l.leading {
-			l.unheard = l.holderID
+			l.unheardTerm = l.term
 		}
 		return
 	}
-	c.heard = uptime()
-	if c == g.first {
-		g.led.Store(int64(c.heard))
-	}
-	for i, terms := range contracts {
-		if terms != nil {
-			g.announceJob(c, frame.Jobs[i], terms)
-		}
+	g.led.Store(int64(uptime()))
+	for _, j := range announced {
+		g.announceJob(j)
 	}
 	for _, delivery := range frame.Deliveries {
-		if delivery.Frame.GetRefusal() != nil && g.sessionIn(c, delivery.Session) != nil {
+		if delivery.Frame.GetRefusal() != nil && g.sessions[delivery.Session] != nil {
 			g.sessions[delivery.Session].refused = true
 		}
 	}
 	for _, delivery := range frame.Deliveries {
-		switch s := g.sessionIn(c, delivery.Session); {
-		case s == nil:
-		case delivery.BelongsIn != nil:
-			g.move(s, *delivery.BelongsIn)
-		case delivery.Pass != nil:
-			g.becomeGuest(s, delivery.Pass)
-		case delivery.Frame != nil:
-			g.deliver(c, s, delivery.Frame)
+		if s := g.sessions[delivery.Session]; s != nil && delivery.Frame != nil {
+			g.deliver(s, delivery.Frame)
 		}
 	}
 	for _, shipment := range frame.Shipments {
-		g.ship(c.holder, shipment)
+		g.ship(shipment)
 	}
-	c.holder.depot.drop(frame.DroppedParcels...)
+	g.leader.depot.drop(frame.DroppedParcels...)
 	for _, id := range frame.EndedJobs {
-		g.endJob(c.number, id)
+		g.endJob(id)
 	}
 }

@@ -29,25 +29,23 @@ func newMetrics(g *Gateway) *metrics {
 		})
 	}
 	gauge("agents", "Agents that have proved their key.", func() int { return len(g.sessions) })
-	gauge("links", "Coordinators that the gateway is linked to.", func() int { return len(g.first.links) })
+	gauge("links", "Coordinators that the gateway is linked to.", func() int { return len(g.links) })
 	gauge("has_leader", "1 while the gateway follows a leader.", func() int {
-		if g.first.holder == nil {
+		if g.leader == nil {
 			return 0
 		}
 		return 1
 	})
-	gauge("queued_bytes", "Events that wait for the coordinators.", func() (bytes int) {
-		for _, c := range g.cells {
-			if c.holder != nil {
-				bytes += c.holder.queuedBytes
-			}
+	gauge("queued_bytes", "Events that wait for the leader.", func() int {
+		if g.leader == nil {
+			return 0
 		}
-		return bytes
+		return g.leader.queuedBytes
 	})
 	return &metrics{
 		registry:        registry,
-		answers:         counter("answers", "Answers passed on to the coordinators."),
-		batches:         counter("batches", "Frames of events sent to the coordinators."),
+		answers:         counter("answers", "Answers passed on to the leader."),
+		batches:         counter("batches", "Frames of events sent to the leader."),
 		badValues:       counter("bad_values", "Values that did not match their hash or contract."),
 		violations:      counter("violations", "Connections closed for breaking the protocol."),
 		throttled:       counter("throttled", "Pauses imposed on agents that sent too much."),

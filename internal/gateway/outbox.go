@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -77,26 +78,15 @@ func (s *session) drain() {
 	defer buffers.Put(buffer)
 	for frames := s.outbox.take(); len(frames) > 0; frames = s.outbox.take() {
 		s.pulse.noteSent()
-		if s.write(frames, buffer[:0]) != nil {
-			s.close(endClosed)
-			return
-		}
-		if frames[len(frames)-1].Refusal != nil {
-			_ = s.conn.Close(websocket.StatusNormalClosure, "")
-			s.close(endRefused)
-		}
-	}
-}
-
-func (s *session) write(frames []*wire.ToAgent, data []byte) error {
-	for i, frame := range frames {
-		data = appendFrame(data, frame)
-		if len(data) >= smallFrameBytes/2 || i == len(frames)-1 {
-			if _, err := s.socket.Write(data); err != nil {
-				return err
+		for _, frame := range frames {
+			if s.conn.Write(context.Background(), websocket.MessageBinary, marshal(buffer[:], frame)) != nil {
+				s.close(endClosed)
+				return
 			}
-			data = data[:0]
+			if frame.Refusal != nil {
+				_ = s.conn.Close(websocket.StatusNormalClosure, "")
+				s.close(endRefused)
+			}
 		}
 	}
-	return nil
 }

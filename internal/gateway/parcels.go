@@ -30,15 +30,15 @@ type parcel struct {
 	since time.Duration // uptime
 }
 
-// A parcelTable has the parcels of one leadership. It is guarded by Gateway.mu.
-type parcelTable struct {
+// A depot has the parcels of one leadership. It is guarded by Gateway.mu.
+type depot struct {
 	parcels map[uint64]parcel
 	bytes   int
 	last    uint64
 }
 
 // keep takes the bytes out of pieces, as far as there is room.
-func (d *parcelTable) keep(pieces []*wire.Piece) {
+func (d *depot) keep(pieces []*wire.Piece) {
 	for _, piece := range pieces {
 		if d.bytes < maxParcelBytes && len(piece.Data) >= leastParcelBytes {
 			d.last++
@@ -48,7 +48,7 @@ func (d *parcelTable) keep(pieces []*wire.Piece) {
 	}
 }
 
-func (d *parcelTable) drop(ids ...uint64) {
+func (d *depot) drop(ids ...uint64) {
 	for _, id := range ids {
 		d.bytes -= len(d.parcels[id].data)
 		delete(d.parcels, id)
@@ -58,27 +58,26 @@ func (d *parcelTable) drop(ids ...uint64) {
 func (g *Gateway) dropOldParcels() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	leader := g.first.holder
-	if leader == nil {
+	if g.leader == nil {
 		return
 	}
-	for id, p := range leader.depot.parcels {
+	for id, p := range g.leader.depot.parcels {
 		if uptime()-p.since > parcelLife {
-			leader.depot.drop(id)
+			g.leader.depot.drop(id)
 		}
 	}
 }
 
 // ship starts a shipment. One that lacks a parcel comes out short, which tells the keeper. The caller holds g.mu.
-func (g *Gateway) ship(h *holder, shipment *wire.Shipment) {
+func (g *Gateway) ship(shipment *wire.Shipment) {
 	address, contents := shipment.Address, make([][]byte, len(shipment.Parcels))
-	if named := slices.DeleteFunc(slices.Collect(maps.Values(g.first.links)), func(l *link) bool { return l.name != shipment.Keeper }); len(named) == 1 {
+	if named := slices.DeleteFunc(slices.Collect(maps.Values(g.links)), func(l *link) bool { return l.name != shipment.Keeper }); len(named) == 1 {
 		address = named[0].address
 	}
 	for i, id := range shipment.Parcels {
-		contents[i] = h.depot.parcels[id].data
+		contents[i] = g.leader.depot.parcels[id].data
 	}
-	ctx, stop := context.WithTimeout(h.ctx, shipmentPatience)
+	ctx, stop := context.WithTimeout(g.leader.ctx, shipmentPatience)
 	go func() {
 		defer stop()
 		if err := g.toKeepers.Send(ctx, http.MethodPut, address+wire.ShipmentPath+strconv.FormatUint(shipment.Ticket, 10), bytes.Join(contents, nil), nil); err != nil {

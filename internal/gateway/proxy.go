@@ -70,7 +70,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 
 	ctx, abort := context.WithCancel(r.Context())
 	defer abort()
-	go g.abortWithout(ctx, ld, abort)
+	go abortWithout(ctx, ld, abort)
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	proxy := httputil.ReverseProxy{
@@ -113,13 +113,13 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 }
 
 // abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.
-func (g *Gateway) abortWithout(ctx context.Context, ld *holder, abort context.CancelFunc) {
+func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
 	defer abort()
-	for ld != nil && !ld.link.quiet() {
+	for !ld.link.quiet() {
 		select {
 		case <-time.After(quietPoll):
 		case <-ld.ctx.Done():
-			ld = g.awaitNewLink(ctx, ld)
+			return
 		case <-ctx.Done():
 			return
 		}
@@ -128,19 +128,13 @@ func (g *Gateway) abortWithout(ctx context.Context, ld *holder, abort context.Ca
 
 func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reason string) {
 	g.metrics.refusedRequests.Inc()
+	w.Header().Set("Retry-After", "1")
 	if maybeForwarded {
-		w.Header().Set("Retry-After", "1")
 		writeRefusal(w, http.StatusBadGateway, reason)
 	} else {
-		RefuseUnforwarded(w, reason)
+		w.Header().Set(ForwardedHeader, "no")
+		writeRefusal(w, http.StatusServiceUnavailable, reason)
 	}
-}
-
-// RefuseUnforwarded tells a client that its request has had no effect, and that it should soon try again.
-func RefuseUnforwarded(w http.ResponseWriter, reason string) {
-	w.Header().Set("Retry-After", "1")
-	w.Header().Set(ForwardedHeader, "no")
-	writeRefusal(w, http.StatusServiceUnavailable, reason)
 }
 
 func writeRefusal(w http.ResponseWriter, status int, reason string) {

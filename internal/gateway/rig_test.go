@@ -120,15 +120,14 @@ func withLimits(t testing.TB, shrink func(*gateway.Gateway)) (*rig, *coordinator
 
 type coordinator struct {
 	address string
-	// links has those for the first cell, and cellLinks all others.
-	links, cellLinks chan *link
+	links   chan *link
 	*http.ServeMux
 }
 
 func (r *rig) newCoordinator(name string) *coordinator { return r.newCoordinatorAt(name, listen()) }
 
 func (r *rig) newCoordinatorAt(name string, listener net.Listener) *coordinator {
-	c := &coordinator{links: make(chan *link, 8), cellLinks: make(chan *link, 8), ServeMux: http.NewServeMux()}
+	c := &coordinator{links: make(chan *link, 8), ServeMux: http.NewServeMux()}
 	c.HandleFunc(wire.LinkPath, func(w http.ResponseWriter, request *http.Request) {
 		conn, err := websocket.Accept(w, request, nil)
 		if err != nil {
@@ -137,11 +136,7 @@ func (r *rig) newCoordinatorAt(name string, listener net.Listener) *coordinator 
 		defer conn.CloseNow() //nolint:errcheck // it has failed already
 		conn.SetReadLimit(wire.MaxLinkFrameBytes)
 		l := &link{t: r.t, conn: conn, frames: make(chan *wire.FromGateway)}
-		if request.Header.Get(wire.CellHeader) == "0" {
-			c.links <- l
-		} else {
-			c.cellLinks <- l
-		}
+		c.links <- l
 		go l.beat(request.Context())
 		l.read()
 	})
@@ -194,17 +189,11 @@ func (l *link) send(frame *wire.ToGateway) {
 // lead claims a term, and returns the gateway's report.
 func (l *link) lead(term uint64, coordinators ...string) (report []*wire.Event) {
 	l.t.Helper()
-	return l.claim(&wire.Leadership{Term: term, Coordinators: coordinators})
-}
-
-func (l *link) claim(news *wire.Leadership) (report []*wire.Event) {
-	l.t.Helper()
-	news.Leading = true
-	l.send(&wire.ToGateway{Leadership: news})
+	l.send(&wire.ToGateway{Leadership: &wire.Leadership{Leading: true, Term: term, Coordinators: coordinators}})
 	for {
 		frame := receive(l.t, l.frames)
-		if frame.Term != news.Term || frame.Since != news.Since {
-			l.t.Fatalf("a frame for term %d and grant %d came after %v", frame.Term, frame.Since, news)
+		if frame.Term != term {
+			l.t.Fatalf("a frame for term %d came in term %d", frame.Term, term)
 		}
 		if report = append(report, frame.Events...); frame.Reported {
 			return report

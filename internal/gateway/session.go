@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
-	"net"
 	"slices"
 	"time"
 
@@ -29,25 +28,18 @@ const (
 // A session is one agent's connection. At rest it has one goroutine, which reads.
 type session struct {
 	conn   *websocket.Conn
-	socket net.Conn
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	pulse  pulse
 	outbox outbox
 
 	// Guarded by Gateway.mu.
-	id      uint64
-	hello   *wire.Hello // without held; replaced, never changed
-	token   string      // for blobs; empty until the first Welcome
-	cell    *cell
-	pass    *wire.Pass // nil unless it is a guest
-	hasTurn bool       // among the newcomers
-	// betweenCells says that it waits to be attached to its cell. bouncePause is how long it would wait next time.
-	betweenCells bool
-	bouncePause  time.Duration
-	// refused is set before the holder's frame that refuses it is acted on, as that may bring a new secret too.
+	id    uint64
+	hello *wire.Hello // without held; replaced, never changed
+	token string      // for blobs; empty until the first Welcome
+	// refused is set before the leader's frame that refuses it is acted on, as that may bring a new secret too.
 	refused    bool
-	welcomedBy *holder
+	welcomedBy *leader
 	held       map[wire.BlockKey]heldLease
 	leases     uint64          // how many it has had
 	jobs       map[uint64]*job // those that it has been sent
@@ -62,10 +54,9 @@ type heldLease struct {
 
 func (e ending) Error() string { return string(e) }
 
-func newSession(parent context.Context, conn *websocket.Conn, socket net.Conn) *session {
+func newSession(parent context.Context, conn *websocket.Conn) *session {
 	s := &session{
 		conn:      conn,
-		socket:    socket,
 		held:      map[wire.BlockKey]heldLease{},
 		jobs:      map[uint64]*job{},
 		allowance: newAllowance(uptime()),
@@ -104,36 +95,30 @@ func (g *Gateway) attach(s *session, hello *wire.Hello) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastSession++
-	s.id, s.hello, s.cell = g.lastSession, copyHello(hello), g.first
+	s.id, s.hello = g.lastSession, copyHello(hello)
 	for _, lease := range hello.Held {
 		s.hold(lease)
 	}
 	g.sessions[s.id] = s
-	s.report(s.attachEvent())
+	g.report(s.attachEvent())
 }
 
 func (g *Gateway) detach(s *session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.endTurn(s)
 	delete(g.sessions, s.id)
 	delete(g.byToken, s.token)
 	for _, j := range s.jobs {
 		delete(j.told, s)
 	}
-	g.becomeGuest(s, nil)
-	s.report(&wire.Event{Session: s.id, Detach: true})
+	g.report(&wire.Event{Session: s.id, Detach: true})
 }
 
-// deliver notes what a frame from a cell changes, completes it, and sends
+// deliver notes what a frame from the leader changes, completes it, and sends
 // it on. The caller holds g.mu.
-func (g *Gateway) deliver(from *cell, s *session, frame *wire.ToAgent) {
-	g.endTurn(s)
+func (g *Gateway) deliver(s *session, frame *wire.ToAgent) {
 	if frame.Welcome != nil {
 		g.welcome(s, frame.Welcome)
-		if from == s.cell {
-			s.welcomedBy, s.bouncePause = from.holder, 0
-		}
 	}
 	for _, ack := range frame.Acks {
 		s.noteAck(ack)
@@ -165,11 +150,12 @@ func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
 		s.hello = copyHello(s.hello)
 		s.hello.InvitationProof = nil
 	}
-	if welcome.VoteKey != nil { // so the next holder need not encrypt it again
+	if welcome.VoteKey != nil { // so the next leader need not encrypt it again
 		s.hello = copyHello(s.hello)
 		s.hello.KeyRequest = nil
 	}
 	welcome.BlobToken, welcome.BusyHeartbeatMs = s.token, uint32(busyHeartbeat.Milliseconds())
+	s.welcomedBy = g.leader
 	s.allowance.grant(tokensPerLease * len(s.held))
 	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)
 }

@@ -70,7 +70,7 @@ func (g *Gateway) try(l *link) error {
 
 func (g *Gateway) reachesAnother(than *link) bool {
 	g.mu.Lock()
-	links := slices.Collect(maps.Values(g.first.links))
+	links := slices.Collect(maps.Values(g.links))
 	g.mu.Unlock()
 	return slices.ContainsFunc(links, func(l *link) bool { return l != than && g.try(l) == nil })
 }

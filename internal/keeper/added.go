@@ -25,7 +25,7 @@ import (
 const (
 	// Path is where a keeper takes a [Task], and answers with its outcomes. Let only coordinators in.
 	Path = "/keeper/1"
-	// GreetingPath is on coordinators. It takes a [Greeting] and answers with the [Coordinators]. Let only keepers in.
+	// GreetingPath is on coordinators. It takes a [Greeting] and answers with a [Roster]. Let only keepers in.
 	GreetingPath = Path + "/greeting"
 	// GreetingInterval is how often an added keeper greets.
 	GreetingInterval = 400 * time.Millisecond
@@ -41,10 +41,10 @@ type Greeting struct {
 	ContractVersion int
 }
 
-// Coordinators lists a pool's coordinators, as one of them sees them.
-type Coordinators struct {
+// A Roster is the coordinators, as one of them sees them.
+type Roster struct {
 	Group objects.Group
-	// Disks is what the tasks of a leader with this list have.
+	// Disks is what the tasks of a leader with this roster have.
 	Disks []uint64
 	// Origin is set by a leader.
 	Origin Origin
@@ -56,7 +56,7 @@ type Coordinators struct {
 type Origin struct{ Founded, Epoch uint64 }
 
 // Check refuses a task that would have a keeper count its majority among other disks than the leader does.
-func (r Coordinators) Check(task *Task) error {
+func (r Roster) Check(task *Task) error {
 	if task.Product.MayPut() && !task.WordOnly && !slices.Equal(task.Disks, r.Disks) {
 		return errors.New("it has not heard of a change of coordinators")
 	}
@@ -84,17 +84,17 @@ type Added struct {
 	pool   *peer.Directory
 
 	mu sync.Mutex
-	// coordinators is the last list that a leader has sent, from that address at heard.
-	coordinators Coordinators
-	leader       string
-	heard        time.Time
+	// roster is the last that a leader has sent, from that address at heard.
+	roster Roster
+	leader string
+	heard  time.Time
 }
 
 // NewAdded returns a keeper that gets tasks once it is [Added.Run].
 func NewAdded(config AddedConfig) *Added {
 	a := &Added{config: config, client: peer.NewClient(config.TLS), pool: peer.OpenDirectory(config.Keys, config.Coordinators, config.Logger, config.Dirs...)}
 	a.client = a.client.Telling(a.pool)
-	a.store = objects.OpenRemote(func() objects.Group { return a.lastCoordinators().Group }, config.TLS, config.Logger)
+	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
 	return a
 }
 
@@ -122,25 +122,25 @@ func (a *Added) Coordinators() []string { return a.pool.Addresses() }
 func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
-	var coordinators Coordinators
-	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0), wire.ContractVersion}, &coordinators); err != nil {
+	var roster Roster
+	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0), wire.ContractVersion}, &roster); err != nil {
 		return err
 	}
-	addresses := coordinators.Addresses
-	for _, member := range coordinators.Group.Members {
+	addresses := roster.Addresses
+	for _, member := range roster.Group.Members {
 		addresses = append(addresses, member.Address)
 	}
-	if !coordinators.Group.Leading {
+	if !roster.Group.Leading {
 		a.pool.HearFollower(addresses)
 		return nil
 	}
-	if err := a.pool.HearLeader(addresses, timeline.Timeline{Epoch: coordinators.Origin.Epoch, First: coordinators.Origin.Founded}); err != nil {
+	if err := a.pool.HearLeader(addresses, timeline.Timeline{Epoch: roster.Origin.Epoch, First: roster.Origin.Founded}); err != nil {
 		a.pool.Show(ctx, a.client, address)
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.coordinators, a.leader, a.heard = coordinators, address, time.Now()
+	a.roster, a.leader, a.heard = roster, address, time.Now()
 	return nil
 }
 
@@ -150,10 +150,10 @@ func (a *Added) followed() (address string, ok bool) {
 	return a.leader, time.Since(a.heard) < GreetingLife
 }
 
-func (a *Added) lastCoordinators() Coordinators {
+func (a *Added) lastRoster() Roster {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.coordinators
+	return a.roster
 }
 
 // Ready returns nil while the keeper hears a leader.
@@ -168,7 +168,7 @@ func (a *Added) Ready() error {
 
 // DoTask is for [Path].
 func (a *Added) DoTask(r *http.Request, task *Task) ([]Outcome, error) {
-	if err := a.lastCoordinators().Check(task); err != nil {
+	if err := a.lastRoster().Check(task); err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(task.Plans, Plan.ReadsStore) {
 		return nil, errors.New("it has no log")

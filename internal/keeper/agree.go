@@ -21,7 +21,7 @@ func (k Keeper) Ask(_ string, task *Task) func() ([]Outcome, error) {
 // A Panel is the keepers that may be asked, best first.
 type Panel struct {
 	Names []string
-	// Twice lets one keeper confirm its own work, by doing the task again. It is for a pool that has no other.
+	// Twice lets one keeper confirm its own word, by doing the task again. It is for a pool that has no other.
 	Twice bool
 	// Writer, if set, is the only one that may put objects.
 	Writer string
@@ -30,7 +30,7 @@ type Panel struct {
 // An Agreed is the outcome of one plan. Unless it has an error, or only stores what it was given, two runs have made the same.
 type Agreed struct {
 	Outcome
-	Attestation *schema.Attestation
+	Witness *schema.Witness
 }
 
 // A Verdict is what came of a task.
@@ -139,11 +139,11 @@ func compare(maker, checker run) (plans []Agreed, all bool) {
 	for i := range plans {
 		made, checked := maker.outcomes[i], checker.outcomes[i]
 		switch {
-		case made.Word != checked.Word, !made.isAttested() && (made.Cause != checked.Cause || made.Piece != checked.Piece):
+		case made.Word != checked.Word, !made.hasWord() && (made.Cause != checked.Cause || made.Piece != checked.Piece):
 			all = false
 			plans[i].Outcome = worse(made, checked)
-		case made.isAttested():
-			plans[i] = Agreed{made, &schema.Attestation{Inputs: made.Inputs[:], WorkHashes: [][]byte{made.Word[:], checked.Word[:]}}}
+		case made.hasWord():
+			plans[i] = Agreed{made, &schema.Witness{Inputs: made.Inputs[:], Words: [][]byte{made.Word[:], checked.Word[:]}}}
 		default:
 			plans[i].Outcome = made
 		}
@@ -151,12 +151,12 @@ func compare(maker, checker run) (plans []Agreed, all bool) {
 	return plans, all
 }
 
-func (o *Outcome) isAttested() bool { return o.Word != contract.Hash{} }
+func (o *Outcome) hasWord() bool { return o.Word != contract.Hash{} }
 
 // worse returns the outcome of two that differ. A piece that one of them lacks counts as lost, since nobody may fold it alone.
 func worse(a, b Outcome) (o Outcome) {
 	for _, one := range []Outcome{a, b} {
-		if !one.isAttested() {
+		if !one.hasWord() {
 			return one
 		}
 	}
@@ -168,8 +168,8 @@ func worse(a, b Outcome) (o Outcome) {
 func (r run) faultBeside(agreed []Agreed) error {
 	for i, o := range r.outcomes[:min(len(r.outcomes), len(agreed))] {
 		switch {
-		case agreed[i].Attestation == nil || o.Word == agreed[i].Word, errors.Is(o.Err(), errNoCopy):
-		case o.isAttested():
+		case agreed[i].Witness == nil || o.Word == agreed[i].Word, errors.Is(o.Err(), errNoCopy):
+		case o.hasWord():
 			return errors.New("it added values up wrongly")
 		case errors.Is(o.Err(), ErrLost):
 			return o.Err()

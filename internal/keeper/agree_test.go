@@ -79,7 +79,7 @@ func TestAValueIsMadeOnlyIfTwoRunsAgree(t *testing.T) {
 			names := slices.Concat(c.names[turn:], c.names[:turn])
 			v := Agree(sumOf(Page, 1, 2), Panel{Names: names, Twice: c.twice}, byName())
 			plan := v.Plans[0]
-			if made := plan.Err() == nil; made != c.made || made != (plan.Attestation != nil) || made && !slices.Equal(plan.Value, encoded(3)) {
+			if made := plan.Err() == nil; made != c.made || made != (plan.Witness != nil) || made && !slices.Equal(plan.Value, encoded(3)) {
 				t.Errorf("%q made %v, with the error %v", names, plan.Value, plan.Err())
 			}
 			if errors.Is(plan.Err(), reduce.ErrOverflow) {

@@ -15,7 +15,7 @@ import (
 
 type discard struct{ Objects }
 
-func (discard) PutExempting(objects.Name, []byte, string) (bool, error) { return false, nil }
+func (discard) PutSparing(objects.Name, []byte, string) (bool, error) { return false, nil }
 
 // BenchmarkMaps adds up eight flood maps of 2 MB that are a quarter wet, beside the two steps that no keeper can leave out.
 func BenchmarkMaps(b *testing.B) {

@@ -88,9 +88,6 @@ func openCargo(c *contract.Contract, piece ledger.Piece, sent []byte, valueBytes
 			opened.rows, digests[i] = append(opened.rows, r), append(digests[i], r.digest)
 		}
 	}
-	if len(rest) > wire.ItemHeadBytes+wire.MaxPackedBytes(valueBytes) { // or padding would pass for files, when the leader plans their room
-		return cargo{}, ErrNotTheValue
-	}
 	opened.files = sent[:len(sent)-len(rest)]
 	opened.packedValue, _ = wire.CutItem(rest)
 	err := wire.Unpack(opened.packedValue, valueBytes, func(encoded []byte) error {
@@ -156,7 +153,7 @@ func (k Keeper) crate(task *Task, plan Plan, o *Outcome) (err error) {
 	} else if !holds(data, sound) {
 		return errors.New("some files changed in this server's memory")
 	}
-	o.CrateWord = ledger.CrateWorkHash(task.Contract.Hash(), pieces, o.Object)
+	o.CrateWord = ledger.CrateWord(task.Contract.Hash(), pieces, o.Object)
 	return nil
 }
 

@@ -27,7 +27,7 @@ const (
 
 // Objects is where the values are that are not in the log. Its methods are as in [objects.Store].
 type Objects interface {
-	PutExempting(name objects.Name, data []byte, exempt string) (exempted bool, err error)
+	PutSparing(name objects.Name, data []byte, spare string) (spared bool, err error)
 	ReadParts([]objects.Part) [][]byte
 	Get(objects.Name) ([]byte, error)
 }
@@ -40,8 +40,8 @@ type within struct {
 	store *objects.Store
 }
 
-func (w within) PutExempting(name objects.Name, data []byte, exempt string) (bool, error) {
-	return w.store.PutExempting(w.ctx, name, data, exempt)
+func (w within) PutSparing(name objects.Name, data []byte, spare string) (bool, error) {
+	return w.store.PutSparing(w.ctx, name, data, spare)
 }
 func (w within) ReadParts(parts []objects.Part) [][]byte { return w.store.ReadParts(w.ctx, parts) }
 func (w within) Get(name objects.Name) ([]byte, error)   { return w.store.Get(w.ctx, name) }
@@ -86,7 +86,7 @@ func (k Keeper) Do(task *Task) []Outcome {
 	return outcomes[:min(int(taken.Load()), len(outcomes))]
 }
 
-// Fold returns the value of some pieces that start at a job's first shard. No second keeper attests it.
+// Fold returns the value of some pieces that start at a job's first shard. It has only this keeper's word.
 func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value, error) {
 	folder := reduce.NewFolder(c, 0)
 	_, err := k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}, fetched: make([][]byte, len(pieces))}, func(piece ledger.Piece, value []byte) error {
@@ -126,12 +126,12 @@ func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 		err = k.takeIn(task, plan, o)
 	case task.Product == Subtree && len(plan.Pieces) == 1 && plan.Pieces[0].Object != nil: // a page of one block
 		o.Hash, o.Object = plan.Pieces[0].Hash, plan.Pieces[0].Object.CloneVT()
-		o.Word, o.Object.Spared = ledger.WorkHash(o.Inputs, o.Hash[:]), ""
+		o.Word, o.Object.Spared = ledger.Word(o.Inputs, o.Hash[:]), ""
 	default:
 		err = k.combine(task, plan, o)
 	}
 	if errors.Is(err, reduce.ErrOverflow) && o.Word == (contract.Hash{}) {
-		o.Word = ledger.WorkHash(o.Inputs, fmt.Append(nil, o.Piece, err))
+		o.Word = ledger.Word(o.Inputs, fmt.Append(nil, o.Piece, err))
 	}
 	if err != nil {
 		o.fail(err)
@@ -181,7 +181,7 @@ func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 	}
 	o.Piece = len(plan.Pieces) - 1
 	if task.Product == Trial {
-		o.Word = ledger.WorkHash(o.Inputs)
+		o.Word = ledger.Word(o.Inputs)
 		return nil
 	}
 	value, err := folder.Encode()
@@ -189,7 +189,7 @@ func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 		return err
 	}
 	o.Hash = contract.HashOf(value)
-	o.Word = ledger.WorkHash(o.Inputs, o.Hash[:])
+	o.Word = ledger.Word(o.Inputs, o.Hash[:])
 	switch {
 	case task.Product != Subtree:
 		o.Value = value
@@ -224,17 +224,17 @@ func (o *Outcome) writeSeal(task *Task, root []byte, pages []contract.Hash) {
 	seal := *task.Seal
 	seal.Contract, seal.Subtrees, seal.Result = task.Contract.Hash(), bundle.SubtreesHash(pages), reduce.ResultHashOf(task.Contract, root)
 	o.Result, o.SealText = seal.Result, seal.Text()
-	o.Word = ledger.WorkHash(o.Inputs, o.Hash[:], o.Result[:], seal.Submitted[:], o.SealText)
+	o.Word = ledger.Word(o.Inputs, o.Hash[:], o.Result[:], seal.Submitted[:], o.SealText)
 }
 
 func (k Keeper) put(task *Task, plan Plan, data []byte) (*schema.Object, error) {
 	name := objects.NameOf(task.Stamp, data)
-	exempted, err := k.Objects.PutExempting(name, data, plan.Spare)
+	spared, err := k.Objects.PutSparing(name, data, plan.Spare)
 	if err != nil {
 		return nil, err
 	}
 	object := &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
-	if exempted {
+	if spared {
 		object.Spared = plan.Spare
 	}
 	return object, nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -109,6 +108,7 @@ func (p Plan) readSent(at int, use func(value []byte) error) error {
 
 // readAll passes on the values of a plan in order. With an error it returns the place of the piece that caused it.
 func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) error) (at int, err error) {
+	end := plan.Pieces[len(plan.Pieces)-1].Span.End()
 	next := func(value []byte) error {
 		if err := use(plan.Pieces[at], value); err != nil {
 			return err
@@ -122,39 +122,36 @@ func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) er
 			err = plan.readSent(at, next)
 		} else if plan.Pieces[at].Batch != nil {
 			err = k.readBatched(plan, at, next)
-		} else if err = k.readNeighbours(plan.Pieces[at:], next); err == nil && at == from {
+		} else if err = k.readNeighbours(plan.Pieces[at:], end, next); err == nil && at == from {
 			err = k.Read(plan.Pieces[at], next)
 		}
 	}
 	return at, err
 }
 
-// readNeighbours reads the first pieces in one pass over the store, if they lie side by side in it. That costs a fraction
-// of looking each one up. It leaves a value that is missing or has several parts, and all after it, to the caller.
-func (k Keeper) readNeighbours(pieces []ledger.Piece, use func(value []byte) error) error {
-	const worthAPass = 4
-	prefix := pieces[0].NeighbourPrefix()
-	isElsewhere := func(p ledger.Piece) bool { return !bytes.HasPrefix(p.Key, prefix) }
-	if prefix == nil || len(pieces) < worthAPass || slices.ContainsFunc(pieces[:worthAPass], isElsewhere) {
+// readNeighbours reads the first pieces in one pass over the store, if they lie
+// side by side in it. That costs a fraction of looking each one up. It leaves a
+// value of several parts, and all after it, to the caller.
+func (k Keeper) readNeighbours(pieces []ledger.Piece, end uint64, use func(value []byte) error) error {
+	prefix := pieces[0].NeighbourPrefix(end)
+	if prefix == nil {
 		return nil
 	}
-	err := k.Store.ScanFrom(prefix, pieces[0].Key, func(key, value []byte) error {
-		switch {
-		case bytes.Compare(key, pieces[0].Key) < 0:
+	err := k.Store.Scan(prefix, func(key, value []byte) error {
+		if len(pieces) == 0 || pieces[0].Key == nil || !bytes.HasPrefix(key, pieces[0].Key) {
 			return nil // outvoted
-		case !bytes.HasPrefix(key, pieces[0].Key), len(value) == ledger.PartBytes:
-			return errEndOfPass
 		}
-		err := useChecked(pieces[0], value, use)
-		if pieces = pieces[1:]; err == nil && (len(pieces) == 0 || isElsewhere(pieces[0])) {
-			return errEndOfPass
+		if len(value) == ledger.PartBytes {
+			return errSeveralParts
 		}
-		return err
+		piece := pieces[0]
+		pieces = pieces[1:]
+		return useChecked(piece, value, use)
 	})
-	if errors.Is(err, errEndOfPass) {
+	if errors.Is(err, errSeveralParts) {
 		return nil
 	}
 	return err
 }
 
-var errEndOfPass = errors.New("the next piece is no neighbour")
+var errSeveralParts = errors.New("the value has several parts")

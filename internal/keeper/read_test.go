@@ -75,21 +75,21 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 	}
 }
 
-// backend has batches, and counts the parts that are read.
-type backend struct {
+// shelf has batches, and counts the parts that are read.
+type shelf struct {
 	Objects
 	batches map[objects.Name][]byte
 	parts   int
 }
 
-func (s *backend) Get(name objects.Name) ([]byte, error) {
+func (s *shelf) Get(name objects.Name) ([]byte, error) {
 	if s.batches[name] == nil {
 		return nil, objects.ErrNotFound
 	}
 	return s.batches[name], nil
 }
 
-func (s *backend) ReadParts(parts []objects.Part) (found [][]byte) {
+func (s *shelf) ReadParts(parts []objects.Part) (found [][]byte) {
 	found, s.parts = make([][]byte, len(parts)), s.parts+len(parts)
 	for i, part := range parts {
 		if data := s.batches[part.Name]; data != nil {
@@ -101,7 +101,7 @@ func (s *backend) ReadParts(parts []objects.Part) (found [][]byte) {
 
 func TestATasksPagesShareTheirReadsOfABatch(t *testing.T) {
 	const pages, level, batches = 8, 4, 4
-	task, s := sumOf(Page, make([]float64, pages<<level)...), &backend{batches: map[objects.Name][]byte{}}
+	task, s := sumOf(Page, make([]float64, pages<<level)...), &shelf{batches: map[objects.Name][]byte{}}
 	pieces, data := task.Plans[0].Pieces, make([][]byte, batches)
 	for shard := range pieces {
 		value := encoded(float64(shard))

@@ -4,8 +4,8 @@
 // one server would change the result unseen. So no server's arithmetic is believed by itself:
 //
 //   - The leader plans a [Task] from its ledger. That names every input by its hash.
-//   - [Agree] has two keepers do it. Each checks every input against that hash, and attests what it has made.
-//   - The ledger, on every coordinator, takes the product only if both attest it. It notes the product's hash,
+//   - [Agree] has two keepers do it. Each checks every input against that hash, and gives its word on what it has made.
+//   - The ledger, on every coordinator, takes the product only with both words. It notes the product's hash,
 //     which the keepers of the next task check in turn.
 //
 // A keeper remembers nothing between tasks, so any keeper can do any task whose inputs it can read.
@@ -51,9 +51,6 @@ const (
 func (p Product) MayPut() bool { return p == Intake || p == Batch || p == Subtree || p == Crate }
 
 // A Task is some plans of one job. Nothing changes it once it is made.
-//
-// Tasks and outcomes travel by gob, which matches fields by name. So no field of theirs may be renamed while
-// a keeper of the last release can take part. In those names, a "word" is a [ledger.WorkHash].
 type Task struct {
 	Contract *contract.Contract
 	Product  Product
@@ -80,7 +77,7 @@ type Plan struct {
 	fetched [][]byte
 	// Values takes the place of the pieces in a [Batch].
 	Values [][]byte
-	// Spare is a coordinator that is exempt from keeping the product.
+	// Spare is a coordinator that need not keep the product.
 	Spare string
 }
 
@@ -96,11 +93,6 @@ func Stored(plans []ledger.Plan) []Plan {
 // ReadsStore reports whether a piece is one that only a coordinator's store has.
 func (p Plan) ReadsStore() bool {
 	return slices.ContainsFunc(p.Pieces, func(piece ledger.Piece) bool { return piece.Key != nil })
-}
-
-// ReadsBatches reports whether a piece is in a batch.
-func (p Plan) ReadsBatches() bool {
-	return slices.ContainsFunc(p.Pieces, func(piece ledger.Piece) bool { return piece.Batch != nil })
 }
 
 // HasSmallValues reports whether a piece is in the coordinators' store, or in a batch.
@@ -178,7 +170,7 @@ func Whole(packed []byte, rawBytes int) Sent {
 
 // An Outcome is what one keeper has made of one plan.
 type Outcome struct {
-	// Inputs and Word are from [ledger.InputsHash] and [ledger.WorkHash]. Word is zero unless the value was made, or overflowed.
+	// Inputs and Word are from [ledger.InputsHash] and [ledger.Word]. Word is zero unless the value was made, or overflowed.
 	Inputs, Word contract.Hash
 	// Hash is that of the value, which is in Value or in Object.
 	Hash   contract.Hash
@@ -189,7 +181,7 @@ type Outcome struct {
 	// Result and SealText are those of a [Root] that has a seal.
 	Result   contract.Hash
 	SealText []byte
-	// For a [Crate], Cargoes has each piece's trouble, or the object of its value if that was wanted. CrateWord is from [ledger.CrateWorkHash].
+	// For a [Crate], Cargoes has each piece's trouble, or the object of its value if that was wanted. CrateWord is from [ledger.CrateWord].
 	Cargoes   []Outcome
 	CrateWord contract.Hash
 

@@ -26,7 +26,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
@@ -64,8 +63,6 @@ type Options struct {
 	Coordinators, Gateways int
 	// Agents each have one slot and an owner of their own.
 	Agents int
-	// Cells, unless it is zero, replaces the policy in the coordinators' settings.
-	Cells coordinator.CellPolicy
 	// Program is the path of tidepool. Empty is the running program.
 	Program string
 	// OnExit, if set, hears of a node that ends before [Pool.Stop].
@@ -129,9 +126,6 @@ func (o *Options) complete() (err error) {
 	case o.Agents < AsBefore || o.Agents > maxAgents:
 		return fmt.Errorf("a pool on one machine has 0 to %d agent processes, not %d: for more, use `tidelab fleet`", maxAgents, o.Agents)
 	}
-	if err := o.Cells.Validate(); err != nil {
-		return err
-	}
 	if o.Program == "" {
 		if o.Program, err = os.Executable(); err != nil {
 			return err
@@ -151,9 +145,6 @@ func (p *Pool) start(ctx context.Context) error {
 	_, err := os.Stat(p.path(ConfigDir))
 	isNew := errors.Is(err, os.ErrNotExist)
 	plan, err := p.plan(isNew)
-	if err == nil && p.options.Cells != (coordinator.CellPolicy{}) {
-		err = plan.SetCells(p.options.Cells)
-	}
 	if err != nil {
 		return err
 	}

@@ -99,8 +99,9 @@ func TestMapsOutliveEveryDiskInTurnAndThenThePool(t *testing.T) {
 	loseAndRestore(t, pool, id, restarted...)
 }
 
-// poolWithBucket returns the folder of one that is stopped.
-func poolWithBucket(t *testing.T) (dir string) {
+func TestMapsInABucket(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
 	url := seaweed.ForTest(t)
 	pool := pooltest.Start(t, launch.Options{})
 	pool.Stop()
@@ -111,13 +112,7 @@ func poolWithBucket(t *testing.T) (dir string) {
 			t.Fatal(err)
 		}
 	}
-	return pool.Dir
-}
-
-func TestMapsInABucket(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	pool := pooltest.Start(t, launch.Options{Dir: poolWithBucket(t), Agents: 3})
+	pool = pooltest.Start(t, launch.Options{Dir: pool.Dir, Agents: 3})
 	id := jobOf(t, pool.Dir, "submit", must(mapJob(75).Write(t.TempDir())), "--wait").ID
 	keepingFile := must(kernels.Job{Shards: 30, FileBytes: 100_000}.Write(t.TempDir()))
 	keeping := jobOf(t, pool.Dir, "submit", keepingFile, "--wait").ID

@@ -14,7 +14,6 @@ import (
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
@@ -55,8 +54,6 @@ type CoordinatorConfig struct {
 	// Bucket is the same on every coordinator. It holds more than their disks can, but is off because the pool
 	// then depends on it. Set it when inputs and results outgrow the disks. See journal/large-values.md.
 	Bucket *objects.BucketConfig `toml:"bucket,omitempty"`
-	// Cells counts while this coordinator leads, so it should be the same on all.
-	Cells coordinator.CellPolicy `toml:"cells,omitempty"`
 }
 
 // GatewayConfig is the part of a [Config] that only gateways have.
@@ -109,11 +106,6 @@ func (c *Config) validate() error {
 		return errors.New("listen is missing")
 	case c.Gateway != nil && (c.Gateway.MaxAgents < 0 || c.Gateway.CacheMiB < 0):
 		return errors.New("max_agents and cache_mib cannot be negative")
-	}
-	if c.Coordinator != nil {
-		if err := c.Coordinator.Cells.Validate(); err != nil {
-			return err
-		}
 	}
 	if c.Keeper != nil {
 		if _, _, err := splitAddress(c.Keeper.Address); err != nil {

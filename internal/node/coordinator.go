@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/api"
@@ -21,8 +20,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/host"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -40,23 +37,23 @@ func (s *server) startCoordinator() error {
 	member := s.config.replica(s.log)
 	member.TLS = identity.DialTLS()
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
-		member.Sizes = folder.SizesKeeping(mib << 20)
+		member.Sizes = replica.SizesKeeping(mib << 20)
 	}
 	s.config.remember(&member, string(identity.FirstPin()), s.log)
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
-	counters, err := s.config.openCounters()
+	tally, err := s.config.openTally()
 	if err != nil {
 		return err
 	}
-	member.Counters = counters
+	member.Tally = tally
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
-		Bucket: s.config.Coordinator.Bucket, Cells: s.config.Coordinator.Cells, KeeperTLS: identity.DialKeeperTLS(),
+		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(),
 	})
 	if err != nil {
-		counters.Close()
+		tally.Close()
 		return err
 	}
 	s.registry.MustRegister(c.Collector())
@@ -75,9 +72,9 @@ func (s *server) startCoordinator() error {
 		NodeKeys: callers.list, Logger: s.log,
 	})
 	starter := &starter{host: c.Replica(), callers: callers, keys: authority.History, permit: timeline.Permit(s.config.Coordinator.OperatorTokenHash), began: time.Now()}
-	routes := callers.watch(coordinatorRoutes(c, authority, starter, atMost(maxOpenFiles()/2, s.withTunnels(identity, public)), witnesses))
+	routes := callers.watch(coordinatorRoutes(c, authority, starter, s.withTunnels(identity, public), witnesses))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
-	s.parts.Go(func() error { defer counters.Close(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
+	s.parts.Go(func() error { defer tally.Close(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
 }
 
@@ -103,17 +100,14 @@ func isReady(status replica.Status) error {
 // coordinatorRoutes gives each path to the one role that needs it.
 func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, starter *starter, public, witnesses http.Handler) http.Handler {
 	nodes := http.NewServeMux()
-	nodes.Handle(host.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
+	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
 	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", forGateways(c, c.Dock()))
-	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, peer.Handler(func(r *http.Request, greeting keeper.Greeting) (keeper.Coordinators, error) {
+	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, peer.Handler(func(r *http.Request, greeting keeper.Greeting) (keeper.Roster, error) {
 		return c.Greet(pki.PeerOf(r).Name, greeting), nil
 	}))))
 	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, peer.Handler(c.DoTask)))
-	nodes.Handle("POST "+coordinator.SurveyPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerSurvey)))
-	nodes.Handle("POST "+coordinator.SamplesPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerSamples)))
 	nodes.Handle("POST "+coordinator.RevokedPath, pki.Only(pki.Coordinator, peer.Handler(c.AnswerRevoked)))
-	nodes.Handle("GET "+coordinator.RelayPath, pki.Only(pki.Coordinator, http.HandlerFunc(c.ServeRelays)))
 	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(c.ServeLink)))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(c, files.Store{Node: c}))
 	nodes.Handle("GET "+wire.LinkKeptPath+"{job}/{input}/{part}", forGateways(c, files.NewParts(c)))
@@ -136,21 +130,6 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, sta
 		} else {
 			nodes.ServeHTTP(w, r)
 		}
-	})
-}
-
-// atMost keeps clients from taking the files that the log and the store need. Gateways bound
-// their requests too, but one that they have given up on keeps its socket here until it has been answered.
-func atMost(requests uint64, next http.Handler) http.Handler {
-	var underWay atomic.Int64
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer underWay.Add(-1)
-		if uint64(underWay.Add(1)) <= requests {
-			next.ServeHTTP(w, r)
-			return
-		}
-		w.Header().Set("Connection", "close")
-		gateway.RefuseUnforwarded(w, "the pool's leader has too many requests under way")
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/internal/replica/host"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -55,7 +55,7 @@ func TestEachPathOfACoordinatorIsForOneRole(t *testing.T) {
 		{"GET " + wire.LinkPath, webSocket, []string{"gateway"}, http.StatusSwitchingProtocols},
 		{"GET " + wire.LinkBlobPath + someBlob, nil, []string{"gateway"}, http.StatusNotFound},
 		{"POST /renew", nil, []string{"gateway", "expired gateway"}, http.StatusOK},
-		{"GET " + host.PathPrefix + "unknown", nil, []string{"coordinator"}, http.StatusNotFound},
+		{"GET " + replica.PathPrefix + "unknown", nil, []string{"coordinator"}, http.StatusNotFound},
 		{"GET " + client.Prefix + "/me", []string{gateway.PublicHeader, "yes", "Authorization", "Bearer " + p.token}, []string{"gateway"}, http.StatusOK},
 	} {
 		for name, caller := range callers {

@@ -75,12 +75,12 @@ func (c *Config) remember(member *replica.Config, pool string, logger *slog.Logg
 	}
 }
 
-// countersFile is the coordinator's count of its log's writes, which shows a data folder that has gone back in time.
-const countersFile = "tally.v1"
+// tallyFile is the coordinator's count of its log's writes, which shows a data folder that has gone back in time.
+const tallyFile = "tally.v1"
 
-// openCounters also shows that notes can be kept there. Without them a folder that is empty or has gone back could pass for sound.
-func (c *Config) openCounters() (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(c.dir, countersFile), os.O_RDWR|os.O_CREATE, 0o644)
+// openTally also shows that notes can be kept there. Without them a folder that is empty or has gone back could pass for sound.
+func (c *Config) openTally() (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(c.dir, tallyFile), os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, fmt.Errorf("a coordinator must be able to write to its settings' folder, where it keeps notes against a lost or old disk: %w", err)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
@@ -176,14 +176,12 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	if err := p.checkNew(coordinators, gateways); err != nil {
 		return err
 	}
-	newest, older := p.newestCoordinator(), p.Coordinators
+	bucket, older := p.bucket(), p.Coordinators
 	p.Coordinators, p.Gateways = append(p.Coordinators, coordinators...), append(p.Gateways, gateways...)
 
 	configs := map[string]*Config{}
 	for _, host := range coordinators {
-		p.configOf(host, configs).Coordinator = &CoordinatorConfig{
-			Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash, Bucket: newest.Bucket, Cells: newest.Cells,
-		}
+		p.configOf(host, configs).Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash, Bucket: bucket}
 	}
 	for _, host := range gateways {
 		p.configOf(host, configs).Gateway = &GatewayConfig{Listen: host.listen()}
@@ -209,29 +207,14 @@ func (p *Plan) save(configs map[string]*Config) error {
 	return tomltext.WriteFile(filepath.Join(p.dir, planFile), p, 0o644)
 }
 
-// newestCoordinator returns that one's settings, if any, so that the next has the same bucket and cells.
-func (p *Plan) newestCoordinator() CoordinatorConfig {
+// bucket returns the one that the newest coordinator's settings name, if any, so that the next has it too.
+func (p *Plan) bucket() *objects.BucketConfig {
 	for _, host := range slices.Backward(p.Coordinators) {
 		if config, err := LoadConfig(p.Folder(host.Name)); err == nil && config.Coordinator != nil {
-			return *config.Coordinator
+			return config.Coordinator.Bucket
 		}
 	}
-	return CoordinatorConfig{}
-}
-
-// SetCells puts a policy in every coordinator's settings.
-func (p *Plan) SetCells(policy coordinator.CellPolicy) error {
-	configs := map[string]*Config{}
-	for _, host := range p.Coordinators {
-		config := new(Config)
-		if err := tomltext.ReadFile(filepath.Join(p.Folder(host.Name), ConfigFile), config); err != nil {
-			return err
-		}
-		if config.Coordinator != nil {
-			config.Coordinator.Cells, configs[host.Name] = policy, config
-		}
-	}
-	return p.save(configs)
+	return nil
 }
 
 func (p *Plan) checkNew(coordinators, gateways []Host) error {

@@ -9,7 +9,9 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // RestoreOptions are what only the operator knows.
@@ -28,8 +30,13 @@ func Restore(config *Config, from []string, options RestoreOptions) (restored ba
 	if config.Coordinator == nil {
 		return restored, fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
-	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: config.replica(nil), Bucket: config.Coordinator.Bucket}, from,
-		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss, ReplacePool: options.ReplacePool})
+	member := config.replica(nil)
+	member.RestFolder, member.Replaces = objects.FolderName, options.ReplacePool
+	if err := replica.BeginRestore(member); err != nil {
+		return restored, err
+	}
+	restored, err = backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from,
+		backup.Options{Added: options.account(), AcceptLoss: options.AcceptLoss})
 	if errors.Is(err, backup.ErrNotWhole) {
 		return restored, fmt.Errorf("%w Name the other coordinators' data folders and your backups too, or add --accept-loss to go on without that", err)
 	}

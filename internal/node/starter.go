@@ -16,7 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/recovery"
-	"github.com/tidepool-compute/tidepool/internal/replica/host"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -31,7 +31,7 @@ const callingTime = time.Second
 
 // A starter takes the two requests by which an operator starts a timeline on a coordinator that serves no client yet.
 type starter struct {
-	host    *host.Host
+	host    *replica.Host
 	callers *callers
 	keys    pki.History
 	permit  string

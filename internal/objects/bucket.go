@@ -29,7 +29,7 @@ type BucketConfig struct {
 	SecretKey string `toml:"secret_key"`
 }
 
-// A Bucket is a backend that all coordinators share. It is safe for concurrent use.
+// A Bucket is a shelf that all coordinators share. It is safe for concurrent use.
 //
 // Each epoch of a pool has a prefix of its own, and deletes only there. So a copy
 // that is restored from a backup cannot harm the pool that it was taken from.
@@ -104,15 +104,15 @@ func (b *Bucket) folderOf(epoch uint64) string { return b.root() + strconv.Forma
 // root starts every key. It is cleaned as a path is, since S3 would take each slash of "team//data" as it stands.
 func (b *Bucket) root() string { return strings.TrimSuffix(path.Join(b.prefix, "x"), "x") }
 
-// Write implements [Backend].
+// Write implements [Shelf].
 func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
 	return b.put(ctx, b.folder()+name.String(), data)
 }
 
 // WritePatiently tries again with more time for as long as that may help. It is for a restore, which nothing repeats.
-func (b *Bucket) WritePatiently(ctx context.Context, timeout *AdaptiveTimeout, name Name, data []byte) (err error) {
+func (b *Bucket) WritePatiently(ctx context.Context, pace *Pace, name Name, data []byte) (err error) {
 	for tries, tooSlow := 0, true; tooSlow && tries <= mostDoublings; tries++ {
-		timeout.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool {
+		pace.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool {
 			err = b.Write(ctx, name, data)
 			tooSlow = errors.Is(err, context.DeadlineExceeded) && b.probe(ctx) == nil
 			return tooSlow
@@ -183,7 +183,7 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 	return data[before:], nil
 }
 
-// Delete implements [Backend].
+// Delete implements [Shelf].
 func (b *Bucket) Delete(ctx context.Context, name Name) error {
 	return b.remove(ctx, b.folder()+name.String())
 }

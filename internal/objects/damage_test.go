@@ -76,7 +76,7 @@ func TestOneBadReadDoesNotDeleteTheOnlyCopy(t *testing.T) {
 
 func TestAListingDoesNotTakeADamagedCopyBack(t *testing.T) {
 	for _, change := range []func(Name) Change{
-		func(name Name) Change { return Change{Added: []Name{name}, Optional: []Name{name}} },
+		func(name Name) Change { return Change{Added: []Name{name}, Spared: []Name{name}} },
 		func(Name) Change { return Change{} }, // its ledger lags
 	} {
 		h, name := startHolders(t, 1, nil)[0], NameOf(1, []byte("depths"))

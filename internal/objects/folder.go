@@ -21,7 +21,7 @@ const FolderName = "objects"
 
 const draftPrefix = "draft-"
 
-// A Folder is a backend with one file for each object. It is safe for concurrent use.
+// A Folder is a shelf with one file for each object. It is safe for concurrent use.
 type Folder struct {
 	fs     vfs.FS
 	dir    string
@@ -81,7 +81,7 @@ func (f *Folder) Space() (Space, error) {
 	return Space{TotalBytes: usage.TotalBytes, FreeBytes: usage.AvailBytes}, err
 }
 
-// Write implements [Backend]. It returns [ErrFull] sooner than touch the disk's reserve.
+// Write implements [Shelf]. It returns [ErrFull] sooner than touch the disk's reserve.
 func (f *Folder) Write(_ context.Context, name Name, data []byte) error {
 	if space, err := f.Space(); err == nil && space.Room() < name.Size {
 		return ErrFull
@@ -143,7 +143,7 @@ func (f *Folder) Read(_ context.Context, name Name, part Range) ([]byte, error) 
 	return data, nil
 }
 
-// Delete implements [Backend]. An object that a power cut brings back is deleted again.
+// Delete implements [Shelf]. An object that a power cut brings back is deleted again.
 func (f *Folder) Delete(_ context.Context, name Name) error {
 	if err := f.fs.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err

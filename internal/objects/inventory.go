@@ -20,20 +20,20 @@ func (s set) has(name Name) bool { _, ok := s[name]; return ok }
 func (s set) add(name Name)      { s[name] = struct{}{} }
 func (s set) sorted() []Name     { return slices.SortedFunc(maps.Keys(s), compareNames) }
 
-// A need is what the ledger asks of this backend for one object.
+// A need is what the ledger asks of this shelf for one object.
 type need uint8
 
 const (
 	unwanted need = iota
-	optional      // wanted, but it need not be in this backend
+	spared        // wanted, but it need not be on this shelf
 	required
 )
 
-// A presence is what this backend has of one object.
-type presence uint8
+// A stock is what this shelf has of one object.
+type stock uint8
 
 const (
-	absent presence = iota
+	absent stock = iota
 	// A damaged file was wrong when last read. It is no copy, whatever a listing says. But it is not deleted
 	// for that: the read may have been at fault, and there may be no other. A sound one replaces it.
 	damaged
@@ -42,22 +42,22 @@ const (
 
 // A state is all that an inventory knows of one object. That of one which it has never heard of is zero.
 type state struct {
-	need     need
-	presence presence
+	need  need
+	stock stock
 	// lost says that it is missing, and that no other holder has it either.
 	lost bool
 }
 
-// missing holds for an optional object that is damaged too, since a removal may have counted on that copy.
+// missing holds for a spared object that is damaged too, since a removal may have counted on that copy.
 func (s state) missing() bool {
-	return s.need == required && s.presence != sound || s.need == optional && s.presence == damaged
+	return s.need == required && s.stock != sound || s.need == spared && s.stock == damaged
 }
 
-func (s state) surplus() bool { return s.need == unwanted && s.presence != absent }
+func (s state) surplus() bool { return s.need == unwanted && s.stock != absent }
 func (s state) wanted() bool  { return s.need != unwanted }
-func (s state) held() bool    { return s.presence == sound }
+func (s state) held() bool    { return s.stock == sound }
 
-// An Inventory compares the objects that a ledger wants with those in a backend.
+// An Inventory compares the objects that a ledger wants with those on a shelf.
 // It does no I/O, and is safe for concurrent use.
 type Inventory struct {
 	mu     sync.Mutex
@@ -70,9 +70,9 @@ type Inventory struct {
 	floor uint64
 	epoch uint64
 	pins  map[*Pin]bool
-	// backendPerEpoch says that a new epoch starts with an empty backend, as in a bucket.
-	backendPerEpoch bool
-	// Such a backend must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
+	// shelfPerEpoch says that a new epoch starts with an empty shelf, as in a bucket.
+	shelfPerEpoch bool
+	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
 	claimed, forked bool
 	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
 	loads, filledAt uint64
@@ -86,8 +86,8 @@ func NewInventory() *Inventory {
 // A Change is what one command did to the ledger's objects.
 type Change struct {
 	Added, Dropped []Name
-	// Optional are those of the added that this backend need not have.
-	Optional []Name
+	// Spared are those of the added that this shelf need not have.
+	Spared []Name
 	// Floor and Epoch are the ledger's afterwards.
 	Floor, Epoch uint64
 }
@@ -110,13 +110,13 @@ func (v *Inventory) Replace(all Change) {
 }
 
 func (v *Inventory) follow(change Change) {
-	if v.backendPerEpoch && change.Epoch != v.epoch {
+	if v.shelfPerEpoch && change.Epoch != v.epoch {
 		v.setStock(absent, slices.Collect(maps.Keys(v.states))...)
 		v.claimed, v.forked = false, false
 	}
 	v.floor, v.epoch = change.Floor, change.Epoch
 	v.setNeed(required, change.Added)
-	v.setNeed(optional, change.Optional)
+	v.setNeed(spared, change.Spared)
 	v.setNeed(unwanted, change.Dropped)
 	for pin := range v.pins {
 		for _, name := range change.Added {
@@ -133,9 +133,9 @@ func (v *Inventory) setNeed(to need, names []Name) {
 	}
 }
 
-func (v *Inventory) setStock(to presence, names ...Name) {
+func (v *Inventory) setStock(to stock, names ...Name) {
 	for _, name := range names {
-		v.edit(name, func(s *state) { s.presence = to })
+		v.edit(name, func(s *state) { s.stock = to })
 	}
 }
 
@@ -196,7 +196,7 @@ func (v *Inventory) stateOf(name Name) state {
 	return v.states[name]
 }
 
-// SetHeld notes that the backend has sound copies of the objects, or no files of them at all.
+// SetHeld notes that the shelf has sound copies of the objects, or no files of them at all.
 func (v *Inventory) SetHeld(held bool, names ...Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -213,31 +213,31 @@ func (v *Inventory) setDamaged(name Name) {
 	v.setStock(damaged, name)
 }
 
-// setHeldIn notes an object that was written or checked in an epoch, unless its backend has been left since.
+// setHeldIn notes an object that was written or checked in an epoch, unless its shelf has been left since.
 func (v *Inventory) setHeldIn(epoch uint64, name Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.usesBackendOf(epoch) {
+	if v.usesShelfOf(epoch) {
 		v.setStock(sound, name)
 	}
 }
 
-func (v *Inventory) usesBackendOf(epoch uint64) bool { return !v.backendPerEpoch || epoch == v.epoch }
+func (v *Inventory) usesShelfOf(epoch uint64) bool { return !v.shelfPerEpoch || epoch == v.epoch }
 
-// beginListing returns what takes a listing of the backend. An object that is written meanwhile may not be in that.
+// beginListing returns what takes a listing of the shelf. An object that is written meanwhile may not be in that.
 func (v *Inventory) beginListing() (epoch uint64, finish func(listed []Name)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	epoch, before := v.epoch, v.where(func(s state) bool { return s.presence != absent })
+	epoch, before := v.epoch, v.where(func(s state) bool { return s.stock != absent })
 	return epoch, func(listed []Name) {
 		gone := slices.DeleteFunc(before, setOf(listed).has)
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		if !v.usesBackendOf(epoch) {
+		if !v.usesShelfOf(epoch) {
 			return
 		}
 		for _, name := range listed {
-			if v.states[name].presence == absent {
+			if v.states[name].stock == absent {
 				v.setStock(sound, name)
 			}
 		}
@@ -245,10 +245,10 @@ func (v *Inventory) beginListing() (epoch uint64, finish func(listed []Name)) {
 	}
 }
 
-func (v *Inventory) useBackendPerEpoch() {
+func (v *Inventory) useShelfPerEpoch() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.backendPerEpoch = true
+	v.shelfPerEpoch = true
 }
 
 // SetLost notes that a missing object cannot be had from anywhere.
@@ -261,14 +261,14 @@ func (v *Inventory) SetLost(name Name) {
 // IsLost reports whether [Inventory.SetLost] still holds for an object.
 func (v *Inventory) IsLost(name Name) bool { return v.stateOf(name).lost }
 
-// Held returns what the backend has sound copies of, oldest first.
+// Held returns what the shelf has sound copies of, oldest first.
 func (v *Inventory) Held() []Name {
 	names := v.all(state.held)
 	slices.SortFunc(names, compareNames)
 	return names
 }
 
-// Missing returns up to limit objects that the backend should get. Lost ones are left out unless asked for.
+// Missing returns up to limit objects that the shelf should get. Lost ones are left out unless asked for.
 func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -284,7 +284,7 @@ func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 	return names
 }
 
-// unclaimedBytes is the size of what the backend has and the ledger does not want, or not yet.
+// unclaimedBytes is the size of what the shelf has and the ledger does not want, or not yet.
 func (v *Inventory) unclaimedBytes() uint64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -305,10 +305,10 @@ func (v *Inventory) currentFloor() uint64 {
 func (v *Inventory) claimedFloor() (epoch, floor uint64, claimed bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.epoch, v.floor, v.claimed || !v.backendPerEpoch
+	return v.epoch, v.floor, v.claimed || !v.shelfPerEpoch
 }
 
-// Claimed reports whether the floor may rise. Until the backend is claimed, it is the evidence of how old this ledger is.
+// Claimed reports whether the floor may rise. Until the shelf is claimed, it is the evidence of how old this ledger is.
 func (v *Inventory) Claimed() bool {
 	_, _, claimed := v.claimedFloor()
 	return claimed
@@ -327,11 +327,11 @@ func (v *Inventory) isHeld(name Name) bool    { return v.stateOf(name).held() }
 func (v *Inventory) isWanted(name Name) bool  { return v.stateOf(name).wanted() }
 func (v *Inventory) isMissing(name Name) bool { return v.stateOf(name).missing() }
 
-// Dead returns the objects in the backend that no ledger will ever want again.
+// Dead returns the objects on the shelf that no ledger will ever want again.
 func (v *Inventory) Dead() []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.backendPerEpoch && (!v.claimed || v.forked) {
+	if v.shelfPerEpoch && (!v.claimed || v.forked) {
 		return nil
 	}
 	return slices.DeleteFunc(v.surplus.sorted(), v.mayBeNeeded)
@@ -345,7 +345,7 @@ func (v *Inventory) mayBeNeeded(name Name) bool {
 	return name.Stamp >= v.floor
 }
 
-// deadAmong is [Inventory.Dead] for the objects in another's backend.
+// deadAmong is [Inventory.Dead] for the objects on another's shelf.
 func (v *Inventory) deadAmong(names []Name) []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -377,7 +377,7 @@ type Counts struct {
 	// Missing objects are still to be fetched. Lost ones were not found anywhere.
 	Missing int `json:"missing"`
 	Lost    int `json:"lost"`
-	// Forked says that another state of the pool has used the backend, so that nothing is deleted from it.
+	// Forked says that another state of the pool has used the shelf, so that nothing is deleted from it.
 	Forked bool `json:"forked,omitempty"`
 }
 

@@ -11,7 +11,7 @@ import (
 // A coordinator that joins or rejoins gets its vote only once it has its share of the objects,
 // since it takes the place of a disk that may have had one of their last copies.
 
-// fillBucket does that where the bucket is the backend. During a move, the bucket lacks objects that are
+// fillBucket does that where the bucket is the shelf. During a move, the bucket lacks objects that are
 // only on the others' disks. The learner copies them in itself, as the leader may have no bucket yet.
 func (s *Store) fillBucket(ctx context.Context) {
 	load, filled := s.Inventory.filling()

@@ -87,7 +87,7 @@ func (l Leaver) remedy() string {
 		"gives up what only that disk had, and accepts fewer copies where disks are full", l.Name)
 }
 
-// copyToAll gives an object to all, since a coordinator that is exempt from it fetches none. The next round sees whether that worked.
+// copyToAll gives an object to all, since a coordinator that is spared it fetches none. The next round sees whether that worked.
 func (s *Store) copyToAll(ctx context.Context, name Name) {
 	if data, err := s.Get(ctx, name); err == nil {
 		_ = s.Put(ctx, name, data)

@@ -95,8 +95,8 @@ type Source interface {
 	Read(ctx context.Context, name Name, part Range) ([]byte, error)
 }
 
-// A Backend is one place that holds objects: a [Folder] or a [Bucket].
-type Backend interface {
+// A Shelf is one place that holds objects: a [Folder] or a [Bucket].
+type Shelf interface {
 	Source
 	// Write returns once the object would survive a power cut.
 	Write(ctx context.Context, name Name, data []byte) error

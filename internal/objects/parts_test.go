@@ -5,20 +5,20 @@ import (
 	"testing"
 )
 
-func TestAnExemptCoordinatorIsSentAnObjectOnlyIfAnotherFails(t *testing.T) {
+func TestASparedCoordinatorIsSentAnObjectOnlyIfAnotherFails(t *testing.T) {
 	holders, data := startHolders(t, 3, nil), []byte("depths")
 	leader := holders[0]
 	for stamp, fails := range []bool{false, true} {
 		name := NameOf(uint64(stamp), data)
 		holders[2].down.Store(fails)
-		exempted, err := leader.PutExempting(t.Context(), name, data, leader.Name)
-		if err != nil || exempted == leader.has(name) || fails && exempted || !holders[1].has(name) {
-			t.Errorf("another fails: %v; exempted: %v; error: %v", fails, exempted, err)
+		spared, err := leader.PutSparing(t.Context(), name, data, leader.Name)
+		if err != nil || spared == leader.has(name) || fails && spared || !holders[1].has(name) {
+			t.Errorf("another fails: %v; spared: %v; error: %v", fails, spared, err)
 		}
 	}
 }
 
-func TestAnExemptCoordinatorMissesNothingAndStillReads(t *testing.T) {
+func TestASparedCoordinatorMissesNothingAndStillReads(t *testing.T) {
 	holders, data := startHolders(t, 3, nil), []byte("depths")
 	leader, name := holders[0], NameOf(1, data)
 	for _, h := range holders[1:] {
@@ -27,7 +27,7 @@ func TestAnExemptCoordinatorMissesNothingAndStillReads(t *testing.T) {
 		}
 	}
 	follow(holders[1:], Change{Added: []Name{name}})
-	follow(holders[:1], Change{Added: []Name{name}, Optional: []Name{name}})
+	follow(holders[:1], Change{Added: []Name{name}, Spared: []Name{name}})
 	parts := []Part{{name, Range{1, 2}}, {NameOf(2, data), Range{0, 1}}, {name, Range{5, 2}}, {name, Range{5, 1}}}
 	if got := leader.ReadParts(t.Context(), parts); !reflect.DeepEqual(got, [][]byte{[]byte("ep"), nil, nil, []byte("s")}) {
 		t.Errorf("it read %q", got)

@@ -19,7 +19,7 @@ import (
 // PathPrefix is where a [Store] expects to be mounted. Let only coordinators in.
 //
 //	PUT NAME                      stores the body, and answers once it is durable
-//	GET NAME?offset=0&length=100  reads from this coordinator's own backend
+//	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
 //	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
@@ -124,7 +124,7 @@ func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
 	return data, err
 }
 
-// A remote is another coordinator's backend.
+// A remote is another coordinator's shelf.
 type remote struct {
 	Member
 	client peer.Client

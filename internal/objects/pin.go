@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// A Pin keeps objects in the backend for a reader, after the ledger has dropped them.
+// A Pin keeps objects on the shelf for a reader, after the ledger has dropped them.
 type Pin struct {
 	inventory *Inventory
 	names     set

@@ -18,7 +18,7 @@ type Report struct {
 	Bucket string `json:"bucket,omitempty"`
 	// BucketFolder is the one that this pool uses. Only [Store.Inspect] gives it, once it has listed that folder.
 	BucketFolder string `json:"-"`
-	// Trouble says why its backend last failed, unless that was for want of room.
+	// Trouble says why its shelf last failed, unless that was for want of room.
 	Trouble string `json:"trouble,omitempty"`
 }
 

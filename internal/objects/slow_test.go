@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"context"
 	"errors"
 	"testing"
 )
@@ -11,9 +10,8 @@ func TestASlowCoordinatorIsSentFewObjectsAtOnce(t *testing.T) {
 	slow := holders[2]
 	slow.slow.Lock()
 	defer slow.slow.Unlock()
-	patient := context.WithValue(t.Context(), doublingsKey{}, mostDoublings) // a copy that ran out of time would make way for the next
 	for stamp := range uint64(4 * copiesAtOnce) {
-		if err := holders[0].Put(patient, NameOf(stamp, data), data); err != nil {
+		if err := holders[0].Put(t.Context(), NameOf(stamp, data), data); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// An access is one way to use a backend. Each can fail while the others work.
+// An access is one way to use a shelf. Each can fail while the others work.
 type access string
 
 const (

@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-// A hungBackend counts the writes that wait in it.
-type hungBackend struct {
-	Backend
+// A hungShelf counts the writes that wait in it.
+type hungShelf struct {
+	Shelf
 	waiting atomic.Int64
 	wake    chan struct{}
 }
 
-func (h *hungBackend) Write(context.Context, Name, []byte) error {
+func (h *hungShelf) Write(context.Context, Name, []byte) error {
 	h.waiting.Add(1)
 	<-h.wake
 	return nil
@@ -24,7 +24,7 @@ func (h *hungBackend) Write(context.Context, Name, []byte) error {
 
 func TestAHungDiskGathersNoWritesWithoutEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk, data := &hungBackend{wake: make(chan struct{})}, []byte("depths")
+		disk, data := &hungShelf{wake: make(chan struct{})}, []byte("depths")
 		s := newStore(Config{Inventory: NewInventory(), Logger: slog.New(slog.DiscardHandler)}, disk)
 		for stamp := range uint64(600) {
 			go func() { _ = s.keep(t.Context(), NameOf(stamp, data), data) }()

@@ -21,13 +21,13 @@ const (
 	transfersAtOnce = 8
 	// lostRetry is how often objects that nobody had are looked for again.
 	lostRetry = 30 * time.Second
-	// surveyInterval is how often the backend is listed, to find what was taken from it.
+	// surveyInterval is how often the shelf is listed, to find what was taken from it.
 	surveyInterval = 10 * time.Minute
 	// A read that misses an object has it listed sooner, but for at most one part in surveyShare of the time.
 	surveyShare = 10
 )
 
-// Run keeps this coordinator's backend as the ledger wants it, until ctx ends.
+// Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	rounds := []func(context.Context){s.gatherReports, s.proveIfAsked}
@@ -55,10 +55,10 @@ func (s *Store) Run(ctx context.Context) {
 	s.client.CloseIdleConnections()
 }
 
-// inCharge reports whether this coordinator looks after its backend. A bucket needs only one of them.
+// inCharge reports whether this coordinator looks after its shelf. A bucket needs only one of them.
 func (s *Store) inCharge() bool { return s.Bucket == nil || s.Group().Leading }
 
-// survey makes the inventory agree with the backend.
+// survey makes the inventory agree with the shelf.
 func (s *Store) survey(ctx context.Context) error {
 	if s.Bucket != nil {
 		return s.surveyBucket(ctx)
@@ -113,7 +113,7 @@ func (s *Store) delete(ctx context.Context, dead []Name) {
 	})
 }
 
-// A mender fetches what the backend is missing.
+// A mender fetches what the shelf is missing.
 type mender struct {
 	*Store
 	surveyed, soughtLost, recountDue time.Time
@@ -130,7 +130,7 @@ func (m *mender) round(ctx context.Context) {
 			return
 		}
 		m.surveyed = time.Now()
-	} else if began := time.Now(); began.After(m.recountDue) && m.objectVanished.Swap(false) {
+	} else if began := time.Now(); began.After(m.recountDue) && m.robbed.Swap(false) {
 		m.findWhatIsGone(ctx)
 		m.recountDue = began.Add(surveyShare * time.Since(began))
 	}
@@ -145,14 +145,14 @@ func (m *mender) round(ctx context.Context) {
 }
 
 func (s *Store) fetch(ctx context.Context, name Name) {
-	s.timeout.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool { return errors.Is(s.tryFetch(ctx, name), context.DeadlineExceeded) })
+	s.pace.Do(ctx, patienceFor(name.Size), func(ctx context.Context) bool { return errors.Is(s.tryFetch(ctx, name), context.DeadlineExceeded) })
 }
 
 func (s *Store) tryFetch(ctx context.Context, name Name) error {
 	if !s.Inventory.isMissing(name) {
 		return nil
 	}
-	if s.Inventory.stateOf(name).presence == damaged || s.Bucket != nil { // which may deny for a while what it has
+	if s.Inventory.stateOf(name).stock == damaged || s.Bucket != nil { // which may deny for a while what it has
 		epoch := s.Inventory.currentEpoch()
 		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil {
 			s.Inventory.setHeldIn(epoch, name)

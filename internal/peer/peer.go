@@ -11,8 +11,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"github.com/coder/websocket"
 )
 
 // A Client is safe for concurrent use.
@@ -86,15 +84,6 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 		return nil
 	}
 	return read(response.Body)
-}
-
-// Stream opens a WebSocket to an address and a path.
-func (c Client) Stream(ctx context.Context, target string) (*websocket.Conn, error) {
-	const patience = 5 * time.Second
-	ctx, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-	conn, _, err := websocket.Dial(ctx, c.scheme+target, &websocket.DialOptions{HTTPClient: c.Client}) //nolint:bodyclose // Dial owns the body
-	return conn, err
 }
 
 // Call posts a question to a [Handler], and fills in its answer.

@@ -61,22 +61,6 @@ func BenchmarkBan(b *testing.B) {
 	}
 }
 
-// BenchmarkAlarm does the same for an alarm at the very end of that job, which reopens every block.
-func BenchmarkAlarm(b *testing.B) {
-	for range b.N {
-		m := newMill(b, 40_000, 1, largestJob, schema.Assurance_ASSURANCE_STANDARD)
-		m.voteWhile(func(j *ledger.Job) bool { return j.Unsettled() > 0 })
-		ballot := &schema.Votes{}
-		for i, value := range []string{"wrong", "wrong", "", "", ""} {
-			hash := answerOf(value).Hash
-			ballot.Votes = append(ballot.Votes, &schema.Vote{Worker: uint32(i + 1), Job: 1, Hash: hash[:], Value: &schema.Tail{}, Drawn: math.MaxUint32})
-		}
-		if m.timeRecount(b, &schema.Command{Op: &schema.Command_Votes{Votes: ballot}}); m.ledger.Job(1).Unsettled() < largestJob/2 {
-			b.Fatalf("alarmed: %v, and %d shards are open", m.ledger.Job(1).Alarmed(), m.ledger.Job(1).Unsettled())
-		}
-	}
-}
-
 // BenchmarkStop measures the command that cuts that job in half, the part of it that needs the leader's lock, and the checkpoint after it.
 func BenchmarkStop(b *testing.B) {
 	for range b.N {

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"errors"
-	"math"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -94,45 +93,6 @@ func TestPlacesFollowFromThePoolsSecret(t *testing.T) {
 		}
 		if same < 200 || same > 300 {
 			t.Errorf("%d places of kind %d are the same under another secret, where chance leaves 250", same, kind)
-		}
-	}
-}
-
-func TestTwoTicketsOfOneHomeMakeOneConfirmer(t *testing.T) {
-	const agents, shards = 60, 40
-	p := newThreadedPool(1, 3, agents, 1, shards)
-	l := p.ledgers[0]
-	j, members := l.Job(1), map[int][]ledger.WorkerID{}
-	for id := ledger.WorkerID(2); id <= agents; id++ {
-		members[l.CellOf(l.Worker(id))] = append(members[l.CellOf(l.Worker(id))], id)
-	}
-	for shard := uint64(1); shard < shards; shard++ { // a failure needs no value, and ends no job whose first shard is open
-		span := reduce.Block{Start: shard}
-		backersAfter := func(id ledger.WorkerID, drawn uint64) int {
-			v := &schema.Vote{Worker: uint32(id), Job: j.ID(), Start: shard, Drawn: drawn, Spent: math.MaxUint16, Failure: &schema.Failure{Shard: &shard}, Awaited: true, Dominant: true}
-			l.Apply(l.Pool().Applied+1, &schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: []*schema.Vote{v}}}}, p)
-			return l.Count(j.Block(span), nil).Backers
-		}
-		homes := [2]int{l.FirstHome(j, span), l.SecondHome(j, span)}
-		quick, slow := homes[shard%2], homes[1-shard%2]
-		backersAfter(1, 0)
-		drawn := l.Pool().Applied
-		if backersAfter(members[quick][0], drawn); l.Home(j.Block(span)) != slow {
-			t.Errorf("shard %d is not with the home that has yet to give a confirmer", shard)
-		}
-		if counts := backersAfter(members[quick][1], drawn) == 3; counts != (quick == slow) {
-			t.Errorf("with homes %v, that a second ticket of cell %d counts is %v", homes, quick, counts)
-		}
-		refer := &schema.Referral{Job: j.ID(), To: uint32(slow+1) % 3, Blocks: []*schema.Span{{Start: shard}}}
-		outcome := l.Apply(l.Pool().Applied+1, &schema.Command{Sender: &schema.Sender{Cell: uint32(slow), Since: l.Cell(slow).Since}, Op: &schema.Command_Refer{Refer: refer}}, p)
-		if quick != slow && !j.Block(span).Referred() {
-			t.Fatalf("shard %d was not referred: %v", shard, outcome.Err)
-		}
-		if runs := j.Runs(); quick != slow && (backersAfter(members[quick][1], drawn) == 3 || j.Runs() != runs) {
-			t.Errorf("the same answer on shard %d counts when it is sent again after a referral", shard)
-		}
-		if backersAfter(members[slow][2], drawn); !j.Block(span).Settled() {
-			t.Errorf("shard %d is not settled by a confirmer from each home", shard)
 		}
 	}
 }

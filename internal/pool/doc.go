@@ -9,10 +9,10 @@
 //     replicated log. It alone decides what is accepted and who is caught.
 //   - draw picks at random who will check a vote, and charges for each candidate.
 //   - trust says who may be given a block, makes the draws, and stamps each vote.
-//   - dispatch decides when blocks run, and which candidates get them. Each cell
+//   - dispatch decides when blocks run, and which candidates get them. Only the leader
 //     has a dispatcher. It can waste time, but cannot change an answer or raise its risk.
 //
-// A cell's coordinator tells its dispatcher what agents do, proposes the votes that it
+// The leader tells its dispatcher what agents do, proposes the votes that it
 // gets back, applies each committed command to the ledger, and shows the
 // dispatcher the outcome. None of them is safe for concurrent use.
 //

@@ -3,9 +3,12 @@
 package pool
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // The pool cannot tell one person's machines from strangers', once its operator has said that each is an owner.
@@ -52,5 +55,31 @@ func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
 	}
 	if left := r.ledger.Job(r.job).Unsettled(); left > 0 {
 		t.Errorf("%d shards still wait to be checked again", left)
+	}
+}
+
+func TestKnownBug_wrong_vouched_job_catches_the_fleet(t *testing.T) {
+	r := vouchedPool(t, "eve")
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
+	if err := r.submit(40, "vouched", "takes-a-minute"); err != nil {
+		t.Fatal(err)
+	}
+	r.answerFor(time.Hour, func(string) string { return "wrong" })
+	if err := r.finish(); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 20 {
+		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
+	}
+	for range 2 {
+		if caught := r.caughtAfterAMinute(); caught == 0 || caught > 3 {
+			t.Fatalf("the checks had %d of 20 sound machines caught", caught)
+		}
+		r.leadWithAll()
+	}
+	r.setBanned("ours", true)
+	r.setBanned("eve", true)
+	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
+		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
 	}
 }

@@ -36,7 +36,7 @@ func (r *rig) catch(liar *ledger.Worker, honest []*ledger.Worker) {
 	}
 }
 
-func (r *rig) honestVoters() (workers []*ledger.Worker) {
+func (r *rig) witnesses() (workers []*ledger.Worker) {
 	for _, name := range []string{"ann", "bob", "cy", "dee"} {
 		workers = append(workers, r.office(name, 1, 100_000)...)
 	}
@@ -45,7 +45,7 @@ func (r *rig) honestVoters() (workers []*ledger.Worker) {
 
 func TestAnOfficeKeepsItsTrustThroughOrdinaryFaults(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
-	honest, office := r.honestVoters(), r.office("office", 500, 100)
+	honest, office := r.witnesses(), r.office("office", 500, 100)
 	for _, w := range office[:5] {
 		r.catch(w, honest)
 	}
@@ -62,7 +62,7 @@ func TestAnOfficeKeepsItsTrustThroughOrdinaryFaults(t *testing.T) {
 
 func TestBurntIdentitiesCostUntilWorkHasPaidForThem(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
-	honest := r.honestVoters()
+	honest := r.witnesses()
 	w := r.office("mal", 1, 0)[0]
 	for burnt := int64(1); burnt <= 3; burnt++ {
 		r.catch(w, honest)

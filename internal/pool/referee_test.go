@@ -277,9 +277,9 @@ func TestALargeOwnerConfirmsOnlyItsShare(t *testing.T) {
 // Outside the group are a vouched machine, one on probation, and an ordinary one. Inside, a liar causes a quarrel and a fault search.
 func TestNobodyOutsideAGroupIsGivenItsWork(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
-	honestVoters := r.honestVoters()
-	r.catch(r.enrol("caught", "", true), honestVoters)
-	r.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(honestVoters[0].ID()), Vouched: true}}})
+	witnesses := r.witnesses()
+	r.catch(r.enrol("caught", "", true), witnesses)
+	r.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(witnesses[0].ID()), Vouched: true}}})
 	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
 	outsiders := slices.Clone(r.ledger.Workers())
 	r.onApply = func(command *schema.Command) {

@@ -153,9 +153,7 @@ func (r *rig) submit(shards uint64, options ...string) error {
 	}
 	order := &schema.Order{Id: uint64(len(r.ledger.Jobs()) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
 	for _, option := range options {
-		switch option, value, _ := strings.Cut(option, "="); option {
-		case "group":
-			order.Group = value
+		switch option {
 		case "extends":
 			order.Extends = r.job
 		case "rests-on":
@@ -189,30 +187,27 @@ func (r *rig) finishWith(root []byte) error {
 		folds.Pages = append(folds.Pages, foldOf(j, plan))
 	}
 	r.apply(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
-	if r.dispatcher == nil && j.Searching() {
-		r.apply(&schema.Command{Op: &schema.Command_Searched{Searched: &schema.Searched{Job: r.job, Through: r.ledger.Pool().Applied}}})
-	}
 	version, _ := j.Complete()
-	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{Root: root}, Attestation: attestationOf(j, j.KeptPieces(), root)}
+	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{Root: root}, Witness: witnessOf(j, j.KeptPieces(), root)}
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
 		finish.Result.Seal, finish.PoolKey = slices.Concat(text, ed25519.Sign(key, text)), key.Public().(ed25519.PublicKey)
 		hash := contract.HashOf(fmt.Append(nil, j.Order().RestsOn, j.Order().Extends)) // other inputs make another result
 		finish.Result.Hash = hash[:]
-		finish.Attestation = attestationOf(j, j.KeptPieces(), root, finish.Result.Hash, j.Order().SubmittedKernel, text)
+		finish.Witness = witnessOf(j, j.KeptPieces(), root, finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
 }
 
 // foldOf stands in for the keepers, and makes an empty value.
 func foldOf(j *ledger.Job, plan ledger.Plan) *schema.Fold {
-	return &schema.Fold{Page: uint32(j.PageOf(plan.Span.Start).Number()), Version: plan.Version, Attestation: attestationOf(j, plan.Pieces)}
+	return &schema.Fold{Page: uint32(j.PageOf(plan.Span.Start).Number()), Version: plan.Version, Witness: witnessOf(j, plan.Pieces)}
 }
 
-func attestationOf(j *ledger.Job, pieces []ledger.Piece, outputs ...[]byte) *schema.Attestation {
+func witnessOf(j *ledger.Job, pieces []ledger.Piece, outputs ...[]byte) *schema.Witness {
 	inputs := ledger.InputsHash(j.ContractHash(), pieces)
-	work := ledger.WorkHash(inputs, outputs...)
-	return &schema.Attestation{Inputs: inputs[:], WorkHashes: [][]byte{work[:], work[:]}}
+	word := ledger.Word(inputs, outputs...)
+	return &schema.Witness{Inputs: inputs[:], Words: [][]byte{word[:], word[:]}}
 }
 
 func (r *rig) lead() {

@@ -43,7 +43,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	attach|detach|pause WORKER…   forget WORKER loses its leases first
 //	answer WORKER SPAN VALUE [twice]   a value of times-out abstains
 //	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named; so may an ENGINE be, or WORKER/ENGINE
-//	release WORKER SPAN, wait SECONDS, skip HOURS, why, last-wait
+//	release WORKER SPAN, wait SECONDS, skip HOURS, why
 func TestTranscripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	for _, path := range paths {
@@ -189,8 +189,6 @@ func (s *script) dispatch(verb string, args []string) {
 	case "work":
 		s.work(args)
 		s.sent = nil
-	case "last-wait":
-		s.say("%q", s.dispatcher.LastWait(s.ledger.Job(s.job)))
 	case "why":
 		s.say("waiting: %q, searching: %v", s.dispatcher.Waiting(s.job), s.dispatcher.Searching(s.job))
 	default:
@@ -311,9 +309,6 @@ func (s *script) sayChanges() {
 	}
 	for _, w := range s.ledger.Workers() {
 		note(w.Name(), string(s.ledger.Standing(w)))
-		for _, o := range w.Objections() {
-			note(fmt.Sprintf("%s, job %d", w.Name(), o.Job), fmt.Sprint("objected to at shard ", o.Start))
-		}
 	}
 }
 

@@ -55,68 +55,23 @@ func TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned(t *testing.T) {
 	}
 }
 
-func TestAWrongVouchedSealCatchesNobodyAndIsReported(t *testing.T) {
+func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
 	r := vouchedPool(t, "eve")
-	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
-	if err := r.submit(40, "vouched", "takes-a-minute"); err != nil {
-		t.Fatal(err)
-	}
-	r.answerFor(time.Hour, func(string) string { return "wrong" })
+	r.answerFor(time.Minute, func(string) string { return "wrong" })
 	if err := r.finish(); err != nil {
 		t.Fatal(err)
 	}
-	for i := range 20 {
+	const sound = 3
+	for i := range sound {
 		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
 	}
-	for range 2 {
-		if caught, objections := r.caughtAfterAMinute(), r.ledger.Worker(r.ids["ours"]).Objections(); caught > 0 || len(objections) != 1 {
-			t.Fatalf("the checks had %d of 20 sound machines caught, and the objections are %v", caught, objections)
-		}
-		r.leadWithAll()
+	if caught := r.caughtAfterAMinute(); caught != sound {
+		t.Fatalf("the checks had %d machines caught", caught)
 	}
 	r.setBanned("ours", true)
 	r.setBanned("eve", true)
 	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
 		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
-	}
-}
-
-// caughtOnAVouchedWord returns a pool whose job is sealed wrong, and whose three sound machines were caught before that.
-func caughtOnAVouchedWord(t *testing.T) *rig {
-	r := vouchedPool(t, "ann", "bob", "cy")
-	answer := func(name string) string {
-		if name == "ours" || name == "eve" {
-			return "wrong"
-		}
-		return "right"
-	}
-	r.answerFor(10*time.Second, answer)
-	r.connection("attach", r.enrol("eve", "", true).ID())
-	r.answerFor(time.Minute, answer)
-	r.wait(time.Minute) // for the fault search
-	if err := r.finish(); err != nil {
-		t.Fatal(err)
-	}
-	if caught := r.caughtAfterAMinute(); caught != 3 {
-		t.Fatalf("%d machines are caught", caught)
-	}
-	return r
-}
-
-func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
-	r := caughtOnAVouchedWord(t)
-	r.setBanned("ours", true)
-	r.setBanned("eve", true)
-	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
-		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
-	}
-}
-
-func TestToUnvouchAMachineClearsThoseWhoContradictedIt(t *testing.T) {
-	r := caughtOnAVouchedWord(t)
-	r.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(r.ids["ours"])}}})
-	if caught := r.caughtAfterAMinute(); caught > 0 {
-		t.Errorf("%d sound machines are still caught", caught)
 	}
 }
 

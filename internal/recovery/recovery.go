@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 // ErrNoRestore means that the coordinator runs, and has nothing to confirm.
@@ -123,13 +122,13 @@ func cause(err error) error {
 
 func describe(h replica.Holding) string {
 	switch {
-	case h.Standing == protocol.Blank:
+	case h.Standing == replica.Blank:
 		return "is empty"
 	case h.Serving:
 		return "leads a pool that is at work"
 	case h.Staged:
 		return fmt.Sprintf("holds a restore, with %d log entries", h.Applied)
-	case h.Standing == protocol.Unfit:
+	case h.Standing == replica.Unfit:
 		return "holds a pool's data that is damaged or old"
 	}
 	return fmt.Sprintf("holds a pool's data, with %d log entries", h.Applied)
@@ -188,7 +187,7 @@ func (s Survey) Check() error {
 			return fmt.Errorf("%s %s. If that is the pool, move the data folder of %s away, so that it rejoins. Otherwise stop it first", f.Host, f.Holds, own.Name)
 		case f.earlier:
 			return fmt.Errorf("%s runs an earlier release, which cannot take part in a restore: upgrade it, and start it again", f.Host)
-		case f.Lost || !f.silent && (f.answer.Standing == protocol.Blank || f.answer.Group == s.Group):
+		case f.Lost || !f.silent && (f.answer.Standing == replica.Blank || f.answer.Group == s.Group):
 		default:
 			obstacles, words = append(obstacles, fmt.Sprint(f.Host, " ", f.Holds)), append(words, s.wordFor(f.Host))
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 // A world has the answer of each address that gives one.
@@ -31,12 +30,12 @@ func (w world) change(address string, change func(*Holding)) {
 
 func restoreBesideEmptyDisks() world {
 	members := map[string]string{"c1": "a:1", "c2": "b:1", "c3": "c:1"}
-	empty := Holding{Holding: replica.Holding{Standing: protocol.Blank}}
-	return world{"a:1": {Holding: replica.Holding{Standing: protocol.Fit, Group: 7, Staged: true, Epoch: 5, Members: members}}, "b:1": empty, "c:1": empty}
+	empty := Holding{Holding: replica.Holding{Standing: replica.Blank}}
+	return world{"a:1": {Holding: replica.Holding{Standing: replica.Fit, Group: 7, Staged: true, Epoch: 5, Members: members}}, "b:1": empty, "c:1": empty}
 }
 
 func TestARestoreGoesOnOnlyPastWhatIsEmptyOrGivenUp(t *testing.T) {
-	data := func(standing protocol.Standing) func(*Holding) {
+	data := func(standing replica.Standing) func(*Holding) {
 		return func(h *Holding) { h.Standing, h.Group = standing, 1 }
 	}
 	for name, c := range map[string]struct {
@@ -45,9 +44,9 @@ func TestARestoreGoesOnOnlyPastWhatIsEmptyOrGivenUp(t *testing.T) {
 		lost string
 	}{
 		"silent":  {func(w world) { delete(w, "b:1") }, "c2"},
-		"data":    {func(w world) { w.change("b:1", data(protocol.Fit)) }, "c2"},
-		"copies":  {func(w world) { w.change("b:1", data(protocol.Copied)) }, "c2"},
-		"damaged": {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = protocol.Unfit }) }, "c3"},
+		"data":    {func(w world) { w.change("b:1", data(replica.Fit)) }, "c2"},
+		"copies":  {func(w world) { w.change("b:1", data(replica.Copied)) }, "c2"},
+		"damaged": {func(w world) { w.change("c:1", func(h *Holding) { h.Standing = replica.Unfit }) }, "c3"},
 		"known to a peer's note": {func(w world) {
 			w.change("c:1", func(h *Holding) { h.Former = []map[string]string{{"c4": "d:1"}} })
 		}, "c4"},
@@ -81,7 +80,7 @@ func TestNoWordConfirmsARestoreBesideAPoolAtWorkOrOneThatIsNotThere(t *testing.T
 	if err := w.survey("c22").Check(); err == nil || !strings.Contains(err.Error(), `"c22"`) {
 		t.Errorf("with a typing error: %v", err)
 	}
-	w.change("b:1", func(h *Holding) { h.Standing, h.Group, h.Serving = protocol.Fit, 1, true })
+	w.change("b:1", func(h *Holding) { h.Standing, h.Group, h.Serving = replica.Fit, 1, true })
 	if err := w.survey("c2", "c3").Check(); err == nil || !strings.Contains(err.Error(), "at work") {
 		t.Errorf("beside a leader: %v", err)
 	}

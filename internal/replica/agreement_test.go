@@ -17,7 +17,7 @@ type comparedLedger struct {
 
 func (l comparedLedger) Apply(index uint64, entry []byte, w Writer) any {
 	if l.outdated.Load() {
-		return NotUnderstood{Reason: errors.New("it is from the future")}
+		return NotUnderstood{errors.New("it is from the future")}
 	}
 	if l.miscounts.Load() {
 		l.count.Add(1)

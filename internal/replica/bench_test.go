@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 )
 
 // A valueStore cuts entries into values of 5 KB under ascending keys, as block values are.
@@ -27,7 +25,7 @@ func (v *valueStore) Apply(index uint64, entry []byte, w Writer) any {
 
 func startBenchGroup(b *testing.B) *group {
 	g := newGroup(b, 3, nil)
-	g.sizes = folder.DefaultSizes
+	g.sizes = defaultSizes
 	g.newMachine = func() (Machine, *ledger) { v := new(valueStore); return v, &v.ledger }
 	g.start(g.members...)
 	g.leader()
@@ -99,7 +97,7 @@ func BenchmarkFailOver(b *testing.B) {
 				time.Sleep(200 * time.Millisecond)
 				old, began := g.leader(), time.Now()
 				if old.host().node.Stop(); how == "killed" {
-					go old.host().Close()
+					old.host().stop(errStopped)
 				}
 				g.propose([]byte("entry"))
 				latencies = append(latencies, time.Since(began))

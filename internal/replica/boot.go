@@ -7,21 +7,17 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/rollback"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // boot finds out what the folder holds. Nothing else runs yet.
 func (n *Node) boot() error {
-	if n.folder.Restoring() {
-		return cmp.Or(n.folder.CheckOnlyRestored(), fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir))
+	if n.cfg.restoring() {
+		return cmp.Or(n.cfg.checkOnlyRestored(), fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir))
 	}
 	for _, known := range []map[string]string{n.cfg.Peers, n.cfg.Others} {
 		for _, name := range slices.Sorted(maps.Keys(known)) {
-			n.peers.Meet(name, known[name])
+			n.meet(name, known[name])
 		}
 	}
 	// Until it is known to be sound, no file may be taken for unused.
@@ -35,7 +31,7 @@ func (n *Node) boot() error {
 			return damage
 		}
 	}
-	if damage != nil && n.peers.Alone() {
+	if damage != nil && n.alone() {
 		return damage
 	}
 	n.do(func() {
@@ -43,11 +39,11 @@ func (n *Node) boot() error {
 		switch {
 		case damage != nil:
 			n.condemn(damage)
-		case n.state.Doubt == folder.DoubtDiffered:
+		case n.state.Doubt == doubtDiffered:
 			n.condemn(errDiffered)
-		case n.state.Doubt == folder.DoubtOld:
+		case n.state.Doubt == doubtOld:
 			n.condemn(errOld)
-		case n.state.Doubt == folder.DoubtCopied:
+		case n.state.Doubt == doubtCopied:
 			n.condemn(errCopied)
 		case n.state.Group != 0:
 			n.startRaft()
@@ -60,34 +56,35 @@ func (n *Node) boot() error {
 
 // bootLog reads the log, and records this boot in it before any peer hears of it.
 func (n *Node) bootLog() (found wal.Found, damage, err error) {
-	if n.log, found, err = n.folder.OpenLog(); err != nil || found.Damage != nil {
+	if n.log, found, err = n.cfg.openLog(); err != nil || found.Damage != nil {
 		return found, found.Damage, err
 	}
 	if found.State != nil {
-		var marks []rollback.Mark
-		if n.state, marks, damage = folder.DecodeState(found.State); damage != nil {
+		if n.state, n.marks, damage = decodeState(found.State); damage != nil {
 			return found, damage, nil
 		}
-		n.marks = rollback.LoadMarks(marks)
-	} else if stores, err := n.folder.StoreNumbers(); err != nil {
+	} else if stores, err := n.cfg.storeNumbers(); err != nil {
 		return found, nil, err
 	} else if len(stores) > 0 {
 		return found, fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
 	}
 
-	behind := n.counters.Check(n.state.Progress())
+	behind := n.checkTally()
 	if n.state.Group == 0 && (n.state.ID == 0 || found.Copied) {
 		n.state.ID = n.newID() // the original of a blank copy may have voted since
 	} else if found.Copied || behind {
-		n.state.Doubt = max(n.state.Doubt, folder.DoubtCopied)
+		n.state.Doubt = max(n.state.Doubt, doubtCopied)
 	}
 	n.state.Boots++
 	n.writesAtBoot = n.state.Writes
 	n.durable = n.state
-	if err := n.log.Rotate(folder.EncodeState(n.state, n.marks.All())); err != nil {
+	if err := n.log.Rotate(encodeState(n.state, n.marks)); err != nil {
 		return found, nil, err
 	}
-	n.counters.KeepBoot(n.state.Progress())
+	n.keepTally(n.state)
+	if n.returned { // so that the next boot knows it too
+		n.writeTally(leftAt, tallyOf(n.state))
+	}
 	return found, nil, nil
 }
 
@@ -102,9 +99,9 @@ func (n *Node) bootStore(found wal.Found) error {
 		n.cfg.Logger.Warn("the log has lost entries that the store has no more need of", "because", found.Shortened)
 	}
 	n.adopt(store, at)
-	if noted, err := checkpoint.Decode(found.Note); err != nil || !n.log.Holds(noted.Applied) { // 0.5.0 kept none
-		n.log.SetNote(at.Encode())
-		if err := n.log.Rotate(folder.EncodeState(n.state, n.marks.All())); err != nil {
+	if noted, err := decodeCheckpoint(found.Note); err != nil || !n.log.Holds(noted.Applied) { // 0.5.0 kept none
+		n.log.SetNote(at.encode())
+		if err := n.log.Rotate(encodeState(n.state, n.marks)); err != nil {
 			return err
 		}
 	}
@@ -112,23 +109,23 @@ func (n *Node) bootStore(found wal.Found) error {
 }
 
 // openOwnStore also returns a checkpoint that does not fit the log.
-func (n *Node) openOwnStore() (*apply.Store, checkpoint.Checkpoint, error) {
+func (n *Node) openOwnStore() (*sharedStore, checkpoint, error) {
 	store, err := n.openShared(n.state.Store, false)
 	if err != nil {
-		return nil, checkpoint.Checkpoint{}, err
+		return nil, checkpoint{}, err
 	}
-	at, err := checkpoint.Read(store, n.log)
+	at, err := readCheckpoint(store, n.log)
 	if err != nil {
-		store.Release()
-		return nil, at, fmt.Errorf("%s: %w", n.folder.StoreDir(n.state.Store), err)
+		store.release()
+		return nil, at, fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
 	}
 	return store, at, nil
 }
 
 // adopt hands a store, or none, to the machine.
-func (n *Node) adopt(store *apply.Store, at checkpoint.Checkpoint) {
-	n.applied, n.dispatched, n.bootHistory = at, at.Applied.Index, rollback.History{}
+func (n *Node) adopt(store *sharedStore, at checkpoint) {
+	n.applied, n.dispatched, n.bootHistory = at, at.Applied.Index, History{}
 	n.compactedTo = 0
 	n.learnRoster(at.Roster)
-	n.addTask(func() { n.runner.Load(store, at) })
+	n.addTask(func() { n.runner.load(store, at) })
 }

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -19,7 +18,7 @@ func TestALeaderThatAppliesItsLogSlowlyIsNotTakenToHang(t *testing.T) {
 	leader := g.leader()
 	var proposed atomic.Bool // until then acknowledgements are lost, so that one covers all the entries
 	for _, m := range g.others(leader) {
-		m.intercept(func(_ string, message protocol.Message, send func()) {
+		m.intercept(func(_ string, message Message, send func()) {
 			if proposed.Load() || message.Raft.GetType() != pb.MsgAppResp {
 				send()
 			}

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/restore"
-	"github.com/tidepool-compute/tidepool/internal/replica/rollback"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
@@ -34,9 +31,9 @@ type Config struct {
 	Founded string
 	// OnNote, if set, is called once the group has committed anything, and after each change of its members or timeline. It may block.
 	OnNote func(Note)
-	// Counters, if set, lets the member find out that its folder has gone back in time.
-	Counters rollback.CounterFile
-	Dir      string
+	// Tally, if set, lets the member find out that its folder has gone back in time.
+	Tally TallyFile
+	Dir   string
 	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
 	Version uint32
 	// FS holds Dir. The default is the real file system.
@@ -55,24 +52,50 @@ type Config struct {
 	Halted func() bool
 	// Timeline, if set, returns the machine's. It must not block.
 	Timeline func() timeline.Timeline
+	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
+	Replaces bool
+	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
+	// The store is at the index applied, and the machine will next get the entries, but for empty ones.
+	RestoreRest func(store Reader, applied uint64, entries [][]byte) error
+	// RestFolder is where in Dir that data goes, if anywhere. A restore that does not finish leaves none of it.
+	RestFolder string
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.
 	Patience time.Duration
 	// Sizes are for tests, which want to see much happen with little data.
-	Sizes folder.Sizes
+	Sizes Sizes
+}
+
+// Sizes bound the log on disk and in memory.
+type Sizes struct {
+	Segment int // of one log file
+	Cache   int // of the newest entries, kept in memory for followers and the machine
+	Keep    int // of applied log, kept so that a short absence needs no snapshot
+	Hold    int // of applied log, kept for a member that is catching up
+	Flush   int // applied between flushes of the store, and so replayed after a crash
+}
+
+var defaultSizes = Sizes{Segment: 32 << 20, Cache: 64 << 20, Keep: 128 << 20, Hold: 8 << 30, Flush: 64 << 20}
+
+// SizesKeeping returns the usual sizes, but for how much applied log is kept.
+func SizesKeeping(bytes int) Sizes {
+	sizes := defaultSizes
+	sizes.Keep, sizes.Segment = bytes, min(sizes.Segment, bytes/4) // the log is dropped by the segment
+	return sizes
 }
 
 // TickInterval is how often [Node.Tick] is due. Every time limit counts ticks,
 // so a jump of the clock changes nothing, and a paused process blames no one.
-const TickInterval = protocol.TickInterval
-
-// AbsenceTime is how long a peer that has stopped can still pass for running.
-const AbsenceTime = time.Duration(absentTicks+helloTicks) * TickInterval
+const TickInterval = 20 * time.Millisecond
 
 const (
-	second = protocol.TicksPerSecond
+	second = int64(time.Second / TickInterval)
 
 	heartbeatTicks = 3
 	helloTicks     = 5
+	// A leader may miss eight heartbeats, which a loaded machine rarely makes it do.
+	silenceTicks = second / 2
+	// Candidates stand in turn, far enough apart for a round trip and a sync.
+	turnTicks = 6
 	// A leader that hears no majority for this long, or at most twice it, steps down.
 	quorumTicks = 3 * second / 5
 	// A starting member waits this long for every peer before a majority will do.
@@ -89,18 +112,20 @@ const (
 )
 
 const (
+	// One message holds up the stream for at most a millisecond at 10 Gbit/s.
+	messageBytes = 1 << 20
 	// Enough in flight to one follower for 600 MB/s at a round trip of 50 ms.
-	inflightBytes = 32 << 20
+	inflightBytes    = 32 << 20
+	inflightMessages = 4096
 	// The machine is handed this much at a time.
 	applyBytes = 16 << 20
 	// A leader with less free disk than this holds no log for stragglers, so they cannot fill it.
 	spareBytes = 1 << 30
 	// A follower whose disk has stalled takes no more entries past this many writes.
-	maxQueuedWrites = 4 * protocol.MaxInFlight
+	maxQueuedWrites = 4 * inflightMessages
 )
 
-// WithDefaults fills in what is unset, and checks the rest.
-func (c Config) WithDefaults() (Config, error) {
+func (c Config) withDefaults() (Config, error) {
 	if c.Address == "" {
 		c.Address = c.Peers[c.Name]
 	}
@@ -109,22 +134,28 @@ func (c Config) WithDefaults() (Config, error) {
 	if c.Timeline == nil {
 		c.Timeline = func() timeline.Timeline { return timeline.Timeline{} }
 	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	filled := c.Folder().WithDefaults()
-	c.FS, c.Sizes = filled.FS, filled.Sizes
+	if c.Sizes == (Sizes{}) {
+		c.Sizes = defaultSizes
+	}
 	if c.Dir == "" {
 		return c, errors.New("a coordinator needs a data folder")
 	}
-	return c, roster.CheckSeat(c.Name, c.Address)
+	return c, checkSeat(c.Name, c.Address)
 }
 
-// Folder is the coordinator's data folder.
-func (c Config) Folder() folder.Folder { return folder.Folder{FS: c.FS, Dir: c.Dir, Sizes: c.Sizes} }
-
-// RestoreTarget describes the coordinator to package restore.
-func (c Config) RestoreTarget() (restore.Target, error) {
-	c, err := c.WithDefaults()
-	return restore.Target{Folder: c.Folder(), Name: c.Name, Address: c.Address, Peers: c.Peers}, err
+func checkSeat(name, address string) error {
+	const maxNameBytes = 255 // its length is one byte on the wire
+	if name == "" || len(name) > maxNameBytes {
+		return fmt.Errorf("a coordinator's name has 1 to %d bytes, and %q does not", maxNameBytes, name)
+	}
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf("coordinator %s needs an address of the form host:port, not %q", name, address)
+	}
+	return nil
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
-	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 func crashable() vfs.FS { return vfs.NewCrashableMem() }
@@ -50,7 +49,7 @@ func (g *group) load() (stop func()) {
 func (g *group) proposeAnywhere(entry []byte) bool {
 	for _, m := range g.members {
 		if host := m.host(); host != nil && host.Status().Role == Leader {
-			return wait.ForCallback(g.t.Context(), func(done func(error)) { host.Propose(entry, func(_ any, err error) { done(err) }) }) == nil
+			return await(g.t.Context(), func(done func(error)) { host.Propose(entry, func(_ any, err error) { done(err) }) }) == nil
 		}
 	}
 	return false
@@ -176,7 +175,7 @@ func TestFailedSyncStopsAndNamesTheFile(t *testing.T) {
 			id := failed.id()
 			g.eventually("it stops", func() bool {
 				g.write(1, 20_000)
-				return failed.hasStopped() || strings.Contains(failed.host().Status().Why, "damaged")
+				return failed.host().ctx.Err() != nil || strings.Contains(failed.host().Status().Why, "damaged")
 			})
 			if err := failed.stop(); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), files) {
 				t.Errorf("got %v", err)
@@ -215,7 +214,7 @@ func TestFailingDiskStopsAndNamesTheFile(t *testing.T) {
 				}
 				return nil
 			})
-			g.eventually("it stops", func() bool { g.write(1, 20_000); return failed.hasStopped() })
+			g.eventually("it stops", func() bool { g.write(1, 20_000); return failed.host().ctx.Err() != nil })
 			if err := failed.stop(); !errors.Is(err, syscall.EROFS) || !strings.Contains(err.Error(), files) {
 				t.Errorf("got %v", err)
 			}

@@ -2,10 +2,6 @@ package replica
 
 import (
 	"errors"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/kv"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 // All that a member has promised is in its log: its term, its vote, and the entries that its store has yet to make
@@ -14,11 +10,29 @@ import (
 // Damage to older entries is mended by dropping them. A damaged store is replaced by the leader's, under the same id.
 // Until then the member is a lost copy. If it has the longest log, it leads until a sounder one has that log too.
 
+// A Harm is how badly a store is damaged.
+type Harm int
+
+// The harms, from the least.
+const (
+	Unharmed Harm = iota
+	// Flawed is a store with damage that the machine has not met. Every read is checked, so it can serve if no sounder one does.
+	Flawed
+	// Broken is a store that the machine cannot go on with. Its member applies only changes of roster.
+	Broken
+)
+
+// A Damage is what a member knows against its store.
+type Damage struct {
+	Harm Harm   `json:"harm"`
+	Why  string `json:"why"`
+}
+
 // damageFound is what is known against this member's files, since it started.
 type damageFound struct {
 	// The first three are about the store with this number, and lapse when that is replaced.
 	store uint64
-	protocol.Damage
+	Damage
 	spoilsSnapshots bool
 
 	// The log is to be trimmed through an index, once the store no longer needs it.
@@ -26,27 +40,27 @@ type damageFound struct {
 	trimThrough          uint64
 }
 
-func (n *Node) damage() protocol.Damage {
+func (n *Node) damage() Damage {
 	if n.damaged.store != n.state.Store {
-		return protocol.Damage{}
+		return Damage{}
 	}
 	return n.damaged.Damage
 }
 
 // damageOf goes by what a coordinator last said.
-func (n *Node) damageOf(name string) protocol.Damage {
-	if p := n.peers.Named(name); n.peers.Present(p) {
-		return p.Hello.Damage
+func (n *Node) damageOf(name string) Damage {
+	if p := n.peerNamed(name); n.present(p) {
+		return p.hello.Damage
 	} else if name == n.cfg.Name {
 		return n.damage()
 	}
-	return protocol.Damage{}
+	return Damage{}
 }
 
-func (n *Node) harm() protocol.Harm { return n.damage().Harm }
+func (n *Node) harm() Harm { return n.damage().Harm }
 
 func (n *Node) maySendSnapshot() bool {
-	return n.harm() == protocol.Unharmed || n.harm() == protocol.Flawed && !n.damaged.spoilsSnapshots
+	return n.harm() == Unharmed || n.harm() == Flawed && !n.damaged.spoilsSnapshots
 }
 
 // StoreFailed takes a failure of the store in dir, after which the machine cannot go on with it.
@@ -54,8 +68,8 @@ func (n *Node) StoreFailed(dir string, err error) {
 	n.do(func() {
 		if !errors.Is(err, ErrDamaged) {
 			n.fail(err)
-		} else if dir == n.folder.StoreDir(n.state.Store) {
-			n.noteHarm(protocol.Broken, err)
+		} else if dir == n.cfg.storeDir(n.state.Store) {
+			n.noteHarm(Broken, err)
 		}
 	})
 }
@@ -64,78 +78,66 @@ func (n *Node) StoreFailed(dir string, err error) {
 func (n *Node) StoreFlawed(dir string, err error) {
 	if errors.Is(err, ErrDamaged) {
 		n.do(func() {
-			if dir == n.folder.StoreDir(n.state.Store) {
-				n.noteHarm(protocol.Flawed, err)
+			if dir == n.cfg.storeDir(n.state.Store) {
+				n.noteHarm(Flawed, err)
 			}
 		})
 	}
 }
 
-func (n *Node) noteFlaw(store uint64, err error) { n.StoreFlawed(n.folder.StoreDir(store), err) }
-
-func (n *Node) noteHarm(harm protocol.Harm, err error) {
+func (n *Node) noteHarm(harm Harm, err error) {
 	switch {
 	case harm <= n.harm() || n.stopped != nil:
 		return
-	case harm == protocol.Broken && n.peers.Alone():
+	case harm == Broken && n.alone():
 		n.fail(err)
 		return
-	case n.peers.Alone():
+	case n.alone():
 		n.cfg.Logger.Error("this coordinator may not start again: back up the pool now", "error", err)
 	default:
 		n.cfg.Logger.Warn("this coordinator keeps its vote, and waits for a copy of a sound one's store", "because", err)
 	}
-	n.damaged.store, n.damaged.Damage, n.damaged.spoilsSnapshots = n.state.Store, protocol.Damage{Harm: harm, Why: err.Error()}, false
-	if number := n.state.Store; harm == protocol.Broken {
+	n.damaged.store, n.damaged.Damage, n.damaged.spoilsSnapshots = n.state.Store, Damage{harm, err.Error()}, false
+	if number := n.state.Store; harm == Broken {
 		n.resign()
-		n.addTask(func() { n.runner.Abandon(number) })
+		n.addTask(func() { n.runner.abandon(number) })
 	}
 	n.greetAll()
 }
 
+// storePassed withdraws a flaw that a later check of the whole store has not found.
+func (n *Node) storePassed(store *sharedStore) {
+	n.do(func() {
+		if store.number == n.state.Store && n.harm() == Flawed {
+			n.damaged.Damage = Damage{}
+		}
+	})
+}
+
+// abandon stops the machine, if it still runs on that store.
+func (r *runner) abandon(number uint64) {
+	if r.store != nil && r.store.number == number {
+		r.sound = false
+		r.n.served.Store(nil)
+	}
+}
+
 // bootWithoutStore goes on from the checkpoint that the log keeps, since Raft needs a roster. It returns the damage if
 // the log may lack a promise: if that checkpoint is lost too, or the store's own is later and yet not in the log.
-func (n *Node) bootWithoutStore(damage error, note []byte, stored checkpoint.Checkpoint) error {
-	noted, err := checkpoint.Decode(note)
+func (n *Node) bootWithoutStore(damage error, note []byte, stored checkpoint) error {
+	noted, err := decodeCheckpoint(note)
 	if err != nil || !n.log.Holds(noted.Applied) || stored.Applied.Index > noted.Applied.Index {
 		return damage
 	}
-	at, err := noted.Through(n.log, n.state.Commit, n.state.Term) // whose roster may be long out of date
+	at, err := atCommit(noted, n.log, n.state) // whose roster may be long out of date
 	if err != nil {
 		return err
 	}
-	if n.adopt(nil, at); n.peers.Alone() {
+	if n.adopt(nil, at); n.alone() {
 		return damage
 	}
-	n.do(func() { n.noteHarm(protocol.Broken, damage) })
+	n.do(func() { n.noteHarm(Broken, damage) })
 	return nil
-}
-
-// CheckStore reads all of the store's files, and has any damage mended. If there is none, it withdraws an earlier flaw.
-// pace hears of each read, and may wait. It is only for a real store.
-func (n *Node) CheckStore(pace func(bytes int) error) error {
-	store := n.runner.Served()
-	if !store.Acquire() {
-		return ErrNoStore
-	}
-	defer store.Release()
-	err := store.Store.(*kv.Pebble).CheckFiles(func(bytes int) error {
-		if n.runner.Served() != store {
-			return ErrNoStore // or its files could not be deleted
-		}
-		return pace(bytes)
-	})
-	n.noteFlaw(store.Number, err)
-	n.do(func() {
-		switch {
-		case store.Number != n.state.Store || n.harm() != protocol.Flawed:
-		case err == nil:
-			n.damaged.Damage = protocol.Damage{}
-		case errors.Is(err, ErrDamaged):
-			n.damaged.Why = err.Error() // it names the file, which a reader that met the flaw first may not have
-		}
-	})
-	return err
 }
 
 // CheckLog reads the whole log, and has any damage mended. pace hears of each read, and may wait.
@@ -145,7 +147,7 @@ func (n *Node) CheckLog(pace func(bytes int) error) error {
 		n.do(func() {
 			n.cfg.Logger.Warn("dropping the start of the log", "because", err, "through", through)
 			n.damaged.trimDue, n.damaged.trimThrough = true, through
-			n.addTask(n.flush)
+			n.addTask(n.runner.flush)
 		})
 	}
 	return err
@@ -164,7 +166,7 @@ func (n *Node) checkLogSoon() {
 }
 
 // trimLog drops damaged entries once a flush has made them needless, and reports whether it does.
-func (n *Node) trimLog(flushed checkpoint.Checkpoint) bool {
+func (n *Node) trimLog(flushed checkpoint) bool {
 	if !n.damaged.trimDue || flushed.Applied.Index < n.damaged.trimThrough {
 		return false
 	}

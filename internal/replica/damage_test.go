@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 func (m *member) storeNumber() (number uint64) {
@@ -46,7 +44,7 @@ func (g *group) settleStores() {
 		g.eventually("no flush is under way", func() (idle bool) { n.locked(func() { idle = !n.flushing }); return idle })
 		n.do(func() {
 			n.addTask(func() {
-				n.flush()
+				n.runner.flush()
 				n.do(func() { n.addChore(func() error { close(flushed); return nil }) })
 			})
 		})
@@ -192,7 +190,7 @@ func TestAMemberWithADamagedLogKeepsItsIDOnlyWithAllItsPromises(t *testing.T) {
 			n.locked(func() {
 				last, _ := n.log.LastIndex()
 				promised, _ := before.log.LastIndex()
-				fit = n.standing() == protocol.Fit
+				fit = n.standing() == Fit
 				if fit && (test.mustGiveWay || last < promised || n.state.Term != before.durable.Term || n.state.Vote != before.durable.Vote) {
 					t.Errorf("it would vote with %d of %d entries, and %+v in place of %+v", last, promised, n.state, before.durable)
 				}
@@ -205,18 +203,18 @@ func TestAMemberWithADamagedLogKeepsItsIDOnlyWithAllItsPromises(t *testing.T) {
 	}
 }
 
-func TestACoordinatorIsNeededWhileAnotherIsDown(t *testing.T) {
+func TestACoordinatorIsNotSparedWhileAnotherIsDown(t *testing.T) {
 	g := startGroup(t, 3)
 	n := g.members[0].host().node
-	othersAreMajority := func() (can bool) {
-		n.locked(func() { can = n.peers.OthersAreMajority() })
+	canBeSpared := func() (can bool) {
+		n.locked(func() { can = n.canBeSpared() })
 		return can
 	}
-	g.eventually("the others are a majority", othersAreMajority)
+	g.eventually("it can be spared", canBeSpared)
 	g.stop(g.members[2])
-	g.eventually("it is needed", func() bool { return !othersAreMajority() })
+	g.eventually("it is needed", func() bool { return !canBeSpared() })
 	g.start(g.members[2])
-	g.eventually("the others are a majority again", othersAreMajority)
+	g.eventually("it can be spared again", canBeSpared)
 }
 
 // A leader with a broken store has no snapshot to send, so the one sound member would stay behind for good.
@@ -230,10 +228,10 @@ func TestAnAnswerToAnEarlierTermCostsNoSnapshot(t *testing.T) {
 	g.start(g.others(away)...)
 	g.write(1, 100)
 	leader := g.leader().host().node
-	var answer protocol.Message
+	var answer Message
 	leader.locked(func() {
 		// So Raft answers a message from this leader's last term, if it comes late.
-		answer = protocol.Message{From: away.cfg.Name, Group: leader.state.Group}
+		answer = Message{From: away.cfg.Name, Group: leader.state.Group}
 		answer.Raft = &pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: new(leader.state.ID), Term: new(leader.state.Term)}
 	})
 	leader.Step(answer)

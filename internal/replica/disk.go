@@ -3,26 +3,22 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 )
 
 // A write is one item on the disk lane. Neighbours that only append share a sync.
 type write struct {
-	state   folder.State // as it was when the write was queued
+	state   state // as it was when the write was queued
 	entries []*pb.Entry
 	sync    bool
 	// reset empties the log, to go on from store, which is at that checkpoint.
-	reset *checkpoint.Checkpoint
+	reset *checkpoint
 	// Without a reset, a store takes the place of a damaged one.
-	store *apply.Store
+	store *sharedStore
 	// compact is an index that the flushed store has made needless. With trim, the log drops it however little that frees.
 	compact uint64
 	trim    bool
 	// at is the checkpoint of the store that is flushed, or that takes a damaged one's place.
-	at checkpoint.Checkpoint
+	at checkpoint
 
 	// These follow once the write is durable. The responses are void if raft has been replaced.
 	raft      *raft.RawNode
@@ -62,7 +58,7 @@ func (n *Node) queueAppend(m *pb.Message) {
 	if m.GetSnapshot() != nil {
 		w.reset, w.store, w.sync = new(n.snapshot.at), n.snapshot.store, true
 		n.snapshot.store = nil
-		n.state.Store, n.lastIndex = w.store.Number, w.reset.Applied.Index
+		n.state.Store, n.lastIndex = w.store.number, w.reset.Applied.Index
 		n.snapshot.restored = w.reset.Applied.Index
 	}
 	if count := len(w.entries); count > 0 {
@@ -78,7 +74,7 @@ func (n *Node) queueAppend(m *pb.Message) {
 
 // saveHints stores the peers' marks and the commit index, if no other write will.
 func (n *Node) saveHints() {
-	if (n.marks.Unsaved() || n.state.Commit != n.durable.Commit) && n.raft != nil && !n.diskBusy() {
+	if (n.marksDirty || n.state.Commit != n.durable.Commit) && n.raft != nil && !n.diskBusy() {
 		n.addWrite(write{sync: true})
 	}
 }
@@ -97,20 +93,20 @@ func (n *Node) workDisk() {
 		merged = w
 	}
 	if merged.sync {
-		n.marks.SetSaved()
+		n.marksDirty = false
 	}
-	encoded := folder.EncodeState(merged.state, n.marks.All())
+	encoded := encodeState(merged.state, n.marks)
 	n.writeDue = n.now + slowWriteTicks + int64(merged.bytes()/slowBytesPerTick)
 	n.mu.Unlock()
 
 	if merged.sync {
-		n.counters.Expect(merged.state.Writes)
+		n.writeTally(writingAt, merged.state.Writes)
 	}
 	err, synced := n.persist(merged, encoded), merged.sync || merged.reset != nil
 	if err != nil {
-		merged.store.Release()
+		merged.store.release()
 	} else if synced {
-		n.counters.Keep(merged.state.Progress())
+		n.keepTally(merged.state)
 	}
 	n.do(func() {
 		n.writeDue = idle
@@ -158,13 +154,13 @@ func (n *Node) persist(w write, state []byte) error {
 	switch {
 	case w.reset != nil:
 		// Raft is given a snapshot by itself, so no entries come with it.
-		n.log.SetNote(w.reset.Encode())
+		n.log.SetNote(w.reset.encode())
 		return n.log.Reset(w.reset.Applied, state)
 	case w.trim:
-		n.log.SetNote(w.at.Encode())
+		n.log.SetNote(w.at.encode())
 		return n.log.Trim(w.compact, state)
 	case w.compact != 0:
-		n.log.SetNote(w.at.Encode())
+		n.log.SetNote(w.at.encode())
 		return n.log.Compact(w.compact, state)
 	case w.sync:
 		return n.log.Append(w.entries, state)

@@ -11,8 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/fitness"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -37,7 +35,7 @@ func TestWorkThatFailsOnEveryLeaderPassesTheLeadRoundOnce(t *testing.T) {
 	g.eventually("each has led", func() bool { return tried[0].Load() && tried[1].Load() && tried[2].Load() })
 	last := g.leader()
 	term := last.host().Status().Term
-	if time.Sleep(time.Duration(fitness.FailingLimit+second) * TickInterval); last.host().Status().Term != term {
+	if time.Sleep(time.Duration(failingLimit+second) * TickInterval); last.host().Status().Term != term {
 		t.Error("the lead goes round again")
 	}
 }
@@ -60,7 +58,7 @@ func TestALeaderThatIsCutOffFromTwoBesideAFullDiskGivesWay(t *testing.T) {
 	old := g.leader()
 	away := g.others(old)[:2]
 	for _, m := range g.members {
-		m.intercept(func(address string, _ protocol.Message, send func()) {
+		m.intercept(func(address string, _ Message, send func()) {
 			toAway := slices.ContainsFunc(away, func(m *member) bool { return m.cfg.Address == address })
 			if cut := m == old && toAway || slices.Contains(away, m) && address == old.cfg.Address; !cut {
 				send()

@@ -1,18 +1,14 @@
 package replica
 
 import (
-	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -42,10 +38,10 @@ func TestBusyMachineIsNoReasonToHandOver(t *testing.T) {
 	n.Propose(numbered(1, 8), nil)
 	g.eventually("three seconds of waiting", func() (over bool) {
 		n.locked(func() {
-			if n.leadership.successor != 0 || n.raft.BasicStatus().LeadTransferee != 0 {
+			if n.office.successor != 0 || n.raft.BasicStatus().LeadTransferee != 0 {
 				t.Fatal("it hands over")
 			}
-			over = n.fitness.StalledFor() > 3*second || !n.leads()
+			over = n.office.stalledTicks > 3*second || !n.leads()
 		})
 		return over
 	})
@@ -59,7 +55,7 @@ func TestStalledStoreHandsOverAgainIfItsSuccessorDoesNotStand(t *testing.T) { st
 func stallStore(t *testing.T, lostCalls int) {
 	healed := make(chan struct{})
 	g, stalled, _ := startFailingGroup(t, func(op errorfs.Op) error {
-		if strings.Contains(op.Path, folder.StorePrefix) {
+		if strings.Contains(op.Path, storePrefix) {
 			<-healed
 		}
 		return nil
@@ -67,7 +63,7 @@ func stallStore(t *testing.T, lostCalls int) {
 	n := stalled.host().node
 	n.locked(func() {
 		send := n.env.Send
-		n.env.Send = func(address string, m protocol.Message) {
+		n.env.Send = func(address string, m Message) {
 			if m.Raft.GetType() == pb.MsgTimeoutNow && lostCalls > 0 {
 				lostCalls--
 				return
@@ -94,7 +90,7 @@ func TestCatchingUpReadsLittleAtATime(t *testing.T) {
 	g.stop(g.members...)
 	holder, other, straggler := g.members[0], g.members[1], g.members[2]
 	g.start(holder, other)
-	g.write(12, protocol.BatchBytes)
+	g.write(12, messageBytes)
 	g.converge()
 	g.stop(other)
 	g.stop(holder)
@@ -108,7 +104,7 @@ func TestCatchingUpReadsLittleAtATime(t *testing.T) {
 	n := holder.host().node
 	n.locked(func() {
 		send := n.env.Send
-		n.env.Send = func(address string, m protocol.Message) { sinceSending.Store(0); send(address, m) }
+		n.env.Send = func(address string, m Message) { sinceSending.Store(0); send(address, m) }
 	})
 	n.runnerIndex()
 	most.Store(0)
@@ -117,21 +113,4 @@ func TestCatchingUpReadsLittleAtATime(t *testing.T) {
 	if most.Load() > 6 {
 		t.Errorf("it read %d entries in one step", most.Load())
 	}
-}
-
-func TestADrainGoesOnIfTheSuccessorMissesItsCall(t *testing.T) {
-	t.Parallel()
-	g := newGroup(t, 3, crashable)
-	g.start(g.members...)
-	g.converge()
-	drained := g.leader()
-	var missed atomic.Bool
-	drained.intercept(func(_ string, message protocol.Message, send func()) {
-		if message.Raft.GetType() != pb.MsgTimeoutNow || missed.Swap(true) {
-			send()
-		}
-	})
-	ctx, giveUp := context.WithTimeout(t.Context(), time.Minute)
-	defer giveUp()
-	must(t, drained.host().TransferLeadership(ctx))
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -78,7 +77,7 @@ func numberOf(entry []byte) uint64 { return binary.BigEndian.Uint64(entry) }
 // A group is real hosts, on loopback.
 type group struct {
 	t       testing.TB
-	sizes   folder.Sizes
+	sizes   Sizes
 	peers   map[string]string
 	members []*member
 	// newMachine returns a machine, and the ledger inside it.
@@ -99,7 +98,7 @@ type member struct {
 
 func (m *member) host() *Host { return m.running.Load() }
 
-var smallSizes = folder.Sizes{Segment: 64 << 10, Cache: 32 << 10, Keep: 128 << 10, Hold: 4 << 20, Flush: 256 << 10}
+var smallSizes = Sizes{Segment: 64 << 10, Cache: 32 << 10, Keep: 128 << 10, Hold: 4 << 20, Flush: 256 << 10}
 
 // newGroup prepares members, on the real disk unless fs says otherwise.
 func newGroup(t testing.TB, size int, fs func() vfs.FS) *group {
@@ -264,7 +263,7 @@ func (g *group) onLeader(request func(*Host) error) (err error) {
 func (g *group) propose(entry []byte) {
 	g.t.Helper()
 	must(g.t, g.onLeader(func(h *Host) error {
-		return wait.ForCallback(g.t.Context(), func(done func(error)) { h.Propose(entry, func(_ any, err error) { done(err) }) })
+		return await(g.t.Context(), func(done func(error)) { h.Propose(entry, func(_ any, err error) { done(err) }) })
 	}))
 }
 
@@ -303,7 +302,7 @@ func (g *group) converge() {
 // runnerIndex waits for the machine lane, and returns what it has applied.
 func (n *Node) runnerIndex() uint64 {
 	index := make(chan uint64)
-	n.do(func() { n.addTask(func() { index <- n.runner.At().Applied.Index }) })
+	n.do(func() { n.addTask(func() { index <- n.runner.at.Applied.Index }) })
 	return <-index
 }
 
@@ -327,10 +326,4 @@ func (n *Node) locked(read func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	read()
-}
-
-func (m *member) hasStopped() (stopped bool) {
-	n := m.host().node
-	n.locked(func() { stopped = n.stopped != nil })
-	return stopped
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -14,15 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/rollback"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // A's and B's disks hold writes. B's goes back unseen, and B and C go on so far that A would be sent a snapshot.
-func TestADivergedMemberTakesNoSnapshot(t *testing.T) {
+func TestAWitnessTakesNoSnapshot(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	g := newCrashableGroup(t)
@@ -107,7 +103,7 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		if status := g.members[2].host().Status(); i == 0 && len(status.Members) != len(g.members) {
-			t.Errorf("the diverged member was given a learner's seat: %+v", status.Members)
+			t.Errorf("the witness was given a learner's seat: %+v", status.Members)
 		}
 	}
 	g.stop(g.members...)
@@ -118,7 +114,7 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 
 // extended returns a log with more entries. They start with a new leader's, which is empty.
 func extended(random *rand.Rand, log []*pb.Entry) []*pb.Entry {
-	term := uint64(roster.FoundingTerm)
+	term := uint64(foundingTerm)
 	if log = slices.Clone(log); len(log) > 0 {
 		term = log[len(log)-1].GetTerm()
 	}
@@ -131,16 +127,16 @@ func extended(random *rand.Rand, log []*pb.Entry) []*pb.Entry {
 	return log
 }
 
-// historyOf is that of a member which has kept terms only from some entry on.
-func historyOf(log []*pb.Entry, from int) rollback.History {
-	at := checkpoint.Checkpoint{Applied: roster.Founding}
+// historyOf is that of a member which has kept reigns only from some entry on.
+func historyOf(log []*pb.Entry, from int) History {
+	at := checkpoint{Applied: founding}
 	for i, e := range log {
 		if i >= from {
-			at.NoteTerm(e)
+			at.noteReign(e)
 		}
 		at.Applied = wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
-	return at.History()
+	return at.history()
 }
 
 func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
@@ -149,13 +145,13 @@ func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
 		shared := extended(random, nil)
 		shared = shared[:1+random.IntN(len(shared))]
 		one, other := extended(random, shared), extended(random, shared)
-		part := func() rollback.History { return historyOf(one[:random.IntN(len(one)+1)], random.IntN(len(one))) }
-		if a, b := part(), part(); a.Compare(b) != 0 || a.Compare(b.Since(a)) != 0 {
+		part := func() History { return historyOf(one[:random.IntN(len(one)+1)], random.IntN(len(one))) }
+		if a, b := part(), part(); a.compare(b) != 0 || a.compare(b.since(a)) != 0 {
 			t.Fatalf("%v and %v are one history", a, b)
 		}
 		a, b := historyOf(one, 0), historyOf(other, 0)
-		if order := a.Compare(b.Since(a)); order == 0 || cmp.Compare(order, 0) != -b.Compare(a.Since(b)) {
-			t.Fatalf("%v and %v have forked, and compare as %d and %d", a, b, order, b.Compare(a.Since(b)))
+		if order := a.compare(b.since(a)); order == 0 || cmp.Compare(order, 0) != -b.compare(a.since(b)) {
+			t.Fatalf("%v and %v have forked, and compare as %d and %d", a, b, order, b.compare(a.since(b)))
 		}
 	}
 }
@@ -170,12 +166,9 @@ func (g *group) runAndKeep(writes int, keep func(*member) func()) (putBack []fun
 	g.write(writes, 100)
 	g.converge()
 	for _, m := range g.members {
-		g.eventually("it has counted any halt", func() bool {
-			var halted [1]byte
-			if m.cfg.Counters != nil {
-				_, _ = m.cfg.Counters.ReadAt(halted[:], haltedAt)
-			}
-			return (halted[0] != 0) == (m.cfg.Halted != nil)
+		g.eventually("it has tallied any halt", func() (halted bool) {
+			m.host().node.readTally(haltedAt, &halted)
+			return halted == (m.cfg.Halted != nil)
 		})
 	}
 	g.stop(g.members...)
@@ -185,39 +178,36 @@ func (g *group) runAndKeep(writes int, keep func(*member) func()) (putBack []fun
 	return putBack
 }
 
-// These are offsets in the file of counters, which is a stored format.
-const latestAt, writesAt, leftAt, haltedAt = 0, 32, 48, 96
-
-// An undoableCounters remembers its bytes from just before its count of writes last changed.
-type undoableCounters struct {
-	rollback.CounterFile
+// An undoableTally remembers its bytes from just before its count of writes last changed.
+type undoableTally struct {
+	TallyFile
 	before []byte
 }
 
-func (u *undoableCounters) WriteAt(data []byte, offset int64) (int, error) {
+func (u *undoableTally) WriteAt(data []byte, offset int64) (int, error) {
 	const counts = 5 * 8 // up to and with Writes
 	was := make([]byte, leftAt)
 	if _, _ = u.ReadAt(was, latestAt); offset == latestAt && !bytes.Equal(was[:counts], data[:counts]) {
 		u.before = was
 	}
-	return u.CounterFile.WriteAt(data, offset)
+	return u.TallyFile.WriteAt(data, offset)
 }
 
-func forgetLastCounts(t *testing.T, g *group) {
+func forgetLastTallies(t *testing.T, g *group) {
 	for _, m := range g.members {
-		u := m.cfg.Counters.(*undoableCounters)
-		_, err := u.CounterFile.WriteAt(u.before, latestAt)
+		u := m.cfg.Tally.(*undoableTally)
+		_, err := u.TallyFile.WriteAt(u.before, latestAt)
 		must(t, err)
 	}
 }
 
-func countOneMoreWrite(t *testing.T, g *group) {
+func tallyOneMoreWrite(_ *testing.T, g *group) {
 	for _, m := range g.members {
-		var writes [8]byte
-		_, err := m.cfg.Counters.ReadAt(writes[:], writesAt)
-		must(t, err)
-		_, err = m.cfg.Counters.WriteAt(binary.LittleEndian.AppendUint64(nil, binary.LittleEndian.Uint64(writes[:])+1), writesAt)
-		must(t, err)
+		var latest tally
+		stopped := &Node{cfg: m.cfg}
+		stopped.readTally(latestAt, &latest)
+		latest.Writes++
+		stopped.writeTally(latestAt, latest)
 	}
 }
 
@@ -232,16 +222,16 @@ func TestMostNewerDisksResumeOnlyIfTheyAreWholeAndTheCopiesHadHalted(t *testing.
 		after func(*testing.T, *group)
 	}{
 		{"resume", true, true, nil},
-		{"they were killed in a sync", true, true, forgetLastCounts},
+		{"they were killed in a sync", true, true, forgetLastTallies},
 		{"the copies went on", false, true, nil},
 		{"they are not the last", true, false, func(t *testing.T, g *group) { g.runAndCopy(t) }},
-		{"they lack one write", true, false, countOneMoreWrite},
+		{"they lack one write", true, false, tallyOneMoreWrite},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			g := newGroup(t, 3, nil)
-			g.openCounters()
+			g.openTallies()
 			for _, m := range g.members {
-				m.cfg.Counters = &undoableCounters{CounterFile: m.cfg.Counters}
+				m.cfg.Tally = &undoableTally{TallyFile: m.cfg.Tally}
 			}
 			run := func() []func() { return g.runAndCopy(t) }
 			earlier, atFirst := run(), maps.Clone(g.acknowledged)
@@ -283,7 +273,7 @@ func TestANewerDiskThatRunsAloneStillCountsAsReturned(t *testing.T) {
 	t.Parallel()
 	g := newCrashableGroup(t)
 	a, b, c := g.members[0], g.members[1], g.members[2]
-	g.openCounters()
+	g.openTallies()
 	earlier, atFirst := g.runAndKeep(3, snapshotOf), maps.Clone(g.acknowledged)
 	newer, confirmed := g.runAndKeep(100, snapshotOf), maps.Clone(g.acknowledged)
 	for i, m := range g.members {

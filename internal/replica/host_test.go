@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
-	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 func startGroup(t *testing.T, size int) *group {
@@ -44,12 +43,12 @@ func TestRestartsKeepEverything(t *testing.T) {
 func TestFollowerRefuses(t *testing.T) {
 	g := startGroup(t, 3)
 	follower := g.others(g.leader())[0].host()
-	err := wait.ForCallback(t.Context(), func(done func(error)) { follower.Propose([]byte("entry"), func(_ any, err error) { done(err) }) })
+	err := await(t.Context(), func(done func(error)) { follower.Propose([]byte("entry"), func(_ any, err error) { done(err) }) })
 	if !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Propose: %v", err)
 	}
 	must(t, follower.Close())
-	if err := wait.ForCallback(t.Context(), follower.Read); !errors.Is(err, ErrNotLeader) {
+	if err := await(t.Context(), follower.Read); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Read after Close: %v", err)
 	}
 }
@@ -57,9 +56,9 @@ func TestFollowerRefuses(t *testing.T) {
 func TestLeaderWithoutMajorityConfirmsNothing(t *testing.T) {
 	g := startGroup(t, 3)
 	leader := g.leader()
-	must(t, wait.ForCallback(t.Context(), leader.host().Read))
+	must(t, await(t.Context(), leader.host().Read))
 	g.stop(g.others(leader)...)
-	if err := wait.ForCallback(t.Context(), leader.host().Read); !errors.Is(err, ErrNotLeader) {
+	if err := await(t.Context(), leader.host().Read); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("Read: %v", err)
 	}
 	g.says(leader, "is silent")
@@ -118,7 +117,7 @@ func TestOperatorsChangeMembers(t *testing.T) {
 		n := g.leader().host().node
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return !n.peers.Present(n.peers.Named(drained.cfg.Name))
+		return !n.present(n.peerNamed(drained.cfg.Name))
 	})
 	needed := g.others(removed, drained)[0]
 	g.refuses("no majority", func(h *Host) error { return h.RemoveMember(t.Context(), needed.cfg.Name) })
@@ -187,10 +186,11 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	for _, m := range g.members {
 		m.cfg.Dir = t.TempDir()
 	}
-	if err := salvageFrom(last.cfg, true, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder of a coordinator, or holds no data") {
+	if err := salvageFrom(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
 		t.Errorf("from an empty folder: %v", err)
 	}
-	must(t, salvageFrom(last.cfg, true, survivor, numbered(1000, 16)))
+	last.cfg.Replaces = true
+	must(t, salvageFrom(last.cfg, survivor, numbered(1000, 16)))
 	g.acknowledged[1000] = 16
 	g.start(g.members...)
 	g.confirm(last)

@@ -5,8 +5,6 @@ package replica
 import (
 	"testing"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // A leader's state is compared only at later entries, so until then a read shows whatever its memory holds.
@@ -14,12 +12,12 @@ func TestKnownBug_differing_coordinator_answers(t *testing.T) {
 	g, _ := startComparedGroup(t)
 	odd := g.leader()
 	odd.ledger.count.Add(1)
-	if err := wait.ForCallback(t.Context(), odd.host().Read); err == nil && !odd.host().Doubted() {
+	if err := await(t.Context(), odd.host().Read); err == nil && !odd.host().Doubted() {
 		t.Errorf("the leader may show a count of %d, where the others have %d", odd.ledger.count.Load(), g.others(odd)[0].ledger.count.Load())
 	}
 }
 
-// A snapshot of a whole host takes the counters back too. So does rsync --inplace over both of its folders.
+// A snapshot of a whole host takes the tally back too. So does rsync --inplace over both of its folders.
 func TestKnownBug_rollback_undoes_revocation(t *testing.T) {
 	g := newCrashableGroup(t)
 	g.loseAWriteToASnapshot()

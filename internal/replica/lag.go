@@ -1,9 +1,5 @@
 package replica
 
-import (
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-)
-
 // behindTicks is how far a member may lag, and still count as caught up.
 const behindTicks = 5 * second
 
@@ -22,14 +18,14 @@ func (n *Node) tickLag() {
 	switch {
 	case n.leads():
 		*l = lag{met: true}
-	case l.aiming && n.runner.Index() < l.goal:
+	case l.aiming && n.machineAt.Load() < l.goal:
 		l.met = l.met && n.now-l.since < behindTicks
-	case n.peers.Present(leader):
+	case n.present(leader):
 		met := l.met || l.aiming && n.now-l.since < behindTicks
-		*l = lag{goal: leader.Hello.Applied, since: n.now, met: met, aiming: true}
+		*l = lag{goal: leader.hello.Applied, since: n.now, met: met, aiming: true}
 	}
 }
 
 func (n *Node) behind() bool {
-	return n.harm() == protocol.Broken || !n.leads() && (!n.lag.met || n.snapshot.receiving)
+	return n.harm() == Broken || !n.leads() && (!n.lag.met || n.snapshot.receiving)
 }

@@ -2,15 +2,11 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/peers"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 const (
@@ -32,12 +28,12 @@ func (n *Node) tickMending() {
 		n.rejoinUnderOlderLeader()
 		return
 	}
-	if n.mending.sending || n.now < n.mending.nextAt || !n.maySendSnapshot() || n.harm() == protocol.Flawed && n.peers.SomeFit(n.isSounder) {
+	if n.mending.sending || n.now < n.mending.nextAt || !n.maySendSnapshot() || n.harm() == Flawed && n.someFellow(n.isSounder) {
 		return
 	}
 	var damaged []uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := n.peerWithID(id); n.peers.Is(p, protocol.Fit) && p.Stamp.ID == id && p.Hello.Damage.Harm != protocol.Unharmed && progress.State != tracker.StateSnapshot {
+		if p := n.peerWithID(id); n.fellow(p, Fit) && p.stamp.ID == id && p.hello.Damage.Harm != Unharmed && progress.State != tracker.StateSnapshot {
 			damaged = append(damaged, id)
 		}
 	})
@@ -51,28 +47,37 @@ func (n *Node) tickMending() {
 	})
 }
 
-func (n *Node) isSounder(p *peers.Peer) bool {
-	return p.Hello.Damage.Harm < n.harm() && n.maySucceed(p)
+func (n *Node) someFellow(is func(*peer) bool) bool {
+	return slices.ContainsFunc(n.peers, func(p *peer) bool { return n.fellow(p, Fit) && is(p) })
+}
+
+func (n *Node) isSounder(p *peer) bool {
+	return p.hello.Damage.Harm < n.harm() && n.maySucceed(p)
 }
 
 // rejoinUnderOlderLeader is for an upgrade, during which the leader may send a store only to a new id.
 func (n *Node) rejoinUnderOlderLeader() {
 	leader := n.leaderPeer()
-	if n.harm() != protocol.Unharmed && n.peers.Present(leader) && leader.Hello.Version < min(n.cfg.Version, mendingVersion) && n.peers.OthersAreMajority() {
+	if n.harm() != Unharmed && n.present(leader) && leader.hello.Version < min(n.cfg.Version, mendingVersion) && n.canBeSpared() {
 		n.condemn(errors.New(n.damage().Why))
 	}
 }
 
+// canBeSpared reports that the others that vote now are enough for a majority.
+func (n *Node) canBeSpared() bool {
+	return n.newest.majority(func(s Seat) bool { return s.Name != n.cfg.Name && n.votesNow(s) })
+}
+
 // takeInPlaceOfDamaged takes a snapshot that Raft has left, as the log already reaches past it. The log stays
 // as it is, with all that the member has acknowledged, and Raft starts again from the new store as it would after a crash.
-func (n *Node) takeInPlaceOfDamaged(store *apply.Store, at checkpoint.Checkpoint) bool {
+func (n *Node) takeInPlaceOfDamaged(store *sharedStore, at checkpoint) bool {
 	inLog := n.log.Holds(at.Applied) && at.Applied.Index <= n.state.Commit && at.Applied.Index >= n.compactedTo
-	if n.harm() == protocol.Unharmed || n.raft == nil || !inLog {
+	if n.harm() == Unharmed || n.raft == nil || !inLog {
 		return false
 	}
 	n.cfg.Logger.Info("replacing the damaged store")
 	n.leaveRaft()
-	n.moving, n.state.Store = true, store.Number
+	n.moving, n.state.Store = true, store.number
 	n.addWrite(write{sync: true, store: store, at: at, then: func() {
 		if n.moving = false; n.condemned == nil {
 			n.resume()

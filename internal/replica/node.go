@@ -9,15 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/agreement"
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/election"
-	"github.com/tidepool-compute/tidepool/internal/replica/fitness"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/peers"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/rollback"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -37,14 +28,14 @@ const (
 // node, except for OpenStore, which may block.
 type Env struct {
 	// Send may lose the message.
-	Send func(address string, m protocol.Message)
+	Send func(address string, m Message)
 	// SendSnapshot passes s to the peer's [Node.ReceiveSnapshot], and later calls s.Finish.
 	SendSnapshot func(address string, s *Snapshot)
 	// Wake asks for a call of [Node.Work].
 	Wake func(Lane)
 	// Halt says that the node has stopped for good.
 	Halt      func(error)
-	OpenStore folder.OpenStore
+	OpenStore OpenStore
 	Rand      *rand.Rand
 }
 
@@ -54,18 +45,23 @@ type Env struct {
 type Node struct {
 	cfg    Config
 	env    Env
-	folder folder.Folder
 	log    *wal.Log
-	// These two belong to the machine lane.
-	machine Machine
-	runner  *apply.Runner
+	served atomic.Pointer[sharedStore]
+	// applying is held until an entry's writes are committed, so that the machine's
+	// memory is never ahead of what readers find.
+	applying   sync.RWMutex
+	storing    atomic.Bool // the machine lane waits for the store
+	hasApplied atomic.Bool // an entry, since a leader last looked
+	// machineAt is the last entry that the machine holds.
+	machineAt atomic.Uint64
+	runner    runner // belongs to the machine lane
 
 	mu      sync.Mutex
 	now     int64 // ticks since boot
 	stopped error
 
 	// The disk, and whether to trust it.
-	state, durable folder.State // as queued, and as synced
+	state, durable state // as queued, and as synced
 	nonce          uint64
 	writesAtBoot   uint64
 	condemned      error  // why the disk must be replaced
@@ -73,74 +69,67 @@ type Node struct {
 	vetted         bool   // peers have had their chance to find it old
 	moving         bool   // it is being prepared for a group, so recovery waits
 	fromCopies     bool   // as in [Status]
-	counters       *rollback.Counters
+	returned       bool   // as in checkTally
+	talliedHalt    bool
 	damaged        damageFound
 	openStores     map[uint64]bool
-	digests        *agreement.Checker
-	differences    int // times since boot that its state was not the majority's
+	fingerprints   []Fingerprint // the machine's latest, oldest first
+	differences    int           // times since boot that its state was not the majority's
 
 	// The peers.
-	peers       *peers.Table
-	marks       rollback.Marks
-	note        Note
-	writtenNote Note // as Config.OnNote last got it
+	peers      []*peer // by name
+	marks      []Mark
+	marksDirty bool
+	newest     Roster // the newest heard of, which may be ahead of applied.Roster
+	note       Note   // as Config.OnNote last got it
 
 	// Raft, which runs only while the disk is fit.
-	raft          *raft.RawNode
-	storage       storage
-	applied       checkpoint.Checkpoint
-	bootHistory   rollback.History // of the log that it started from, until that is replaced
-	lastIndex     uint64
-	dispatched    uint64 // the last index handed to the machine lane
-	snapshot      receivedSnapshot
-	lag           lag
-	election      election.Timer
-	leadership    leaderState
-	fitness       fitness.Judge
-	abstainsUntil int64 // it does not stand until then, having stepped down
-	mending       mending
-	compactedTo   uint64 // the last entry that the log has been asked to drop
-	transfers     atomic.Int64
-	resignations  int
+	raft         *raft.RawNode
+	storage      storage
+	applied      checkpoint
+	bootHistory  History // of the log that it started from, until that is replaced
+	lastIndex    uint64
+	dispatched   uint64 // the last index handed to the machine lane
+	snapshot     receivedSnapshot
+	lag          lag
+	election     election
+	office       office
+	record       record
+	farUntil     int64 // it does not ask to lead until then, having given way for its distance
+	mending      mending
+	compactedTo  uint64 // the last entry that the log has been asked to drop
+	transfers    atomic.Int64
+	resignations int
 
 	// The lanes.
-	writes []write
-	tasks  []func()
-	// unapplied is the last of the tasks, if that applies entries and has not begun.
-	unapplied *committed
-	chores    []func() error
-	writeDue  int64 // the tick by which a sound disk ends the write under way, or idle
-	flushing  bool
+	writes   []write
+	tasks    []func()
+	chores   []func() error
+	writeDue int64 // the tick by which a sound disk ends the write under way, or idle
+	flushing bool
 }
 
 const idle = -1
 
 // NewNode opens the folder, counts one more boot in it, and greets the peers.
 func NewNode(cfg Config, machine Machine, env Env) (*Node, error) {
-	cfg, err := cfg.WithDefaults()
+	cfg, err := cfg.withDefaults()
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, machine: machine, note: cfg.Noted, writtenNote: cfg.Noted, openStores: map[uint64]bool{}, writeDue: idle}
-	n.folder, n.counters, n.nonce = cfg.Folder(), rollback.NewCounters(cfg.Counters), n.newID()
-	n.runner = apply.NewRunner(apply.Config{
-		Name: cfg.Name, FlushBytes: cfg.Sizes.Flush, ReadFailed: n.noteFlaw, Failed: n.check,
-		StoreFailed: func(store uint64, err error) { n.StoreFailed(n.folder.StoreDir(store), err) },
-	}, machine)
-	n.peers = peers.NewTable(peers.Self{
-		Name: cfg.Name, Nonce: n.nonce,
-		Now:   func() int64 { return n.now },
-		Group: func() uint64 { return n.state.Group },
-		Disk:  func() uint64 { return n.state.ID },
-	}, absentTicks)
-	n.digests = agreement.NewChecker(n.peers, func(p *peers.Peer) bool { return n.forkWith(p) != 0 })
+	n := &Node{cfg: cfg, env: env, note: cfg.Noted, openStores: map[uint64]bool{}, writeDue: idle}
+	n.runner = runner{n: n, machine: machine}
+	n.nonce = n.newID()
 	if err := n.boot(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
 }
 
-func (n *Node) newID() uint64 { return folder.NewID(n.env.Rand) }
+// newID draws an id that is never 0, nor one that Raft reserves.
+func newID(random *rand.Rand) uint64 { return random.Uint64()>>2 + 1 }
+
+func (n *Node) newID() uint64 { return newID(n.env.Rand) }
 
 // do runs one step under the lock, and then acts on whatever Raft has ready.
 func (n *Node) do(step func()) {
@@ -176,11 +165,11 @@ func (n *Node) Tick() {
 		if n.raft == nil {
 			return
 		}
-		n.countHalt()
+		n.tallyHalt()
 		n.tickStore()
 		n.tickLag()
 		if n.leads() {
-			n.tickLeadership()
+			n.tickOffice()
 		} else if n.vetted {
 			n.tickElection()
 		}
@@ -189,7 +178,7 @@ func (n *Node) Tick() {
 }
 
 // Step takes a message from a peer.
-func (n *Node) Step(m protocol.Message) {
+func (n *Node) Step(m Message) {
 	n.do(func() {
 		switch {
 		case n.stopped != nil || m.From == n.cfg.Name:
@@ -215,7 +204,7 @@ func (n *Node) Work(lane Lane) {
 			n.check(chore())
 		}
 	case ReadLane:
-		for _, done := range take(n, &n.leadership.readsConfirmed) {
+		for _, done := range take(n, &n.office.readsConfirmed) {
 			done(nil)
 		}
 	}
@@ -235,10 +224,7 @@ func add[T any](n *Node, lane Lane, queue *[]T, item T) {
 	}
 }
 
-func (n *Node) addTask(task func()) {
-	n.unapplied = nil
-	add(n, MachineLane, &n.tasks, task)
-}
+func (n *Node) addTask(task func()) { add(n, MachineLane, &n.tasks, task) }
 
 func (n *Node) addChore(chore func() error) {
 	if n.stopped == nil {
@@ -255,7 +241,7 @@ func (n *Node) check(err error) {
 
 // fail gives up a disk with a damaged log if there are peers to rejoin, and otherwise stops the node.
 func (n *Node) fail(err error) {
-	if errors.Is(err, ErrDamaged) && !n.peers.Alone() {
+	if errors.Is(err, ErrDamaged) && !n.alone() {
 		n.condemn(err)
 	} else if n.stopped == nil {
 		n.stop(err)
@@ -263,13 +249,12 @@ func (n *Node) fail(err error) {
 	}
 }
 
-// ErrStopped is why a node has stopped, if it was told to.
-var ErrStopped = errors.New("the coordinator has stopped")
+var errStopped = errors.New("the coordinator has stopped")
 
 // Stop ends the node's part in the group. One more Work on the machine lane then
 // finishes every request.
 func (n *Node) Stop() {
-	n.do(func() { n.stop(ErrStopped) })
+	n.do(func() { n.stop(errStopped) })
 }
 
 func (n *Node) stop(err error) {
@@ -283,10 +268,10 @@ func (n *Node) stop(err error) {
 func (n *Node) Close() error {
 	n.Stop()
 	for _, w := range take(n, &n.writes) {
-		w.store.Release()
+		w.store.release()
 	}
 	n.Work(MachineLane)
-	n.runner.Load(nil, checkpoint.Checkpoint{})
+	n.runner.load(nil, checkpoint{})
 	if n.log == nil {
 		return nil
 	}

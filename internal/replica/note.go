@@ -1,11 +1,6 @@
 package replica
 
-import (
-	"maps"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/peers"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
-)
+import "maps"
 
 // A Note is what a member keeps of its group outside its folder. It leads a member whose disk was emptied back to the same pool.
 type Note struct {
@@ -16,67 +11,37 @@ type Note struct {
 	Epoch uint64
 }
 
-func (a Note) equal(b Note) bool {
-	return a.Group == b.Group && a.Epoch == b.Epoch && maps.Equal(a.Members, b.Members)
-}
-
-// mayNote waits for a commit, since a group without one may yet fail to start, and be founded again.
+// keepNote waits for a commit, since a group without one may yet prove stillborn, and be founded again.
 // A disk in doubt may know less than was noted before, and neither a restore that is held back nor a disk from before a restore is the pool.
-func (n *Node) mayNote() bool {
-	if n.condemned != nil || n.state.Commit <= roster.Founding.Index || len(n.peers.Roster().Seats) == 0 || n.peers.Roster().Restored {
-		return false
-	}
-	return n.state.Group == n.note.Group || n.cfg.Timeline().Continues(n.note.Epoch)
-}
-
 func (n *Node) keepNote() {
-	if !n.mayNote() {
+	if n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.newest.Restored {
 		return
 	}
-	note := Note{n.state.Group, n.peers.Roster().Addresses(), max(n.note.Epoch, n.cfg.Timeline().Epoch)}
-	if note.equal(n.note) {
+	line := n.cfg.Timeline()
+	if n.state.Group != n.note.Group && !line.Continues(n.note.Epoch) {
+		return
+	}
+	note := Note{n.state.Group, n.newest.addresses(), max(n.note.Epoch, line.Epoch)}
+	if note.Group == n.note.Group && note.Epoch == n.note.Epoch && maps.Equal(note.Members, n.note.Members) {
 		return
 	}
 	if n.note = note; n.cfg.OnNote != nil {
-		n.addChore(func() error { n.writeNote(); return nil })
+		n.addChore(func() error { n.cfg.OnNote(note); return nil })
 	}
-}
-
-// writeNote belongs to the chore lane, while that runs.
-func (n *Node) writeNote() {
-	n.mu.Lock()
-	note, written := n.note, n.writtenNote
-	n.mu.Unlock()
-	if n.cfg.OnNote != nil && !note.equal(written) {
-		n.cfg.OnNote(note)
-		n.do(func() { n.writtenNote = note })
-	}
-}
-
-// WriteLastNote passes on what has changed since the last tick. It is for a driver whose lanes have ended.
-func (n *Node) WriteLastNote() {
-	n.do(n.keepNote)
-	n.writeNote()
-}
-
-// owesNote reports that nothing outside the folder names this group yet. Emptied now, the member could join the pool
-// that a restore replaced, so it neither serves nor counts as ready.
-func (n *Node) owesNote() bool {
-	return n.cfg.OnNote != nil && n.writtenNote.Group != n.state.Group && n.mayNote()
 }
 
 // mayJoin keeps another pool's leader from emptying a disk that holds anything.
-func (n *Node) mayJoin(p *peers.Peer) bool {
-	return p.Group == n.state.Group || n.state.NeverLed() && n.whyShunned(p) == ""
+func (n *Node) mayJoin(p *peer) bool {
+	return p.group == n.state.Group || n.state.neverLed() && n.whyShunned(p) == ""
 }
 
 // whyShunned says why a peer's group is not the pool, if it is not.
-func (n *Node) whyShunned(p *peers.Peer) string {
+func (n *Node) whyShunned(p *peer) string {
 	switch {
-	case p.Group == 0 || p.Group == n.state.Group || p.Group == n.note.Group:
-	case p.Hello.Roster.Staged():
+	case p.group == 0 || p.group == n.state.Group || p.group == n.note.Group:
+	case p.hello.Roster.staged():
 		return "holds a restore that waits for `tidepool recover`"
-	case !p.Hello.Timeline.Continues(n.note.Epoch):
+	case !p.hello.Timeline.Continues(n.note.Epoch):
 		return "belongs to the pool as it was before a restore, or to another with the same keys: if that is the pool, delete members.toml here, and restart"
 	}
 	return ""

@@ -6,19 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/fitness"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // intercept passes a member's messages through a function, which may call send.
-func (m *member) intercept(through func(address string, message protocol.Message, send func())) {
+func (m *member) intercept(through func(address string, message Message, send func())) {
 	n := m.host().node
 	n.locked(func() {
 		send := n.env.Send
-		n.env.Send = func(address string, message protocol.Message) {
-			through(address, message, func() { send(address, message) })
-		}
+		n.env.Send = func(address string, message Message) { through(address, message, func() { send(address, message) }) }
 	})
 }
 
@@ -49,7 +45,7 @@ func TestALeaderWhoseEntriesAreLostStepsDown(t *testing.T) {
 	g.start(g.members...)
 	g.converge()
 	old := g.leader()
-	old.intercept(func(_ string, message protocol.Message, send func()) {
+	old.intercept(func(_ string, message Message, send func()) {
 		if !message.Bulk() {
 			send()
 		}
@@ -86,7 +82,7 @@ func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
 				g.leadPassesFrom(loaded.Load())
 				loaded.Store(g.leader())
 			}
-			time.Sleep(time.Duration(fitness.FarLimit+3*second) * TickInterval)
+			time.Sleep(time.Duration(farLimit+3*second) * TickInterval)
 			if loaded.Load().gaveWayForItsDistance() {
 				t.Error("it gave way for its own load")
 			}
@@ -114,7 +110,7 @@ func TestALeaderWhoseLinksASnapshotFillsStaysUntilThatEnds(t *testing.T) {
 		return receiving
 	})
 	g.slowLinksOf(func() *member { return old })
-	time.Sleep(time.Duration(fitness.FarLimit+2*second) * TickInterval)
+	time.Sleep(time.Duration(farLimit+2*second) * TickInterval)
 	if old.gaveWayForItsDistance() {
 		t.Fatal("it broke its own snapshot off")
 	}
@@ -124,7 +120,7 @@ func TestALeaderWhoseLinksASnapshotFillsStaysUntilThatEnds(t *testing.T) {
 
 func (g *group) slowLinksOf(chosen func() *member) {
 	for _, m := range g.members {
-		m.intercept(func(address string, _ protocol.Message, send func()) {
+		m.intercept(func(address string, _ Message, send func()) {
 			if slow := chosen(); slow != nil && (m == slow || address == slow.cfg.Address) {
 				time.AfterFunc(150*time.Millisecond, send)
 			} else {
@@ -136,6 +132,6 @@ func (g *group) slowLinksOf(chosen func() *member) {
 
 func (m *member) gaveWayForItsDistance() (gave bool) {
 	n := m.host().node
-	n.locked(func() { gave = n.fitness.WasFar(n.now) })
+	n.locked(func() { gave = n.farUntil != 0 })
 	return gave
 }

@@ -6,9 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/election"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 func (n *Node) startRaft() {
@@ -18,7 +15,7 @@ func (n *Node) startRaft() {
 		n.state.Term, n.state.Vote = n.applied.KnownIn, raft.None
 	}
 	n.lastIndex, _ = n.log.LastIndex()
-	n.election, n.lag = election.NewTimer(n.state.Term), lag{}
+	n.election, n.lag = election{ledTerm: n.state.Term}, lag{}
 	n.storage = storage{Log: n.log, n: n}
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
@@ -28,9 +25,9 @@ func (n *Node) startRaft() {
 		ElectionTick:              int(quorumTicks),
 		HeartbeatTick:             heartbeatTicks,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             protocol.BatchBytes,
+		MaxSizePerMsg:             messageBytes,
 		MaxCommittedSizePerReady:  applyBytes,
-		MaxInflightMsgs:           protocol.MaxInFlight,
+		MaxInflightMsgs:           inflightMessages,
 		MaxInflightBytes:          inflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
@@ -44,13 +41,12 @@ func (n *Node) startRaft() {
 }
 
 func (n *Node) leaveRaft() {
-	n.endLeadership()
-	n.raft, n.vetted, n.election = nil, false, election.Timer{}
-	n.digests.Clear()
+	n.leaveOffice()
+	n.raft, n.vetted, n.election, n.fingerprints = nil, false, election{}, nil
 }
 
 // stepRaft passes a peer's message to Raft, if both disks can be trusted.
-func (n *Node) stepRaft(envelope protocol.Message) {
+func (n *Node) stepRaft(envelope Message) {
 	m := envelope.Raft
 	if !n.accepts(envelope) || m.GetType() == pb.MsgApp && len(n.writes) >= maxQueuedWrites {
 		return
@@ -69,29 +65,29 @@ func (n *Node) stepRaft(envelope protocol.Message) {
 func (n *Node) heed(from string, m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgPreVote:
-		n.election.HearCandidate(n.now)
+		n.pledge()
 	case pb.MsgAppResp:
 		// An answer to a message of an earlier term has no index, and only tells the term. If its leader has been elected
 		// again since, Raft would read it as "my log is empty", and send nothing but a snapshot.
 		return m.GetIndex() != 0 || m.GetReject() || m.GetTerm() > n.state.Term
 	case pb.MsgApp:
 		if n.contradicts(m) {
-			n.noteDivergence()
+			n.bearWitness()
 			return false
 		}
-		return n.election.HearLeader(n.now, m.GetTerm())
+		return n.hearLeader(m.GetTerm())
 	case pb.MsgHeartbeat, pb.MsgSnap:
 		if m.GetCommit() > n.lastIndex {
 			n.foundOld(from)
 			return false
 		}
-		return n.election.HearLeader(n.now, m.GetTerm())
+		return n.hearLeader(m.GetTerm())
 	}
 	return true
 }
 
-func (n *Node) accepts(m protocol.Message) bool {
-	return n.vetted && m.Group == n.state.Group && m.Raft.GetTo() == n.state.ID && n.forkWith(n.peers.Named(m.From)) == 0 && n.noteMark(m.Stamp)
+func (n *Node) accepts(m Message) bool {
+	return n.vetted && m.Group == n.state.Group && m.Raft.GetTo() == n.state.ID && n.forkWith(n.peerNamed(m.From)) == 0 && n.noteMark(m.Stamp)
 }
 
 // contradicts finds a leader whose log differs where this member has applied it.
@@ -136,7 +132,7 @@ func (n *Node) send(m *pb.Message) {
 	if p := n.peerWithID(m.GetTo()); p != nil {
 		envelope := n.envelope()
 		envelope.Raft = m
-		n.env.Send(p.Address, envelope)
+		n.env.Send(p.address, envelope)
 	}
 }
 

@@ -14,18 +14,18 @@ import (
 // heartbeats shows that it had no successor. So its machine already holds whatever anyone has seen.
 func (n *Node) Read(done func(err error)) {
 	n.do(func() {
-		if !n.leadership.open() {
+		if !n.office.open() {
 			n.addTask(func() { done(ErrNotLeader) })
 			return
 		}
-		n.leadership.readsWaiting = append(n.leadership.readsWaiting, done)
+		n.office.readsWaiting = append(n.office.readsWaiting, done)
 		n.askForReads()
 	})
 }
 
 // askForReads keeps one round of heartbeats under way, however many reads wait.
 func (n *Node) askForReads() {
-	if o := &n.leadership; len(o.readsAsked) == 0 && len(o.readsWaiting) > 0 {
+	if o := &n.office; len(o.readsAsked) == 0 && len(o.readsWaiting) > 0 {
 		o.readsAsked, o.readsWaiting = o.readsWaiting, nil
 		o.readRound = n.newID()
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, o.readRound))
@@ -34,13 +34,13 @@ func (n *Node) askForReads() {
 
 // askAgainForReads is for a changed roster, which may never answer the round under way.
 func (n *Node) askAgainForReads() {
-	o := &n.leadership
+	o := &n.office
 	o.readsAsked, o.readsWaiting = nil, append(o.readsAsked, o.readsWaiting...)
 	n.askForReads()
 }
 
 func (n *Node) confirmReads(rounds []raft.ReadState) {
-	o := &n.leadership
+	o := &n.office
 	for _, round := range rounds {
 		if binary.LittleEndian.Uint64(round.RequestCtx) == o.readRound && len(o.readsAsked) > 0 {
 			o.readsConfirmed, o.readsAsked = append(o.readsConfirmed, o.readsAsked...), nil

@@ -5,12 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
 )
 
 // Raft is safe only while every member remembers what it promised. So a disk
@@ -21,26 +15,26 @@ var (
 	errCopied   = errors.New("its files are copies, which may be from an earlier time")
 	errOld      = errors.New("its disk is older than a peer remembers")
 	errReplaced = errors.New("the group has removed or replaced it")
-	// A member that has diverged keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
-	errDiverged = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
+	// A witness keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
+	errWitness = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
 		"restore the pool from its data folder, or accept the loss by emptying that folder")
 )
 
-func (n *Node) standing() protocol.Standing {
+func (n *Node) standing() Standing {
 	switch {
 	case errors.Is(n.condemned, errCopied):
-		return protocol.Copied
+		return Copied
 	case n.condemned != nil:
-		return protocol.Unfit
+		return Unfit
 	case n.state.Group == 0:
-		return protocol.Blank
+		return Blank
 	}
-	return protocol.Fit
+	return Fit
 }
 
 // condemn gives up the disk. Its files stay until a leader admits a successor.
 func (n *Node) condemn(why error) {
-	if n.standing() == protocol.Unfit || n.stopped != nil {
+	if n.standing() == Unfit || n.stopped != nil {
 		return
 	}
 	n.cfg.Logger.Warn("this coordinator will not vote until it has caught up from its peers", "because", why)
@@ -52,23 +46,23 @@ func (n *Node) condemn(why error) {
 	n.greetAll()
 }
 
-// foundOld records the verdict, as the accuser may be gone after the next boot.
-func (n *Node) foundOld(accuser string) {
-	n.state.Doubt = folder.DoubtOld
+// foundOld records the verdict, as the witness may be gone after the next boot.
+func (n *Node) foundOld(witness string) {
+	n.state.Doubt = doubtOld
 	n.addWrite(write{sync: true})
-	n.condemn(fmt.Errorf("%w (%s)", errOld, accuser))
+	n.condemn(fmt.Errorf("%w (%s)", errOld, witness))
 }
 
-func (n *Node) diverged() bool { return errors.Is(n.condemned, errDiverged) }
+func (n *Node) witness() bool { return errors.Is(n.condemned, errWitness) }
 
 func (n *Node) wantedID() uint64 {
-	if n.differences >= maxDifferences || n.diverged() {
+	if n.differences >= maxDifferences || n.witness() {
 		return 0
 	}
 	switch n.standing() {
-	case protocol.Fit:
+	case Fit:
 		return 0
-	case protocol.Blank:
+	case Blank:
 		return n.state.ID
 	}
 	return n.joining
@@ -80,28 +74,28 @@ func (n *Node) recover() {
 		return
 	}
 	n.checkHistory()
-	for _, p := range n.peers.All() {
-		if n.state.Doubt < folder.DoubtOld && n.sharesHistory(p) && n.stamp().Behind(p.Hello.Seen) {
-			n.foundOld(p.Name)
+	for _, p := range n.peers {
+		if n.state.Doubt < doubtOld && n.sharesHistory(p) && n.stamp().behind(p.hello.Seen) {
+			n.foundOld(p.name)
 		}
 	}
 	standing := n.standing()
-	if standing == protocol.Fit {
+	if standing == Fit {
 		n.checkStillMember()
 		n.vet()
 		return
 	}
-	for _, p := range n.peers.All() {
-		if n.peers.Present(p) && p.Group != 0 && n.mayJoin(p) && n.forkWith(p) == 0 && p.Hello.Roster.Holds(n.wantedID()) && !n.foundingFailed(p.Group, p.Hello.Roster) {
-			n.enter(p.Group, p.Hello.Roster, n.wantedID())
+	for _, p := range n.peers {
+		if n.present(p) && p.group != 0 && n.mayJoin(p) && n.forkWith(p) == 0 && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
+			n.enter(p.group, p.hello.Roster, n.wantedID())
 			return
 		}
 	}
 	switch {
-	case standing == protocol.Copied && n.movedTogether():
+	case standing == Copied && n.movedTogether():
 		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
 		n.moving, n.fromCopies = true, true
-		n.state.Doubt = folder.NoDoubt
+		n.state.Doubt = noDoubt
 		n.addWrite(write{sync: true, then: n.resume})
 	default:
 		n.retakeVote()
@@ -110,20 +104,20 @@ func (n *Node) recover() {
 
 func (n *Node) checkStillMember() {
 	// A leader that removes itself first applies that, so that it can answer the operator.
-	if !n.leads() && n.peers.Roster().At.Index > n.state.AdmittedAt && !n.peers.Roster().Holds(n.state.ID) {
+	if !n.leads() && n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
 		n.condemn(errReplaced)
 	}
 	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing. That another
 	// group has a leader does not show this, since an unused restore leads too. Only that group's roster does, or the founders' disks.
-	for _, p := range n.peers.All() {
-		if n.raft != nil && n.peers.Roster().At == roster.Founding && n.peers.Present(p) && p.Hello.Leads && p.Group != n.state.Group && p.Hello.Roster.Holds(n.state.ID) {
+	for _, p := range n.peers {
+		if n.raft != nil && n.newest.At == founding && n.present(p) && p.hello.Leads && p.group != n.state.Group && p.hello.Roster.holds(n.state.ID) {
 			n.leaveRaft()
-			n.enter(p.Group, p.Hello.Roster, n.state.ID)
+			n.enter(p.group, p.hello.Roster, n.state.ID)
 		}
 	}
-	if n.raft != nil && n.state.NeverLed() && n.foundingFailed(n.state.Group, n.peers.Roster()) {
+	if n.raft != nil && n.state.neverLed() && n.stillborn(n.state.Group, n.newest) {
 		n.leaveRaft()
-		n.enter(0, roster.Roster{}, n.state.ID)
+		n.enter(0, Roster{}, n.state.ID)
 	}
 }
 
@@ -133,79 +127,87 @@ func (n *Node) vet() {
 	if n.vetted || n.raft == nil {
 		return
 	}
-	vouches := func(s roster.Seat) bool {
-		return s.Name == n.cfg.Name || n.peers.Is(n.peers.Named(s.Name), protocol.Fit)
-	}
+	vouches := func(s Seat) bool { return s.Name == n.cfg.Name || n.fellow(n.peerNamed(s.Name), Fit) }
 	// One that knows no peer may have had some since, who would then be calling.
-	if n.peers.Roster().Majority(vouches) && (n.now >= graceTicks || len(n.peers.AbsentVoters()) == 0 && !n.peers.Alone()) {
+	if n.newest.majority(vouches) && (n.now >= graceTicks || len(n.absentVoters()) == 0 && !n.alone()) {
 		n.vetted = true
 		n.standInTurn(0)
 	}
+}
+
+func (n *Node) absentVoters() (names []string) {
+	for _, s := range n.newest.Seats {
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.present(n.peerNamed(s.Name)) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // movedTogether tells a pool whose folders were moved from one that was partly
 // restored: every voter is here, none is known to be old, and too many are
 // copies for the rest ever to elect a leader. An empty disk may have been the only current one, unless most of the others have returned.
 func (n *Node) movedTogether() bool {
-	mostReturned := n.peers.Roster().Majority(n.hasReturned)
-	for _, s := range n.peers.Roster().Seats {
-		p := n.peers.Named(s.Name)
-		emptied := mostReturned && n.peers.Present(p) && p.Hello.Standing == protocol.Blank
-		if s.Voter != 0 && s.Name != n.cfg.Name && !n.peers.Is(p, protocol.Fit) && !n.peers.Is(p, protocol.Copied) && !emptied {
+	mostReturned := n.newest.majority(n.hasReturned)
+	for _, s := range n.newest.Seats {
+		p := n.peerNamed(s.Name)
+		emptied := mostReturned && n.present(p) && p.hello.Standing == Blank
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) && !emptied {
 			return false
 		}
 	}
-	if len(n.laterMembers()) > 0 || n.peers.Alone() && n.now < callTicks {
+	if len(n.laterMembers()) > 0 || n.alone() && n.now < callTicks {
 		return false
 	}
-	return n.peers.Roster().Holds(n.state.ID) && !n.peers.Roster().Majority(n.peers.IsFit)
+	return n.newest.holds(n.state.ID) && !n.newest.majority(n.isFit)
 }
 
-func (n *Node) hasReturned(s roster.Seat) bool {
+func (n *Node) hasReturned(s Seat) bool {
 	if s.Name == n.cfg.Name {
-		return n.counters.Returned() && s.Voter == n.state.ID
+		return n.returned && s.Voter == n.state.ID
 	}
-	p := n.peers.Named(s.Name)
-	return n.peers.Present(p) && p.Hello.Returned && s.Voter == p.Stamp.ID
+	p := n.peerNamed(s.Name)
+	return n.present(p) && p.hello.Returned && s.Voter == p.stamp.ID
 }
+
+func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
-	if n.peers.Roster().Restored {
+	if n.newest.Restored {
 		return nil // an operator must answer for them
 	}
 	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
-	if len(names) == 0 && n.peers.Alone() {
+	if len(names) == 0 && n.alone() {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
 			_, earlier := n.cfg.Peers[name]
-			return earlier || n.peers.Present(n.peers.Named(name))
+			return earlier || n.present(n.peerNamed(name))
 		})
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return n.peers.Roster().Find(name) >= 0 })
+	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
 }
 
 // enter starts afresh in a group whose roster holds id, or blank if the group is 0.
-func (n *Node) enter(group uint64, members roster.Roster, id uint64) {
-	n.cfg.Logger.Info("joining the group", "id", id, "founding", members.At == roster.Founding)
+func (n *Node) enter(group uint64, roster Roster, id uint64) {
+	n.cfg.Logger.Info("joining the group", "id", id, "founding", roster.At == founding)
 	n.moving = true
-	next := folder.State{Group: group, ID: id, AdmittedAt: members.At.Index, Boots: n.state.Boots}
-	reset := func(store *apply.Store, at checkpoint.Checkpoint) {
-		n.state = next
-		n.peers.ForgetRoster()
-		n.learnRoster(members)
+	next := state{Group: group, ID: id, AdmittedAt: roster.At.Index, Boots: n.state.Boots}
+	reset := func(store *sharedStore, at checkpoint) {
+		n.state, n.newest = next, Roster{}
+		n.learnRoster(roster)
 		n.addWrite(write{reset: &at, store: store, then: func() {
 			n.writesAtBoot = 0
 			n.resume()
 		}})
 	}
-	if members.At != roster.Founding {
-		reset(nil, checkpoint.Checkpoint{})
+	if roster.At != founding {
+		reset(nil, checkpoint{})
 		return
 	}
-	next.Store, next.Term, next.Commit = n.newID(), roster.Founding.Term, roster.Founding.Index
+	next.Store, next.Term, next.Commit = n.newID(), founding.Term, founding.Index
 	n.addChore(func() error {
-		at := checkpoint.Checkpoint{Applied: roster.Founding, Roster: members}
+		at := checkpoint{Applied: founding, Roster: roster}
 		store, err := n.buildStore(next.Store, at, func(Store) error { return nil })
 		if err == nil {
 			n.withStore(store, func() bool { reset(store, at); return true })
@@ -223,14 +225,4 @@ func (n *Node) resume() {
 	n.addChore(n.removeUnused)
 	n.greetAll()
 	n.recover()
-}
-
-// countHalt is for a member that is in Raft. One that has returned needs the copy's halt at each start, until it has promised something.
-func (n *Node) countHalt() {
-	if n.counters.Returned() && n.state.Writes == n.writesAtBoot {
-		return
-	}
-	if write := n.counters.SetHalted(n.cfg.Halted != nil && n.cfg.Halted()); write != nil {
-		n.addChore(func() error { write(); return nil })
-	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -103,7 +102,7 @@ func TestTwoOldCopiesWaitWhenTheThirdDiskIsLost(t *testing.T) {
 }
 
 // A's and B's disks hold a write. B's goes back in a way that no file shows, and B and C go on without it.
-func TestAMemberWithLostWritesStaysAndSaysSo(t *testing.T) {
+func TestAWitnessOfLostWritesStaysAndSaysSo(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, func() vfs.FS { return vfs.NewCrashableMem() })
 	a, b, c := g.members[0], g.members[1], g.members[2]
@@ -180,7 +179,7 @@ func TestDamageIsMendedFromPeers(t *testing.T) {
 				return m.storeNumber() != store && m.storeNumber() != 0 && err == nil
 			})
 			g.converge()
-			if strings.HasPrefix(pattern, folder.StorePrefix) && m.id() != id {
+			if strings.HasPrefix(pattern, storePrefix) && m.id() != id {
 				t.Error("it has given up its vote, though its log was sound")
 			}
 		})
@@ -234,13 +233,13 @@ func TestDisksLevelOff(t *testing.T) {
 	}
 }
 
-// openCounters gives each member counters of its own, on the real disk.
-func (g *group) openCounters() {
+// openTallies gives each member a tally of its own, on the real disk.
+func (g *group) openTallies() {
 	for _, m := range g.members {
 		file, err := os.Create(filepath.Join(g.t.TempDir(), "tally"))
 		must(g.t, err)
 		g.t.Cleanup(func() { file.Close() })
-		m.cfg.Counters = file
+		m.cfg.Tally = file
 	}
 }
 
@@ -270,10 +269,10 @@ func (g *group) loseAWriteToASnapshot() (a, b *member) {
 	return a, b
 }
 
-func TestAFolderThatWentBackInPlaceIsFoundOutByItsCounters(t *testing.T) {
+func TestAFolderThatWentBackInPlaceIsFoundOutByItsTally(t *testing.T) {
 	t.Parallel()
 	g := newCrashableGroup(t)
-	g.openCounters()
+	g.openTallies()
 	a, b := g.loseAWriteToASnapshot()
 	if time.Sleep(2 * time.Second); g.leaderNow() != nil {
 		t.Fatal("B and C went on without the write")
@@ -283,20 +282,20 @@ func TestAFolderThatWentBackInPlaceIsFoundOutByItsCounters(t *testing.T) {
 	g.converge()
 }
 
-func TestCountersThatLagOrAreAnothersAccuseNobody(t *testing.T) {
+func TestATallyThatLagsOrIsAnothersAccusesNobody(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, nil)
-	g.openCounters()
+	g.openTallies()
 	a, b := g.members[0], g.members[1]
 	g.start(g.members...)
 	g.converge()
 	g.stop(g.members...)
-	lagging := a.cfg.Counters
-	a.cfg.Counters = nil
+	lagging := a.cfg.Tally
+	a.cfg.Tally = nil
 	g.start(g.members...)
 	g.converge()
 	g.stop(g.members...)
-	a.cfg.Counters, b.cfg.Counters = lagging, g.members[2].cfg.Counters
+	a.cfg.Tally, b.cfg.Tally = lagging, g.members[2].cfg.Tally
 	g.start(a, b)
 	g.converge()
 }
@@ -319,7 +318,7 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 		n.locked(func() { stored = n.snapshot.restored != 0 && n.applied.Applied.Index >= n.snapshot.restored })
 		return stored
 	})
-	if got, has := away.host().Status().Applied, n.runner.Index(); got > has {
+	if got, has := away.host().Status().Applied, n.machineAt.Load(); got > has {
 		t.Errorf("it says that it has applied %d entries, and its store has %d", got, has)
 	}
 	loadIt()

@@ -12,39 +12,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/restore"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func restoreFrom(cfg Config, backup io.Reader, first ...[]byte) error {
-	source, err := restore.OpenBackup("backup", backup)
+	source, err := OpenBackup("backup", backup)
 	if err != nil {
 		return err
 	}
-	return restoreInto(cfg, false, restore.Salvage{Store: source, Log: source}, first...)
+	return Restore(cfg, Salvage{Store: source, Log: source}, first...)
 }
 
-func restoreInto(cfg Config, replaces bool, from restore.Salvage, first ...[]byte) error {
-	target, err := cfg.RestoreTarget()
-	if err != nil {
-		return err
-	}
-	target.Replaces = replaces
-	return target.Restore(from, first...)
-}
-
-func salvageFrom(cfg Config, replaces bool, dir string, first ...[]byte) error {
-	source, err := restore.OpenSurvivor(folder.Folder{FS: cfg.FS, Dir: dir, Sizes: cfg.Sizes})
+func salvageFrom(cfg Config, folder string, first ...[]byte) error {
+	source, err := OpenSurvivor(cfg, folder)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	newest, err := restore.Newest(source)
+	newest, err := Newest(source)
 	if err != nil {
 		return err
 	}
-	return restoreInto(cfg, replaces, newest, first...)
+	return Restore(cfg, newest, first...)
 }
 
 func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
@@ -54,7 +43,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 	var backup bytes.Buffer
 	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
 	g.stop(m)
-	restoreOn := func(fs vfs.FS) error {
+	restore := func(fs vfs.FS) error {
 		m.cfg.FS, m.cfg.Dir = fs, "/data"
 		return restoreFrom(m.cfg, bytes.NewReader(backup.Bytes()), numbered(1000, 16))
 	}
@@ -63,15 +52,15 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 	var mu sync.Mutex
 	var killed []*vfs.MemFS
 	disk := vfs.NewCrashableMem()
-	must(t, restoreOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	must(t, restore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if mu.Lock(); op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			killed = append(killed, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: folder.NewRand()}))
+			killed = append(killed, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRand()}))
 		}
 		mu.Unlock()
 		return nil
 	}))))
 
-	if m.cfg.FS = vfs.NewMem(); restoreFrom(m.cfg, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), nil) == nil || !m.cfg.Folder().Restoring() {
+	if m.cfg.FS = vfs.NewMem(); restoreFrom(m.cfg, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), nil) == nil || !m.cfg.restoring() {
 		t.Error("a restore that failed has left no mark")
 	}
 
@@ -83,7 +72,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 				t.Errorf("a coordinator on half a restore: %v", err)
 			}
 		}
-		if err := restoreOn(left); err != nil && i < len(killed)-2 {
+		if err := restore(left); err != nil && i < len(killed)-2 {
 			t.Fatalf("after write %d of %d: %v", i, len(killed), err)
 		}
 		if i%10 == 0 || i >= len(killed)-2 {
@@ -109,7 +98,7 @@ func TestSalvageFromADiskThatHasBecomeReadOnly(t *testing.T) {
 		}
 		return nil
 	}))
-	must(t, salvageFrom(m.cfg, false, survivor))
+	must(t, salvageFrom(m.cfg, survivor))
 	m.cfg.FS = disk
 	g.start(m)
 	g.confirm(m)
@@ -137,13 +126,13 @@ func TestARestoreKnowsTheMembersThatItsLogHasAddedAndRemoved(t *testing.T) {
 	must(t, g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), "removed") }))
 	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), "added", "127.0.0.1:2") }))
 	g.stop(m)
-	store, err := restore.OpenBackup("backup", &backup)
+	store, err := OpenBackup("backup", &backup)
 	must(t, err)
-	log, err := restore.OpenSurvivor(m.cfg.Folder())
+	log, err := OpenSurvivor(m.cfg, m.cfg.Dir)
 	must(t, err)
 	defer log.Close()
 	m.cfg.Dir = t.TempDir()
-	must(t, restoreInto(m.cfg, false, restore.Salvage{Store: store, Log: log}))
+	must(t, Restore(m.cfg, Salvage{Store: store, Log: log}))
 	g.start(m)
 	if former := m.host().Holding().Former[0]; former["added"] == "" || former["removed"] != "" {
 		t.Errorf("it takes the members for %v", former)

@@ -10,8 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -42,19 +40,18 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func (d *smallDisk) MkdirAll(dir string, mode fs.FileMode) error {
 	_, isNew := d.Stat(dir)
-	for isNew != nil && strings.Contains(dir, folder.StorePrefix) && d.hangs.Load() {
+	for isNew != nil && strings.Contains(dir, storePrefix) && d.hangs.Load() {
 		time.Sleep(time.Millisecond)
 	}
 	return d.FS.MkdirAll(dir, mode)
 }
 
 // awayUntilItNeedsASnapshot returns a stopped member that has most of the group's 12 MB.
-// Making a store takes some twenty syncs, which must fit in the members' patience on a busy disk too.
 func awayUntilItNeedsASnapshot(t *testing.T) (*group, *member, *smallDisk) {
 	t.Parallel()
 	g := newGroup(t, 3, nil)
 	for _, m := range g.members {
-		m.cfg.Patience = 5 * time.Second
+		m.cfg.Patience = time.Second
 	}
 	g.start(g.members...)
 	g.write(50, 200_000)
@@ -80,7 +77,7 @@ func awayUntilItNeedsASnapshot(t *testing.T) (*group, *member, *smallDisk) {
 func TestAMemberWithNoRoomForASecondStoreGivesUpItsVoteAndMakesRoom(t *testing.T) {
 	tier.Long(t)
 	g, away, disk := awayUntilItNeedsASnapshot(t)
-	oldID := g.leader().host().Status().Members[g.leader().host().node.roster().Find(away.cfg.Name)].ID
+	oldID := g.leader().host().Status().Members[g.leader().host().node.roster().find(away.cfg.Name)].ID
 	disk.bytes.Store(usedBytes(away.cfg.Dir) + usedBytes(g.leader().cfg.Dir)/2)
 	g.start(away)
 	g.converge()
@@ -100,8 +97,8 @@ func TestAMemberTakesItsVoteBackIfNoLeaderIsLeftToAdmitIt(t *testing.T) {
 	g.converge()
 }
 
-func (n *Node) roster() (r roster.Roster) {
-	n.locked(func() { r = n.peers.Roster() })
+func (n *Node) roster() (r Roster) {
+	n.locked(func() { r = n.newest })
 	return r
 }
 

@@ -9,16 +9,13 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
-	"github.com/tidepool-compute/tidepool/internal/replica/checkpoint"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/snapshot"
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // A Snapshot is the whole store at one entry, on its way to a peer or a backup.
 type Snapshot struct {
 	prefix []byte // for a peer: the message that announces it, after its length
-	at     checkpoint.Checkpoint
+	at     checkpoint
 	view   View
 	finish func(error)
 }
@@ -28,25 +25,24 @@ func (s *Snapshot) Stream(w io.Writer) error {
 	if _, err := w.Write(s.prefix); err != nil {
 		return err
 	}
-	return snapshot.Write(w, s.at, checkpoint.MachineReader(s.view))
+	return writeStream(w, s.at, machineReader{s.view})
 }
 
 // Finish says how the transfer ended, and frees the snapshot.
 func (s *Snapshot) Finish(err error) { s.finish(err) }
 
 // takeSnapshot runs on the machine lane, so the store holds nothing past its checkpoint.
-func (n *Node) takeSnapshot(finished func(error)) *Snapshot {
-	store := n.runner.Checkpoint()
-	if !store.Acquire() {
+func (r *runner) takeSnapshot(finished func(error)) *Snapshot {
+	if r.checkpoint(); !r.sound || !r.store.acquire() {
 		return nil
 	}
-	view := store.View()
-	return &Snapshot{at: n.runner.At(), view: view, finish: func(err error) {
+	n, store, view := r.n, r.store, r.store.View()
+	return &Snapshot{at: r.at, view: view, finish: func(err error) {
 		if err := errors.Join(err, view.Close()); errors.Is(err, ErrDamaged) {
-			n.noteFlaw(store.Number, err)
-			n.do(func() { n.damaged.spoilsSnapshots = n.damaged.spoilsSnapshots || n.damaged.store == store.Number })
+			n.noteFlaw(store, err)
+			n.do(func() { n.damaged.spoilsSnapshots = n.damaged.spoilsSnapshots || n.damaged.store == store.number })
 		}
-		store.Release()
+		store.release()
 		finished(err)
 	}}
 }
@@ -55,13 +51,13 @@ func (n *Node) takeSnapshot(finished func(error)) *Snapshot {
 func (n *Node) Backup(done func(*Snapshot, error)) {
 	n.Read(func(err error) {
 		n.do(func() {
-			if !n.leadership.serving { // its store may be replaced before the machine lane comes to this
+			if !n.office.serving { // its store may be replaced before the machine lane comes to this
 				err = ErrNotLeader
 			}
 			n.addTask(func() {
 				var s *Snapshot
 				if err == nil {
-					if s = n.takeSnapshot(func(error) {}); s == nil {
+					if s = n.runner.takeSnapshot(func(error) {}); s == nil {
 						err = ErrNoStore
 					}
 				}
@@ -95,7 +91,7 @@ func (n *Node) sendSnapshot(m *pb.Message, done func(error)) {
 		n.do(func() { done(err) })
 	}
 	n.addTask(func() {
-		s := n.takeSnapshot(finished)
+		s := n.runner.takeSnapshot(finished)
 		if s == nil {
 			finished(ErrNoStore)
 			return
@@ -104,9 +100,9 @@ func (n *Node) sendSnapshot(m *pb.Message, done func(error)) {
 		n.do(func() {
 			if p := n.peerWithID(m.GetTo()); p != nil && current() {
 				envelope := n.envelope()
-				envelope.Raft, m.Snapshot = m, s.at.ForRaft()
-				if s.prefix, err = protocol.Append(nil, envelope); err == nil {
-					n.env.SendSnapshot(p.Address, s)
+				envelope.Raft, m.Snapshot = m, s.at.snapshot()
+				if s.prefix, err = appendSized(nil, envelope); err == nil {
+					n.env.SendSnapshot(p.address, s)
 				}
 			}
 		})
@@ -122,15 +118,15 @@ type receivedSnapshot struct {
 	// refusesUntil is a tick, and stays set from a snapshot that did not fit until one does.
 	refusesUntil int64
 	// store is on offer during one step of Raft, which takes it or leaves it.
-	store *apply.Store
-	at    checkpoint.Checkpoint
+	store *sharedStore
+	at    checkpoint
 	// restored is the index of the last one that Raft took.
 	restored uint64
 }
 
 // ReceiveSnapshot stores what a peer's [Snapshot.Stream] wrote, and offers it to Raft.
 func (n *Node) ReceiveSnapshot(r io.Reader) error {
-	m, err := protocol.Read(r, new(bytes.Buffer))
+	m, err := readMessage(r, new(bytes.Buffer))
 	if err != nil {
 		return err
 	}
@@ -146,21 +142,21 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	defer n.do(func() { n.snapshot.receiving = false })
 
 	n.cfg.Logger.Info("receiving a snapshot", "from", m.From)
-	records, at, err := snapshot.Open(r)
+	chunks, at, err := openStream(r)
 	if err != nil {
 		return fmt.Errorf("snapshot from %s: %w", m.From, err)
 	}
 	n.do(func() {
-		if n.history().Compare(at.History()) != 0 {
-			n.noteDivergence()
-			err = errDiverged
+		if n.history().compare(at.history()) != 0 {
+			n.bearWitness()
+			err = errWitness
 		}
 	})
 	if err != nil {
 		return fmt.Errorf("refused a snapshot from %s: %w", m.From, err)
 	}
-	store, err := n.buildStore(number, at, func(store Store) error { return records.CopyTo(store, n.folder) })
-	if errors.Is(err, snapshot.ErrNoRoom) {
+	store, err := n.buildStore(number, at, n.cfg.copyOf(chunks))
+	if errors.Is(err, errNoRoom) {
 		n.do(n.makeRoom)
 	}
 	if err != nil {
@@ -178,23 +174,38 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 }
 
 // withStore runs a step that may take over the caller's use of a store.
-func (n *Node) withStore(store *apply.Store, step func() (taken bool)) {
+func (n *Node) withStore(store *sharedStore, step func() (taken bool)) {
 	taken := false
 	n.do(func() { taken = n.stopped == nil && step() })
 	if !taken {
-		store.Release()
+		store.release()
 	}
 }
 
 // buildStore makes a durable store. It counts for nothing until the log names it.
-func (n *Node) buildStore(number uint64, at checkpoint.Checkpoint, fill func(Store) error) (*apply.Store, error) {
+func (n *Node) buildStore(number uint64, at checkpoint, fill func(Store) error) (*sharedStore, error) {
 	store, err := n.openShared(number, true)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.folder.FillStore(store, at, fill); err != nil {
-		store.Release()
+	if err := n.cfg.fillStore(store, at, fill); err != nil {
+		store.release()
 		return nil, err
 	}
 	return store, nil
+}
+
+func (c Config) fillStore(store Store, at checkpoint, fill func(Store) error) error {
+	if err := fill(store); err != nil {
+		return err
+	}
+	batch := store.NewBatch()
+	at.writeTo(batch)
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	if err := store.Flush(); err != nil {
+		return err
+	}
+	return wal.SyncDir(c.FS, c.Dir)
 }

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"context"
+	"fmt"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/peers"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // A restore only stages data. The pool may be alive on disks that are down, or on another restore, and a restore that is
@@ -14,7 +14,7 @@ import (
 
 // A Holding is what a coordinator has of a pool.
 type Holding struct {
-	Standing protocol.Standing
+	Standing Standing
 	Group    uint64
 	// Staged says that it is a restore which waits to be confirmed, and Serving that it leads a group at work.
 	Staged, Serving bool
@@ -25,7 +25,7 @@ type Holding struct {
 	// Members are its group's addresses, by name. Former are more such lists, of coordinators that the pool has had.
 	Members map[string]string
 	Former  []map[string]string
-	// Replaces is as in [restore.Target].
+	// Replaces is as in [Config].
 	Replaces bool
 }
 
@@ -34,9 +34,9 @@ func (n *Node) Holding() Holding {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return Holding{
-		Standing: n.standing(), Group: n.state.Group, Staged: n.peers.Roster().Staged(), Serving: n.leadership.serving, Applied: n.history().Through,
+		Standing: n.standing(), Group: n.state.Group, Staged: n.newest.staged(), Serving: n.office.serving, Applied: n.history().Through,
 		Epoch:   max(n.note.Epoch, n.cfg.Timeline().Epoch),
-		Members: n.peers.Roster().Addresses(), Former: []map[string]string{n.peers.Roster().Former, n.note.Members, n.otherCoordinators()}, Replaces: n.peers.Roster().Replaces,
+		Members: n.newest.addresses(), Former: []map[string]string{n.newest.Former, n.note.Members, n.otherCoordinators()}, Replaces: n.newest.Replaces,
 	}
 }
 
@@ -45,47 +45,70 @@ func (n *Node) Holding() Holding {
 func (n *Node) Confirm(first []byte) (err error) {
 	n.do(func() {
 		r := n.applied.Roster
-		if !r.Staged() && n.durable.Commit >= r.At.Index {
+		if !r.staged() && n.durable.Commit >= r.At.Index {
 			return
 		}
 		// A confirmation can lapse once the restore has more voters, and the operator cannot know which of them leads.
-		if r.Staged() && n.raft != nil && !n.leads() {
+		if r.staged() && n.raft != nil && !n.leads() {
 			n.raft.TransferLeader(n.state.ID)
 		}
-		if err = ErrNotLeader; r.Staged() && n.settled() && n.raft.Propose(first) == nil {
+		if err = ErrNotLeader; r.staged() && n.settled() && n.raft.Propose(first) == nil {
 			next := r
 			next.Confirmed, next.GivenUp = true, map[string]uint64{}
-			for _, p := range n.peers.WithOtherData() {
-				next.GivenUp[p.Name] = p.Hello.History.Through
+			for _, p := range n.withOtherData() {
+				next.GivenUp[p.name] = p.hello.History.Through
 			}
-			n.leadership.changing = n.raft.ProposeConfChange(r.ChangeTo(next.ReleasedIfMostVote())) == nil
+			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next.releasedIfMostVote())) == nil
 		}
 	})
 	return err
 }
 
+// withOtherData returns the peers that are heard on a disk of another group.
+func (n *Node) withOtherData() []*peer {
+	return slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !n.heardLately(p) || p.group == 0 || p.group == n.state.Group })
+}
+
 // confirmationLapsed reports that a restore has yet to begin, and hears of data that its operator has not seen. A
 // coordinator that was given up has come back, or gone on. So the pool may be alive, and must not lose its next empty disk to this.
-func (n *Node) confirmationLapsed(r roster.Roster) bool {
-	return r.Restored && slices.ContainsFunc(n.peers.WithOtherData(), func(p *peers.Peer) bool { return p.Hello.History.Through > r.GivenUp[p.Name] })
+func (n *Node) confirmationLapsed(r Roster) bool {
+	return r.Restored && slices.ContainsFunc(n.withOtherData(), func(p *peer) bool { return p.hello.History.Through > r.GivenUp[p.name] })
 }
 
 // otherCoordinators has those that call with other data. A host without a note also goes by the plan, which keeps retired ones too.
 func (n *Node) otherCoordinators() map[string]string {
 	others := map[string]string{}
 	for name, address := range n.cfg.Others {
-		if address != "" && len(n.note.Members) == 0 && n.peers.Roster().Staged() && n.peers.Roster().Find(name) < 0 {
+		if address != "" && len(n.note.Members) == 0 && n.newest.staged() && n.newest.find(name) < 0 {
 			others[name] = address
 		}
 	}
-	for _, p := range n.peers.WithOtherData() {
-		others[p.Name] = p.Address
+	for _, p := range n.withOtherData() {
+		others[p.name] = p.address
 	}
 	return others
 }
 
+// Holding is [Node.Holding].
+func (h *Host) Holding() Holding { return h.node.Holding() }
+
+// Confirm is [Node.Confirm], and waits until that is done.
+func (h *Host) Confirm(ctx context.Context, first []byte) error {
+	for h.node.Confirm(first) != nil {
+		if !wait.For(ctx, TickInterval) {
+			return fmt.Errorf("%w: %s", ctx.Err(), h.Status().Why)
+		}
+	}
+	return nil
+}
+
+// strays reports that the peer has a seat here, and runs on a disk of another group.
+func (n *Node) strays(p *peer) bool {
+	return n.newest.find(p.name) >= 0 && n.heardLately(p) && p.group != 0 && p.group != n.state.Group
+}
+
 func (n *Node) whyHeldBack() string {
-	if n.applied.Roster.Staged() {
+	if n.applied.Roster.staged() {
 		return "it was restored from a backup, and waits for `tidepool recover` on its host" + n.aboutPeers() +
 			". If the pool has gone on without this restore, move its data folder away instead, so that it rejoins"
 	}

@@ -6,11 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/peers"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
-	"github.com/tidepool-compute/tidepool/internal/replica/roster"
-	"github.com/tidepool-compute/tidepool/internal/replica/snapshot"
 )
 
 // A Role is what a member does now.
@@ -66,7 +61,7 @@ type Status struct {
 	FromCopies bool `json:"from_copies,omitempty"`
 	// Doubted is as in [Node.Doubted].
 	Doubted bool `json:"doubted,omitempty"`
-	// Idle says that its role is of no use yet: it leads but does not serve, or has yet to note its group, or that is held back by a restore.
+	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
 	Idle bool `json:"idle,omitempty"`
 	// Lost says which member holds confirmed writes that the group lacks, if one does.
 	Lost string `json:"lost,omitempty"`
@@ -81,26 +76,26 @@ func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := Status{
-		Name: n.cfg.Name, Role: Waiting, Members: membersOf(n.peers.Roster()),
-		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.digests.Doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.runner.Index()),
+		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
+		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
 	}
 	for i, m := range s.Members {
-		p := n.peers.Named(m.Name)
-		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.peers.Is(p, protocol.Fit) && p.Stamp.ID == m.ID
+		p := n.peerNamed(m.Name)
+		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
 		s.Members[i].Damage = n.damageOf(m.Name).Why
 		n.describe(&s.Members[i])
 	}
 	leader := n.leaderPeer()
 	if leader != nil {
-		s.Leader, s.LeaderAddress = leader.Name, leader.Address
+		s.Leader, s.LeaderAddress = leader.name, leader.address
 	}
 	switch {
 	case n.stopped != nil:
 		s.Why = n.stopped.Error()
 	case n.leads():
 		s.Role, s.Leader, s.LeaderAddress = Leader, n.cfg.Name, n.cfg.Address
-		s.Idle = !n.leadership.serving
+		s.Idle = !n.office.serving
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if at := slices.IndexFunc(s.Members, func(m Member) bool { return m.ID == id }); at >= 0 {
 				s.Members[at].Logged = progress.Match
@@ -110,75 +105,73 @@ func (n *Node) Status() Status {
 		s.Why = n.whyOutside(leader)
 	case leader == nil:
 		s.Why = "it waits for a majority of the coordinators to elect a leader" + n.aboutPeers()
-	case !n.applied.Roster.SeatOf(n.state.ID).Votes(n.state.ID):
+	case !n.applied.Roster.seatOf(n.state.ID).votes(n.state.ID):
 		s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
 	case s.Behind:
-		s.Role, s.Why = Follower, "it is catching up with "+leader.Name
-	case n.owesNote():
-		s.Role, s.Idle, s.Why = Follower, true, "it is noting which pool it belongs to"
+		s.Role, s.Why = Follower, "it is catching up with "+leader.name
 	default:
 		s.Role = Follower
 	}
-	if n.raft != nil && n.harm() != protocol.Unharmed {
+	if n.raft != nil && n.harm() != Unharmed {
 		s.Why = n.damage().Why + "; it votes, and waits for a copy of a sound coordinator's store" + n.aboutPeers()
 	}
 	if (s.Role == Leader || s.Role == Follower) && n.applied.Roster.Restored {
 		s.Idle, s.Why = true, n.whyHeldBack()
 	}
-	for _, p := range n.peers.All() {
-		if n.peers.Strays(p) {
-			s.Stray = p.Name
+	for _, p := range n.peers {
+		if n.strays(p) {
+			s.Stray = p.name
 		}
-		if n.peers.Is(p, protocol.Unfit) && p.Hello.Diverged {
-			s.Lost = p.Name + " says that " + errDiverged.Error()
-			if s.Role == Waiting && !n.diverged() {
-				s.Why = p.Name + " holds writes that the others have lost, so restore the pool from its data folder; " + s.Why
+		if n.fellow(p, Unfit) && p.hello.Witness {
+			s.Lost = p.name + " says that " + errWitness.Error()
+			if s.Role == Waiting && !n.witness() {
+				s.Why = p.name + " holds writes that the others have lost, so restore the pool from its data folder; " + s.Why
 			}
 		}
 	}
 	if s.Role == Learner && n.snapshot.refusesUntil != 0 {
-		s.Cramped, s.Why = true, snapshot.ErrNoRoom.Error()+", and it tries again every few seconds"
+		s.Cramped, s.Why = true, errNoRoom.Error()+", and it tries again every few seconds"
 	}
-	if s.Why == "" && (n.applied.Roster.Joint() || n.durable.Commit < n.applied.Roster.At.Index) {
+	if s.Why == "" && (n.applied.Roster.joint() || n.durable.Commit < n.applied.Roster.At.Index) {
 		s.Why = "the membership is changing"
 	}
 	return s
 }
 
 // leaderPeer returns the leader that this member follows, or has heard of from outside.
-func (n *Node) leaderPeer() *peers.Peer {
+func (n *Node) leaderPeer() *peer {
 	if n.raft != nil {
-		if n.election.Leader() == raft.None {
+		if n.election.leader == raft.None {
 			return nil
 		}
-		return n.peerWithID(n.election.Leader())
+		return n.peerWithID(n.election.leader)
 	}
-	for _, p := range n.peers.All() {
-		if n.peers.Present(p) && p.Hello.Leads && n.mayJoin(p) {
+	for _, p := range n.peers {
+		if n.present(p) && p.hello.Leads && n.mayJoin(p) {
 			return p
 		}
 	}
 	return nil
 }
 
-func (n *Node) whyOutside(leader *peers.Peer) string {
+func (n *Node) whyOutside(leader *peer) string {
 	why := "its disk is empty"
 	if n.condemned != nil {
 		why = n.condemned.Error()
 	}
 	switch {
-	case n.differences >= maxDifferences, n.diverged():
+	case n.differences >= maxDifferences, n.witness():
 		return why
-	case leader != nil && leader.Hello.Roster.Find(n.cfg.Name) < 0:
+	case leader != nil && leader.hello.Roster.find(n.cfg.Name) < 0:
 		return why + "; it is no member of the pool until an operator adds it"
 	case leader != nil:
-		return why + "; it waits for " + leader.Name + " to admit it"
-	case n.standing() == protocol.Copied && len(n.laterMembers()) > 0:
+		return why + "; it waits for " + leader.name + " to admit it"
+	case n.standing() == Copied && len(n.laterMembers()) > 0:
 		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
 			", so it waits for the pool's other coordinators. If those are gone for good, delete members.toml and added.toml beside its keys, and restart it"
-	case n.condemned != nil && len(n.peers.Roster().Seats) > 1 && len(n.peers.AbsentVoters()) == 0 && !n.peers.Roster().Majority(n.peers.IsFit):
+	case n.condemned != nil && len(n.newest.Seats) > 1 && len(n.absentVoters()) == 0 && !n.newest.majority(n.isFit):
 		return why + "; too few coordinators have sound disks" + n.aboutPeers() + ". If that lasts, restore the pool from the newest data folder"
-	case n.condemned != nil || slices.ContainsFunc(n.peers.All(), func(p *peers.Peer) bool { return p.Group != 0 }):
+	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
 	case n.cfg.Founded != "":
 		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
 	default:
@@ -188,54 +181,38 @@ func (n *Node) whyOutside(leader *peers.Peer) string {
 	return why + "; it waits for a majority of the other coordinators to elect a leader" + n.aboutPeers()
 }
 
-var standingWords = map[protocol.Standing]string{protocol.Blank: "is empty", protocol.Copied: "has copied files", protocol.Unfit: "has an old, damaged or replaced disk"}
+var standingWords = map[Standing]string{Blank: "is empty", Copied: "has copied files", Unfit: "has an old, damaged or replaced disk"}
 
 // aboutPeers lists the peers that are of no help, in parentheses.
 func (n *Node) aboutPeers() string {
 	var notes []string
-	for _, p := range n.peers.All() {
+	for _, p := range n.peers {
 		switch {
-		case len(n.peers.Roster().Seats) > 0 && n.peers.Roster().Find(p.Name) < 0:
-		case p.Address == "":
-			notes = append(notes, p.Name+" has not called, and the settings lack its address")
-		case !n.peers.HeardLately(p):
-			notes = append(notes, p.Name+" is silent")
-		case !n.peers.Present(p):
-			notes = append(notes, p.Name+" does not hear it")
+		case len(n.newest.Seats) > 0 && n.newest.find(p.name) < 0:
+		case p.address == "":
+			notes = append(notes, p.name+" has not called, and the settings lack its address")
+		case !n.heardLately(p):
+			notes = append(notes, p.name+" is silent")
+		case !n.present(p):
+			notes = append(notes, p.name+" does not hear it")
 		case n.raft == nil && n.whyShunned(p) != "":
-			notes = append(notes, p.Name+" "+n.whyShunned(p))
-		case p.Hello.Diverged:
-			notes = append(notes, p.Name+" keeps its disk, and does not vote")
-		case p.Hello.Standing == protocol.Fit && n.forkWith(p) != 0:
-			notes = append(notes, p.Name+" has confirmed other writes than it has")
-		case p.Hello.Standing == protocol.Fit && p.Hello.Damage.Harm != protocol.Unharmed:
-			notes = append(notes, p.Name+" has a damaged store")
-		case p.Hello.Standing != protocol.Fit:
-			notes = append(notes, p.Name+" "+standingWords[p.Hello.Standing])
-		case p.Group != n.state.Group && p.Hello.Roster.Staged():
-			notes = append(notes, p.Name+" holds an unconfirmed restore")
-		case p.Group != n.state.Group && n.state.Group != 0:
-			notes = append(notes, p.Name+" has other data")
+			notes = append(notes, p.name+" "+n.whyShunned(p))
+		case p.hello.Witness:
+			notes = append(notes, p.name+" keeps its disk, and does not vote")
+		case p.hello.Standing == Fit && n.forkWith(p) != 0:
+			notes = append(notes, p.name+" has confirmed other writes than it has")
+		case p.hello.Standing == Fit && p.hello.Damage.Harm != Unharmed:
+			notes = append(notes, p.name+" has a damaged store")
+		case p.hello.Standing != Fit:
+			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
+		case p.group != n.state.Group && p.hello.Roster.staged():
+			notes = append(notes, p.name+" holds an unconfirmed restore")
+		case p.group != n.state.Group && n.state.Group != 0:
+			notes = append(notes, p.name+" has other data")
 		}
 	}
 	if len(notes) == 0 {
 		return ""
 	}
 	return " (" + strings.Join(notes, ", ") + ")"
-}
-
-func membersOf(r roster.Roster) []Member {
-	var members []Member
-	for _, s := range r.Seats {
-		if s.Voter != 0 {
-			members = append(members, Member{ID: s.Voter, Name: s.Name, Address: s.Address, Voter: true})
-		}
-		if s.Outgoing != 0 && s.Outgoing != s.Voter {
-			members = append(members, Member{ID: s.Outgoing, Name: s.Name, Address: s.Address, Voter: true})
-		}
-		if s.Learner != 0 || s.Voter == 0 && s.Outgoing == 0 {
-			members = append(members, Member{ID: s.Learner, Name: s.Name, Address: s.Address})
-		}
-	}
-	return members
 }

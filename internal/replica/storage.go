@@ -47,7 +47,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 }
 
 func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return s.n.state.ForRaft(), s.n.applied.Roster.ConfState(), nil
+	return s.n.state.hardState(), s.n.applied.Roster.confState(), nil
 }
 
 // Snapshot only promises one. The machine lane makes it, perhaps at a later index.
@@ -55,5 +55,5 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	if !s.n.maySendSnapshot() {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return s.n.applied.ForRaft(), nil
+	return s.n.applied.snapshot(), nil
 }

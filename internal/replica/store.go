@@ -1,49 +1,56 @@
 package replica
 
-import (
-	"errors"
+import "github.com/tidepool-compute/tidepool/internal/replica/kv"
 
-	"github.com/tidepool-compute/tidepool/internal/replica/apply"
+// These are as in package kv, so that a machine and a simulator need only this one.
+type (
+	// A Reader reads the store.
+	Reader = kv.Reader
+	// A Writer changes the store.
+	Writer = kv.Writer
+	// A Store is the key-value store under a machine.
+	Store = kv.Store
+	// A Batch is a set of changes that become visible together.
+	Batch = kv.Batch
+	// A View is a store at one moment.
+	View = kv.View
 )
 
-// openShared opens a store for one user, who must not hold the node's lock.
-func (n *Node) openShared(number uint64, create bool) (*apply.Store, error) {
-	n.do(func() { n.openStores[number] = true })
-	closed := func(err error) {
-		if err != nil {
-			n.cfg.Logger.Warn("closing a store failed", "error", err)
-		}
-		n.do(func() {
-			delete(n.openStores, number)
-			n.addChore(n.removeUnused)
-		})
-	}
-	store, err := n.env.OpenStore(n.folder.StoreDir(number), create)
+// OpenStore opens the store in dir, which must exist unless create is set.
+type OpenStore func(dir string, create bool) (Store, error)
+
+// openPebble opens a real store. failed hears once if its background work fails.
+func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store, error) {
+	store, err := kv.Open(kv.Config{FS: cfg.FS, Dir: dir, FlushBytes: cfg.Sizes.Flush}, create, failed)
 	if err != nil {
-		closed(nil)
 		return nil, err
 	}
-	return apply.Share(store, number, n.folder.StoreDir(number), closed), nil
+	return store, nil
 }
 
-// removeUnused deletes old log segments, and stores that were replaced or never finished.
-func (n *Node) removeUnused() error {
-	numbers, err := n.folder.StoreNumbers()
-	if err != nil {
-		return err
-	}
-	for _, number := range numbers {
-		n.mu.Lock()
-		// Files that are in doubt stay until a leader has admitted their successor.
-		unused := n.condemned == nil && !n.openStores[number] && number != n.durable.Store && number != n.state.Store
-		n.mu.Unlock()
-		if unused {
-			err = errors.Join(err, n.cfg.FS.RemoveAll(n.folder.StoreDir(number)))
-		}
-	}
-	return errors.Join(err, n.log.RemoveUnused())
+// The machine's keys are stored behind one byte, which leaves room for the checkpoint's.
+var checkpointKey = []byte{0}
+
+const machineSpace = 1
+
+func machineKey(key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), machineSpace), key...)
 }
 
-// Store reads the machine's keys. It is safe for concurrent use. Outside a
-// leader's machine it may lag, or fail with [ErrNoStore].
-func (n *Node) Store() Reader { return n.runner.Reader() }
+type machineReader struct{ store Reader }
+
+func (r machineReader) Get(key []byte) ([]byte, error) { return r.store.Get(machineKey(key)) }
+
+func (r machineReader) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	return r.ScanFrom(prefix, prefix, visit)
+}
+
+func (r machineReader) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
+	return r.store.ScanFrom(machineKey(prefix), machineKey(first), func(key, value []byte) error { return visit(key[1:], value) })
+}
+
+type machineWriter struct{ batch Writer }
+
+func (w machineWriter) Set(key, value []byte)      { w.batch.Set(machineKey(key), value) }
+func (w machineWriter) Delete(key []byte)          { w.batch.Delete(machineKey(key)) }
+func (w machineWriter) DeletePrefix(prefix []byte) { w.batch.DeletePrefix(machineKey(prefix)) }

@@ -14,7 +14,7 @@ func TestPacerHoldsBackOnlyABusySender(t *testing.T) {
 		} {
 			time.Sleep(step.pause)
 			began := time.Now()
-			if pacer.Wait(t.Context(), FrameGap); time.Since(began) != step.want {
+			if pacer.Wait(t.Context()); time.Since(began) != step.want {
 				t.Errorf("frame %d, after a pause of %v, waited %v, not %v", i, step.pause, time.Since(began), step.want)
 			}
 		}

@@ -29,7 +29,6 @@ const (
 	recipientPrefix  = "tidepool/2/recipient/"
 	invitationPrefix = "tidepool/2/invitation/"
 	farewellPrefix   = "tidepool/2/farewell/"
-	passPrefix       = "tidepool/2/pass/"
 )
 
 const (
@@ -56,17 +55,6 @@ func ProveInvitation(secret, publicKey []byte) *InvitationProof {
 // Admits reports whether the proof was made for publicKey, by someone who has the secret with that hash.
 func (p *InvitationProof) Admits(secretHash, publicKey []byte) bool {
 	return hmac.Equal(p.GetMac(), macOf(secretHash, invitationPrefix, publicKey))
-}
-
-// NewPass returns one that only a holder of the pool's secret can make.
-func NewPass(secret []byte, worker uint32, issued uint64) *Pass {
-	text := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, worker), issued)
-	return &Pass{Worker: worker, Issued: issued, Mac: macOf(secret, passPrefix, text)[:MACBytes]}
-}
-
-// IsUnder reports whether the pass was made with a secret.
-func (p *Pass) IsUnder(secret []byte) bool {
-	return hmac.Equal(p.Mac, NewPass(secret, p.Worker, p.Issued).Mac)
 }
 
 // SignFarewell says that the worker with an identity leaves. A gateway that could say so could shrink a pool to its friends.

@@ -31,9 +31,6 @@ const (
 	LinkKeptPath = "/link/kept/"  // and JOB/INPUT/PART, with the job in decimal; takes Range
 )
 
-// CellHeader has the number of the cell that a link is for. A gateway of release 0.5.0 sends none, and knows only the first.
-const CellHeader = "Tidepool-Cell"
-
 // PaddingHeader is sent back as it came by whoever serves [LinkPath], so that a link needs large packets both ways.
 const PaddingHeader = "Tidepool-Padding"
 
@@ -55,8 +52,6 @@ const (
 	MaxSlots = 256
 	// MaxHeld bounds an agent's leases: each slot's running and queued ones, and answers on their way.
 	MaxHeld = 8 * MaxSlots
-	// LongShard is the running time above which a shard gets checkpoints.
-	LongShard = 10 * time.Second
 	// MaxLabelBytes bounds an agent's name, version and platform.
 	MaxLabelBytes = 100
 	// MaxEngines bounds those that an agent says it has.

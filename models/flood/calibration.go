@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -52,10 +53,15 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, flood := range s.Observed {
-		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &solved.Scenarios[0].Site, Outputs: map[string]output{sim.WaterOutput: waterOutput}}
-		if flood.Storm != nil {
-			file.site = new(file.site.In(flood.Storm))
+		site := solved.Scenarios[0].Site
+		site.Plots = nil
+		for _, point := range flood.Points {
+			spot := plan.Scenarios[0].layout.Spot(point.Cell)
+			site.Plots = append(site.Plots, sim.Plot{Spot: spot, Ground: spot.Bed})
 		}
+		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &site, Outputs: map[string]output{
+			sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+		}}
 		group.Go(func() (err error) {
 			jobs[i], err = p.writeAndRun(ctx, "observed"+strconv.Itoa(i+1), file, map[string][]byte{sim.EventInput: sim.Encode(&flood.Event)})
 			return err
@@ -65,12 +71,7 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 		return err
 	}
 	for i, flood := range s.Observed {
-		var plots []sim.Plot
-		for _, point := range flood.Points {
-			spot := plan.Scenarios[0].layout.Spot(point.Cell)
-			plots = append(plots, sim.Plot{Spot: spot, Ground: spot.Bed})
-		}
-		fit := fitOf(flood.Name, s, flood.Points, jobs[i].depthsAt(plots)[0])
+		fit := fitOf(flood.Name, s, flood.Points, jobs[i].Result.Outputs[sim.DepthsOutput].Floats(0)[1:])
 		unit, mostBias := s.Height, maxBias+markError/math.Sqrt(float64(fit.Points))
 		if math.Abs(fit.Bias)*unit.SI > mostBias || fit.RMSE*unit.SI > maxRMSE {
 			return fmt.Errorf("observed flood %q contradicts the study: the solver's levels differ from it by %+.2f %s on average, with an RMSE of %.2f, and the limits are %.2f and %.2f. "+

@@ -63,8 +63,7 @@ func leaveOut(portfolio *damage.Portfolio, rows []int) {
 
 // findInTheWater solves a calm day only if the yearly flood damages some building, which in most studies it does not.
 func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
-	baseline := &p.study.Scenarios[0]
-	floods := floodsAt(plan.Scenarios[0].ladder(), baseline.Site.Plots)
+	baseline, floods := &p.study.Scenarios[0], floodsOf(plan.Scenarios[0].ladder())
 	yearly := floods[0]
 	for _, flood := range floods {
 		if flood.chance >= yearlyChance {
@@ -73,7 +72,7 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 	}
 	var rows []int
 	for row, depth := range yearly.depths[1:] {
-		if roughBuildingLoss(depth, row, &p.study.FirstWith(row).Portfolio) > 0 {
+		if roughBuildingLoss(depth, row, &baseline.Portfolio) > 0 {
 			rows = append(rows, row)
 		}
 	}
@@ -85,24 +84,15 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 		return err
 	}
 	plan.Trials = append(plan.Trials, jobs...)
-	calm := jobs[0].depthsAt(baseline.Site.Plots)[0]
-	plan.leaveOutWet(p.study, rows, calm)
-	return nil
-}
-
-// leaveOutWet takes some buildings, and the depths at all on a calm day.
-func (plan *Plan) leaveOutWet(s *study.Study, rows []int, calm []float64) {
+	calm := floodsOf(jobs)[0].depths[1:]
 	if rows = slices.DeleteFunc(rows, func(row int) bool { return calm[row] <= damage.WetDepth }); len(rows) == 0 {
-		return
+		return nil
 	}
 	plan.LeftOut = &LeftOut{Rows: rows}
 	for _, row := range rows {
-		value := s.Buildings[row].Value
-		if own := s.FirstWith(row).Values; own != nil {
-			value = own[row]
-		}
-		plan.LeftOut.IDs, plan.LeftOut.Value = append(plan.LeftOut.IDs, s.Buildings[row].ID), plan.LeftOut.Value+value
+		plan.LeftOut.IDs, plan.LeftOut.Value = append(plan.LeftOut.IDs, p.study.Buildings[row].ID), plan.LeftOut.Value+p.study.Buildings[row].Value
 	}
+	return nil
 }
 
 // calmSite returns a site with an ordinary tide, no rain, and a low flow in each river, whose levees all hold.
@@ -127,7 +117,7 @@ func calmSite(site sim.Site) *sim.Site {
 
 // addWhatIsNotPriced gives the results what a reader might take to be in the losses, or out of them.
 func (r *Results) addWhatIsNotPriced(plan *Plan) {
-	r.LeftOut, r.OffTerrain, r.Unread = plan.LeftOut, r.Study.OffTerrain, r.Study.Unread
+	r.LeftOut, r.Unread = plan.LeftOut, r.Study.Unread
 	today := sync.OnceValue(r.Study.Scenarios[0].InTheSea)
 	for i := range r.Scenarios {
 		if scenario := &r.Study.Scenarios[i]; scenario.Site.River.Sea.Rise > 0 {

@@ -46,20 +46,6 @@ func TestBuildingsInCalmWaterAreLeftOutOfEveryScenario(t *testing.T) {
 	}
 }
 
-func TestABuildingThatAScenarioPutsInCalmWaterIsLeftOut(t *testing.T) {
-	t.Parallel()
-	tier.Long(t)
-	for barge, site := range map[string]brook.Site{
-		"barge,850,450,,HOME,0.3,300000,1000\n": brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 6"),
-		"barge,100,50,RES,0,300000,1000\n":      polderInAStorm("high"),
-	} {
-		r := runSite(t, site.Append("later.csv", site["buildings.csv"]+barge).Append("study.toml", "[[scenario]]\nname = 'later'\nbuildings = 'later.csv'\n"))
-		if out := r.LeftOut; out == nil || !slices.Equal(out.IDs, []string{"barge"}) || out.Value != 301000 || r.Scenarios[1].Difference.Mean != 0 {
-			t.Errorf("the barge adds %v a year, and %+v is left out", r.Scenarios[1].Difference.Mean, out)
-		}
-	}
-}
-
 func TestABuildingThatOnlyTheYearlyFloodReachesIsPriced(t *testing.T) {
 	t.Parallel()
 	site := brook.New().Append("buildings.csv", "low,850,450,101.7,HOME,0,300000,0\n")

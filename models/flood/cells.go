@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -82,7 +83,7 @@ func keyOf(t *hydro.Terrain) terrainKey {
 
 func checkLinks(s *study.Study, scenario *study.Scenario, layout *subgrid.Layout) error {
 	if cell, found := layout.Swallowed(&scenario.Site.River); found {
-		return fmt.Errorf("%s: the pump, breach or culvert at %s has both ends in one of the solver's cells, and would pass no water; lower hydraulics.subgrid",
+		return fmt.Errorf("%s: the breach or culvert at %s has both ends in one of the solver's cells, and would pass no water; lower hydraulics.subgrid",
 			scenario.Name, s.Place(cell))
 	}
 	return nil
@@ -90,9 +91,6 @@ func checkLinks(s *study.Study, scenario *study.Scenario, layout *subgrid.Layout
 
 // fitCells returns the study's cells, and the jobs that fitted them to the baseline.
 func (p planner) fitCells(ctx context.Context) (subgrid.Choice, []*Job, error) {
-	if p.study.Scenarios[0].Peaks.Gauge.Unit == 0 { // a pilot needs a distribution of peaks
-		return subgrid.Untuned(p.study.Subgrid), nil, nil
-	}
 	pilots := pilotJobs{planner: p}
 	choice, err := subgrid.Fit(ctx, p.study.Scenarios[0].Site, p.study.Subgrid, pilots.solve)
 	return choice, pilots.jobs, err
@@ -112,7 +110,9 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	if err != nil {
 		return nil, err
 	}
-	depths = job.depthsAt(site.Plots)
+	for row := range pilots {
+		depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.jobs = append(p.jobs, job)
@@ -120,9 +120,11 @@ func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pil
 	return depths, nil
 }
 
-// solvePilots runs a pilot job.
+// solvePilots runs a pilot job. It gives each flood's depths at the site's plots.
 func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, peaks *sim.Peaks, pilots sim.Pilots) (*Job, error) {
-	file := jobFile{Args: []string{sim.Probe}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{sim.WaterOutput: waterOutput}}
+	file := jobFile{Args: []string{sim.Probe}, Seed: "none", Shards: uint64(len(pilots)), site: site, Outputs: map[string]output{
+		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+	}}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(peaks), sim.PilotsInput: sim.Encode(&pilots)}
 	return p.writeAndRun(ctx, label, file, inputs)
 }

@@ -12,20 +12,26 @@ import (
 // No few references can show the deepest water of every set of breaches, but the years' own counts do.
 func (p planner) coverDepths(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs) error {
 	s := p.study
-	periods := mappedPeriods(s)
+	periods, cells := mappedPeriods(s), len(scenario.Site.River.Terrain.Bed)
 	if s.Mode != sim.Full || len(periods) == 0 {
 		return nil
 	}
 	for {
-		passed := readExceedance(jobs.allYears(), sim.DepthWeightOutput, 0, jobs.Years.floods.marks.Marks)
+		marks, _ := jobs.references().marks(s, cells) // as for the job
+		passed := readExceedance(jobs.allYears(), sim.DepthWeightOutput, 0, marks.Marks)
 		deeper, short := passed.beyondMarks(jobs.allYears().weight() / periods[len(periods)-1])
 		if !short {
 			return nil
 		}
 		jobs.deeper, jobs.superseded, jobs.Begun = append(jobs.deeper, deeper), append(jobs.superseded, jobs.allYears()...), nil
-		if err := p.priceYears(ctx, scenario, fmt.Sprint("-deeper", len(jobs.deeper)), jobs); err != nil {
+		job, err := yearsJob(s, scenario, p.dir, fmt.Sprint("-deeper", len(jobs.deeper)), jobs)
+		if err == nil {
+			err = p.run(ctx, job)
+		}
+		if err != nil {
 			return err
 		}
+		jobs.Years = job
 	}
 }
 

@@ -2,7 +2,6 @@ package flood
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -37,9 +36,6 @@ var draftPeriods = []float64{1.05, 2, 4, 10, 25, 100, 1000}
 
 // RunDraft computes one in about a tenth of the study's time, keeping its job folders under dir.
 func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner) (*Draft, error) {
-	if whole.Mode == study.CatalogueMode {
-		return nil, errors.New("a catalogue has no draft, since any one storm may hold much of its loss; try a storm with flood solve --storm")
-	}
 	plan := &Plan{Scenarios: make([]ScenarioJobs, len(whole.Scenarios))}
 	s, err := planner{shortened(whole), dir, runner}.onCells(ctx, plan, subgrid.Untuned(whole.Subgrid))
 	if err != nil {
@@ -48,14 +44,13 @@ func RunDraft(ctx context.Context, whole *study.Study, dir string, runner Runner
 	p, draft := planner{s, dir, runner}, &Draft{Name: s.Name, Currency: s.Currency, Years: s.Years, Scenarios: make([]DraftScenario, len(s.Scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
 	prepare := p.prepareDraft(ctx, plan)
-	p.shareYears(plan)
 	for i := range s.Scenarios {
 		group.Go(func() (err error) {
 			scenario, jobs := &s.Scenarios[i], &plan.Scenarios[i]
 			if err = prepare[i](); err != nil {
 				return err
 			}
-			if jobs.Years, err = p.pricingJob(ctx, scenario, yearsSuffix, jobs); err != nil {
+			if jobs.Years, err = yearsJob(s, scenario, dir, "-years", jobs); err != nil {
 				return err
 			}
 			if err = p.run(ctx, jobs.Years); err != nil {
@@ -94,7 +89,7 @@ func shortened(whole *study.Study) *study.Study {
 
 // prepareDraft returns, for each scenario, a function that solves what its years need.
 func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
-	scenarios, floods := p.study.Scenarios, jobCache{}
+	scenarios, floods := p.study.Scenarios, shared{}
 	prepare := slices.Repeat([]func() error{func() error { return nil }}, len(scenarios))
 	if scenarios[0].Maps != nil {
 		return prepare
@@ -108,7 +103,7 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 		solve := floods.once(key, func() ([]*Job, error) {
 			if p.study.Mode == sim.Full {
 				yearly := slices.Index(sim.LikeliestPeriods(sim.Full), draftPeriods[0])
-				return p.solveReferences(ctx, scenario.Name+"-maps", p.study.Mode, holding(scenario.Site), &scenario.Peaks, yearly, yearly+1)
+				return p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, yearly, yearly+1)
 			}
 			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study, scenario))
 		})

@@ -1,11 +1,10 @@
 // Package flood runs a flood study as Tidepool jobs, and sums up their results.
 //
-//	study ─ jobs that solve floods ─ kept water ─ years job ─ Results ─ report
+//	study ─ flows jobs ─ depths ─ years job ─ Results ─ report
 //
 // Package study reads the analyst's files, and package report writes the answers.
 // In between, each scenario has some jobs that solve a few dozen floods, unless it
-// has flood maps, and then one that prices its years. In full mode, another solves those first.
-// Their kernel is built from sim, hydro, damage and chance.
+// has flood maps, and then one for its years. Their kernel is built from sim, hydro, damage and chance.
 package flood
 
 import (
@@ -55,13 +54,11 @@ type ScenarioJobs struct {
 	Begun []*Job
 	Years *Job
 
-	storms  []floodedStorm // of a catalogue, whose jobs are in Flows, Begun and Years
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
 	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
-	shared     *sharedYears
 }
 
 // Solved returns the jobs that come before the years.
@@ -70,7 +67,7 @@ func (s ScenarioJobs) Solved() []*Job {
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
-// chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bugs/ladder-follows-one-peak.md.
+// chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bug-ladder-follows-one-peak.md.
 func (s *ScenarioJobs) ladder() []*Job {
 	if len(s.Flows) > 0 {
 		return s.Flows
@@ -87,8 +84,6 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	results := summarise(plan.Study, plan)
 	results.Calibration = plan.Calibration
 	results.addWhatIsNotPriced(plan)
-	results.addTables(plan)
-	results.addEconomics()
 	return results, nil
 }
 
@@ -107,11 +102,6 @@ type planner struct {
 }
 
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
-	if p.study.Mode != study.CatalogueMode { // whose floods are not counted yet
-		if err := checkTableRows(p.study); err != nil {
-			return nil, err
-		}
-	}
 	plan := &Plan{Study: p.study, asRead: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
 	solved, err := p.layCells(ctx, plan)
 	if err == nil {
@@ -129,17 +119,13 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 
 // planScenarios takes each through its jobs at its own pace. A job waits only for those whose outputs it reads.
 func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) error {
-	if p.study.Mode == study.CatalogueMode {
-		return p.planCatalogue(ctx, plan, runYears)
-	}
 	scenarios := p.study.Scenarios
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		plan.Records, err = p.doubtRecords(ctx)
 		return err
 	})
-	p.shareYears(plan)
-	floods := sharedFloods{jobCache{}, jobCache{}, jobCache{}}
+	floods := sharedFloods{shared{}, shared{}, shared{}}
 	prepare, mapped := make([]func() error, len(scenarios)), make([]func() error, len(scenarios))
 	for i := range scenarios {
 		prepare[i], mapped[i] = floods.plan(ctx, p, &scenarios[i], &plan.Scenarios[i])
@@ -152,9 +138,6 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			return p.measureSplit(ctx, plan, func() error { return cmp.Or(prepare[0](), mapped[0]()) })
 		})
 		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
-	}
-	if p.study.Precision != 0 {
-		p.shareHeldFloods(plan, prepare)
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare) })
 	for i := range scenarios {
@@ -174,36 +157,21 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 
 // planYears writes a scenario's years job, unless a precision has left one, and perhaps runs it.
 func (p planner) planYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs, run bool) (err error) {
-	if !run {
-		if jobs.Years == nil {
-			jobs.Years, err = yearsJob(p.study, scenario, p.dir, yearsSuffix, jobs)
-		}
-		return err
-	}
 	if jobs.Years == nil {
-		if err := p.runYears(ctx, scenario, yearsSuffix, jobs); err != nil {
-			return err
+		if jobs.Years, err = yearsJob(p.study, scenario, p.dir, "-years", jobs); err == nil && run {
+			err = p.runYears(ctx, scenario, jobs)
 		}
+	}
+	if err != nil || !run {
+		return err
 	}
 	return p.coverDepths(ctx, scenario, jobs)
 }
 
-// shareYears gives the scenarios whose years have the same floods one set of jobs for them.
-func (p planner) shareYears(plan *Plan) {
-	byWater := map[contract.Hash]*sharedYears{}
-	for i := 0; i < len(plan.Scenarios) && p.study.Mode == sim.Full; i++ {
-		_, _, water := floodKeys(&p.study.Scenarios[i])
-		if byWater[water] == nil {
-			byWater[water] = &sharedYears{name: p.study.Scenarios[i].Name}
-		}
-		plan.Scenarios[i].shared = byWater[water]
-	}
-}
+// shared runs jobs once for all the scenarios that have the same inputs. The first of those gives them their label.
+type shared map[contract.Hash]func() ([]*Job, error)
 
-// jobCache runs jobs once for all the scenarios that have the same inputs. The first of those gives them their label.
-type jobCache map[contract.Hash]func() ([]*Job, error)
-
-func (s jobCache) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([]*Job, error) {
+func (s shared) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([]*Job, error) {
 	if s[inputs] == nil {
 		s[inputs] = sync.OnceValues(run)
 	}
@@ -211,7 +179,7 @@ func (s jobCache) once(inputs contract.Hash, run func() ([]*Job, error)) func() 
 }
 
 // sharedFloods has each kind of job that comes before the years.
-type sharedFloods struct{ flows, likeliest, worst jobCache }
+type sharedFloods struct{ flows, likeliest, worst shared }
 
 // floodKeys returns what decides each of those for a scenario.
 func floodKeys(scenario *study.Scenario) (flows, likeliest, worst contract.Hash) {
@@ -288,17 +256,9 @@ func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs
 	return jobs, cmp.Or(checkLadder(p.study, scenario, jobs), checkLaterLosses(p.study, scenario, jobs))
 }
 
-// priceYears writes and runs a scenario's next years job.
-func (p planner) priceYears(ctx context.Context, scenario *study.Scenario, suffix string, jobs *ScenarioJobs) (err error) {
-	if jobs.Years, err = p.pricingJob(ctx, scenario, suffix, jobs); err != nil {
-		return err
-	}
-	return p.run(ctx, jobs.Years)
-}
-
-// runYears does that, and checks any floods that its years solved.
-func (p planner) runYears(ctx context.Context, scenario *study.Scenario, suffix string, jobs *ScenarioJobs) error {
-	if err := p.priceYears(ctx, scenario, suffix, jobs); err != nil || p.study.Mode != sim.Full {
+// runYears runs a scenario's last years job, and checks any floods that its years solved.
+func (p planner) runYears(ctx context.Context, scenario *study.Scenario, jobs *ScenarioJobs) error {
+	if err := p.run(ctx, jobs.Years); err != nil || p.study.Mode != sim.Full {
 		return err
 	}
 	return checkYears(p.study, scenario, jobs.allYears(), 1)
@@ -310,9 +270,9 @@ func (p planner) run(ctx context.Context, job *Job) error {
 	}
 	if err := job.CheckRows(); err != nil {
 		wrong := fmt.Errorf("%s: its result is wrong, since %w; run the study again to compute it afresh, and tell the operator of any pool that sealed it", job.Label, err)
-		return errors.Join(wrong, forget(cmp.Or(job.stored, job.note(localNote))))
+		return errors.Join(wrong, forget(job.note(localNote)))
 	}
-	return job.saveWater()
+	return nil
 }
 
 func (p planner) writeAndRun(ctx context.Context, label string, file jobFile, inputs map[string][]byte) (*Job, error) {

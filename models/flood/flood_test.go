@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/tier"
-	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -36,7 +35,7 @@ flow_factor = 1.02
 
 func run(t *testing.T, s *study.Study, dir string, progress Progress) *Results {
 	t.Helper()
-	results, err := Run(t.Context(), s, dir, Local{Progress: progress})
+	results, err := Run(t.Context(), s, dir, Local{progress})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +73,7 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 		labels = append(labels, job.Label)
 	}
 	if !slices.Equal(labels, []string{
-		"split", "unsplit", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps",
+		"split", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps",
 		"levee-whole_before", "levee-whole_after", "levee-halved_before", "levee-halved_after", "levee-years", "wetter-maps", "wetter-years",
 	}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
@@ -88,20 +87,20 @@ func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	floods := floodsAt(plan.Scenarios[0].Flows, plan.Study.Scenarios[0].Site.Plots)
+	floods := floodsOf(plan.Scenarios[0].Flows)
 	if len(floods) != 80 || plan.Scenarios[0].Years.Record().Depths != contract.HashOf(depthsInput(floods)) {
 		t.Errorf("a table of %d rows is not the input %v", len(floods), plan.Scenarios[0].Years.Record().Depths)
 	}
 }
 
 func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
-	var floods []solvedFlood
+	var floods []solved
 	for flow := 10.0; flow <= 200; flow += 10 {
 		behindLevee := 0.0
 		if flow > 95 {
 			behindLevee = 2
 		}
-		floods = append(floods, solvedFlood{depths: []float64{flow}, tiles: []float64{flow / 50, behindLevee}})
+		floods = append(floods, solved{depths: []float64{flow}, tiles: []float64{flow / 50, behindLevee}})
 	}
 	flows := extraFlows(floods, 9)
 	if len(flows) != 9 || flows[0] <= 80 || flows[8] >= 110 || !slices.Equal(flows[3:6], []float64{92.5, 95, 97.5}) {
@@ -113,7 +112,7 @@ func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
 	if flows := extraFlows(floods, 20); flows[3] >= 50 {
 		t.Errorf("with a small jump in common floods as well, the extra flows are %v", flows)
 	}
-	dry := []solvedFlood{{depths: []float64{10, 0}}, {depths: []float64{20, 0}}, {depths: []float64{30, 0}}}
+	dry := []solved{{depths: []float64{10, 0}}, {depths: []float64{20, 0}}, {depths: []float64{30, 0}}}
 	if flows := extraFlows(dry, 2); !slices.Equal(flows, []float64{15, 25}) {
 		t.Errorf("with no jump, the extra flows are %v", flows)
 	}
@@ -127,7 +126,7 @@ func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
 	}
 	whole, single := sharded(300), sharded(1)
 	if !slices.Equal(whole.yearLoss, single.yearLoss) || !slices.Equal(whole.BuildingLoss, single.BuildingLoss) ||
-		!slices.Equal(whole.WetChance, single.WetChance) || !reflect.DeepEqual(whole.WorstYears, single.WorstYears) {
+		!slices.Equal(whole.WetChance, single.WetChance) || !slices.Equal(whole.WorstYears, single.WorstYears) {
 		t.Error("one shard and 300 give different losses")
 	}
 	if err := os.Remove(filepath.Join(dir, jobsFolder, "baseline-years", localNote)); err != nil {
@@ -146,7 +145,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, years }), t.TempDir(), nil)
 	}
 	fast, full := inMode("fast", 100_000).Scenarios[0], inMode("full", 1024).Scenarios[0]
-	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	if len(full.Jobs) != 3 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {
@@ -173,24 +172,17 @@ func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
 	if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{"baseline-years"}) {
 		t.Errorf("a new seed ran %v", got)
 	}
-	flows, err := jobfile.Load(filepath.Join(dir, jobsFolder, "baseline-flows", jobFileName))
+	note := filepath.Join(dir, jobsFolder, "baseline-flows", localNote)
+	data, err := os.ReadFile(note)
 	if err != nil {
 		t.Fatal(err)
 	}
-	stored := filepath.Join("floods.cache", (&Job{File: flows}).stem())
-	for name, label := range map[string]string{stored + "/0-32": "baseline-flows", stored + "/water/3": "baseline-flows", "baseline-years/" + localNote: "baseline-years"} {
-		note := filepath.Join(dir, jobsFolder, name)
-		data, err := os.ReadFile(note)
-		if err != nil {
-			t.Fatal(err)
-		}
-		data[min(100, len(data)-1)] ^= 1
-		if err := os.WriteFile(note, data, 0o644); err != nil {
-			t.Fatal(err)
-		}
-		if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{label}) {
-			t.Errorf("a flipped bit in %s ran %v", name, got)
-		}
+	data[100] ^= 1
+	if err := os.WriteFile(note, data, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{"baseline-flows"}) {
+		t.Errorf("a flipped bit ran %v", got)
 	}
 }
 
@@ -254,7 +246,7 @@ type wrongRows struct{}
 func (wrongRows) Run(ctx context.Context, job *Job) error {
 	err := Local{}.Run(ctx, job)
 	if err == nil && job.Label == "baseline-flows" {
-		job.Result.Outputs[sim.TilesOutput] = job.Result.Outputs[sim.ReachedOutput]
+		job.Result.Outputs[sim.DepthsOutput] = job.Result.Outputs[sim.ReachedOutput]
 	}
 	return err
 }

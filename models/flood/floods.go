@@ -10,8 +10,8 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
-// A solvedFlood is one flood of a flows job or a maps job.
-type solvedFlood struct {
+// A solved is one flood of a flows job or a maps job.
+type solved struct {
 	depths []float64 // the flow, then each building's
 	tiles  []float64
 	chance float64 // of a year passing its size
@@ -21,32 +21,29 @@ type solvedFlood struct {
 	wet   []byte    // a row of sim.WetOutput
 }
 
-func (s solvedFlood) flow() float64 { return s.depths[0] }
+func (s solved) flow() float64 { return s.depths[0] }
 
-// floodsOf returns the floods that some jobs have solved, smallest first, with no building's depth.
-func floodsOf(jobs []*Job) []solvedFlood { return floodsAt(jobs, nil) }
-
-// floodsAt returns them with their depths at some plots.
-func floodsAt(jobs []*Job, plots []sim.Plot) (floods []solvedFlood) {
+// floodsOf returns the floods that some jobs have solved, smallest first.
+func floodsOf(jobs []*Job) (floods []solved) {
 	for _, job := range jobs {
-		outputs := job.Result.Outputs
-		wet, _ := outputs[sim.WetOutput].File() // only a sum can pass 64 bits
-		rowBytes := contract.ValueBytes * outputs[sim.WetOutput].Length()
-		for row, size := range job.water.sizes {
-			flood := solvedFlood{depths: []float64{size}, tiles: outputs[sim.TilesOutput].Floats(row), chance: outputs[sim.ChanceOutput].Float(row, 0), wet: wet[row*rowBytes:][:rowBytes]}
-			if plots != nil {
-				water := job.standingAt(plots)[row]
-				flood.depths, flood.later = water.atEnd, water.later[1:]
+		outputs, first := job.Result.Outputs, len(floods)
+		for row := range outputs[sim.DepthsOutput].Rows() {
+			floods = append(floods, solved{depths: outputs[sim.DepthsOutput].Floats(row), tiles: outputs[sim.TilesOutput].Floats(row), chance: outputs[sim.ChanceOutput].Float(row, 0)})
+		}
+		if table, ofFlows := outputs[sim.WetOutput]; ofFlows {
+			wet, _ := table.File() // only a sum can pass 64 bits
+			rowBytes := contract.ValueBytes * table.Length()
+			for row := range table.Rows() {
+				floods[first+row].later, floods[first+row].wet = outputs[sim.LaterOutput].Floats(row), wet[row*rowBytes:][:rowBytes]
 			}
-			floods = append(floods, flood)
 		}
 	}
-	slices.SortStableFunc(floods, func(a, b solvedFlood) int { return cmp.Compare(a.flow(), b.flow()) })
+	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
 	return floods
 }
 
 // depthsInput returns the floods' rows as a years job reads them.
-func depthsInput(floods []solvedFlood) []byte {
+func depthsInput(floods []solved) []byte {
 	rows := make([][]float64, len(floods))
 	for i, flood := range floods {
 		rows[i] = flood.depths
@@ -57,7 +54,7 @@ func depthsInput(floods []solvedFlood) []byte {
 // extraFlows places count more flows where a line between the floods fits worst. Up to one for every two floods go by that
 // alone, as to where a levee starts to overtop, which decides the rare losses. The rest go where the most years meet
 // a misfit, which decides the average. They enter a contract, so no operation here may be fused.
-func extraFlows(floods []solvedFlood, count int) (flows []float64) {
+func extraFlows(floods []solved, count int) (flows []float64) {
 	bends := make([]float64, len(floods))
 	for i := 1; i+1 < len(floods); i++ {
 		bends[i] = bend(floods[i-1], floods[i], floods[i+1])
@@ -92,7 +89,7 @@ func extraFlows(floods []solvedFlood, count int) (flows []float64) {
 // bend returns how far the middle flood's water lies from the line between its neighbours', in the tile where
 // that is furthest. In a sum, a wide river's gentle curve would hide a small polder's jump.
 // It must not look at the buildings, or one's loss would depend on which others there are.
-func bend(low, middle, high solvedFlood) (cubicMetres float64) {
+func bend(low, middle, high solved) (cubicMetres float64) {
 	along := (middle.flow() - low.flow()) / (high.flow() - low.flow())
 	for i, volume := range middle.tiles {
 		cubicMetres = max(cubicMetres, math.Abs(volume-low.tiles[i]-float64(along*(high.tiles[i]-low.tiles[i]))))
@@ -101,7 +98,7 @@ func bend(low, middle, high solvedFlood) (cubicMetres float64) {
 }
 
 // flowsBeyond goes on from one end of a ladder of some rungs, in about its own steps, to a multiple of that end.
-func flowsBeyond(floods []solvedFlood, rungs int, multiple float64) (flows []float64) {
+func flowsBeyond(floods []solved, rungs int, multiple float64) (flows []float64) {
 	bottom, top := floods[0].flow(), floods[len(floods)-1].flow()
 	end, distance := top, math.Abs(portable.Log(multiple))
 	if multiple < 1 {

@@ -1,7 +1,6 @@
 package flood
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -18,7 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -26,6 +23,8 @@ import (
 
 const (
 	jobsFolder, jobFileName = "jobs", "job.toml"
+	// leastSettled is how many of its floods a job in full mode reports.
+	leastSettled = 10
 	// maxNameRunes leaves room in a job's name for its scenario.
 	maxNameRunes = 120
 )
@@ -44,21 +43,6 @@ type Job struct {
 	follows    yearsJobs
 	// interim, if it is not nil, wants the outputs of the first shards now and then while the job runs.
 	interim func(outputs reduce.Outputs, shards uint64)
-	groups  int // as in jobFile
-	// floods is the job whose files it prices, if any.
-	floods *Job
-	// studyGroup is the group of the study's other jobs, if this one has the study's pricingGroup.
-	studyGroup   *string
-	pricingGroup string
-
-	// These are for a job that keeps floods.
-	plots       []sim.Plot // of the site that it was written for
-	onlyForJobs bool       // as in jobFile
-	keptFloods
-	marks spacedMarks
-	// interimFiles is like interim. It reads the first files, for the firstYears of a job that has the baseline's.
-	interimFiles func(read func(shard uint64) ([]byte, error))
-	firstYears   *atomic.Pointer[firstYears]
 }
 
 // jobFile is the TOML that package jobfile reads.
@@ -69,7 +53,7 @@ type jobFile struct {
 	Seed   string   `toml:"seed"`
 	Shards uint64   `toml:"shards"`
 	study.PoolUse
-	Inputs map[string]any `toml:"inputs"`
+	Inputs map[string]string `toml:"inputs"`
 	Limits struct {
 		Memory string `toml:"memory"`
 	} `toml:"limits"`
@@ -78,33 +62,29 @@ type jobFile struct {
 	site   *sim.Site // the one that it floods, if any
 	tabled uint64    // as in Job
 	first  int       // the number of its first flood, for runInParts
-	floods *Job      // one that has run, whose files it reads as sim.FloodsInput
-	groups int       // that its sim.PartsOutput has, if any
-	// onlyForJobs says that the study itself does not read the floods that it keeps.
-	onlyForJobs bool
 }
 
 type output struct {
-	Type    contract.Type    `toml:"type,omitempty"`
-	Length  int              `toml:"length,omitempty"`
-	Reduce  contract.Reducer `toml:"reduce"`
-	Keep    int              `toml:"keep,omitempty"`
-	MaxSize string           `toml:"max_size,omitempty"`
+	Type   contract.Type    `toml:"type"`
+	Length int              `toml:"length"`
+	Reduce contract.Reducer `toml:"reduce"`
+	Keep   int              `toml:"keep,omitempty"`
 }
 
 // flowsJob solves each flood size on a site. It draws nothing, so its seed is
 // fixed and its result serves a study of any seed or length. It lacks its last argument: see runInParts.
 func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
-	outputs := rungOutputs()
+	outputs := rungOutputs(site)
+	outputs[sim.LaterOutput] = output{Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat}
 	outputs[sim.WetOutput] = output{Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat}
 	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
 	return file, map[string][]byte{sim.LadderInput: sim.Encode(&ladder)}
 }
 
 // rungOutputs returns those that a flows job and a maps job both have.
-func rungOutputs() map[string]output {
+func rungOutputs(site *sim.Site) map[string]output {
 	return map[string]output{
-		sim.WaterOutput:   waterOutput,
+		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
 		sim.ReachedOutput: reachedOutput,
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
 		sim.ChanceOutput:  {Type: contract.F64, Length: 1, Reduce: contract.Concat},
@@ -116,12 +96,15 @@ func rungOutputs() map[string]output {
 func (p planner) runInParts(ctx context.Context, label string, whole jobFile, inputs map[string][]byte) ([]*Job, error) {
 	count, perJob := int(whole.Shards), int(whole.Shards)
 	for _, output := range whole.Outputs {
-		perJob = min(perJob, contract.MaxConcatBytes/contract.ValueBytes/max(output.Length, 1))
+		perJob = min(perJob, contract.MaxConcatBytes/contract.ValueBytes/output.Length)
 	}
 	jobs := make([]*Job, (count+perJob-1)/perJob)
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range jobs {
-		file, label, first := whole, partLabel(label, i), i*perJob
+		file, label, first := whole, label, i*perJob
+		if i > 0 {
+			label += strconv.Itoa(i + 1)
+		}
 		file.Args, file.Shards = append(slices.Clone(whole.Args), strconv.Itoa(whole.first+first)), uint64(min(perJob, count-first))
 		group.Go(func() (err error) {
 			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
@@ -131,34 +114,86 @@ func (p planner) runInParts(ctx context.Context, label string, whole jobFile, in
 	return jobs, group.Wait()
 }
 
+// yearsJob simulates the scenario's years, but for any that it has Begun, from the outputs of its earlier jobs.
+func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earlier *ScenarioJobs) (*Job, error) {
+	first, ranked := yearsJobs(earlier.Begun).years(), rankedYears(s)
+	file := jobFile{
+		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: (s.Years - first) / s.YearsPerShard, tabled: ranked - min(first, ranked),
+		Outputs: map[string]output{
+			sim.BuildingLossOutput: sums(len(s.Buildings)),
+			sim.SquaresOutput:      {Type: contract.F64, Length: 1, Reduce: contract.Sum},
+			sim.WorstYearsOutput:   {Type: contract.F64, Length: sim.WorstYearsLength, Reduce: contract.Top, Keep: sim.WorstYears},
+		},
+	}
+	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
+	if s.Mode == sim.Full {
+		if err := solveYears(s, scenario, earlier, &file, inputs); err != nil {
+			return nil, err
+		}
+	} else {
+		interpolateYears(s, scenario, earlier, &file, inputs)
+	}
+	job, err := writeJob(s, dir, scenario.Name+suffix, file, inputs)
+	if err == nil {
+		job.ofBaseline, job.follows = scenario.Name == study.Baseline, earlier.Begun
+	}
+	return job, err
+}
+
+// interpolateYears adds what fast mode needs to a years job.
+func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) {
+	floods := floodsOf(earlier.Flows)
+	if scenario.Maps != nil {
+		floods = mappedFloods(scenario.Maps)
+	}
+	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
+	file.Outputs[sim.RareOutput], file.Outputs[sim.BuildingYearsOutput] = rareOutput, sums(len(s.Buildings))
+	file.Outputs[sim.YearLossOutput] = output{Type: contract.I64, Length: 1, Reduce: contract.Concat}
+}
+
+func sums(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
+
+// solveYears adds what full mode needs to a years job.
+func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) error {
+	references, site := earlier.references(), &scenario.Site
+	marks, err := references.marks(s, len(site.River.Terrain.Bed))
+	if err != nil {
+		return err
+	}
+	file.site, inputs[sim.MarksInput] = site, marks.Marks
+	perWord, reaches := sim.CountersPerWord(s.Years), max(len(site.Draws.Reaches), 1)
+	file.Args = append(file.Args, strconv.Itoa(perWord), strconv.FormatUint(yearsJobs(earlier.Begun).years(), 10))
+	maps.Copy(file.Outputs, map[string]output{
+		sim.BalanceOutput:        {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
+		sim.UnrestOutput:         {Type: contract.F64, Length: sim.UnrestLength(len(site.Draws.Reaches)), Reduce: contract.Sum},
+		sim.DepthWeightOutput:    sums((marks.Counters() + perWord - 1) / perWord),
+		sim.SampleWeightOutput:   sums((marks.Sample().Counters() + perWord - 1) / perWord),
+		sim.FloodsOutput:         sums(1),
+		sim.WeightOutput:         sums(1),
+		sim.BuildingWeightOutput: sums(len(s.Buildings)),
+		sim.ReachWeightOutput:    sums(reaches),
+		sim.ReachLossOutput:      sums(reaches),
+		sim.WeightedYearsOutput:  {Type: contract.F64, Length: sim.WeightedYearLength, Reduce: contract.Concat},
+		sim.WeightedFloodsOutput: {Type: contract.F64, Length: sim.WeightedFloodLength, Reduce: contract.Concat},
+	})
+	return nil
+}
+
 // memoryLimit is the default, or a multiple of it for a large site or other large inputs, which grow as they are read.
 func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
-	const growth, runtimeBytes = 6, 64 << 20
+	const growth, bytesPerPlot, runtimeBytes = 6, 256, 64 << 20
 	need := uint64(runtimeBytes)
-	if inputs[sim.PlotsInput] == nil { // or it prices a year at a time
-		need += 2 * damage.PartBytes * sim.BatchYears * uint64(file.groups)
-	}
 	if site := file.site; site != nil {
-		flood := site.River.Terrain.FloodBytes(len(site.River.Settings.Roughness) > 0) + sim.KeptBytes(&site.River.Terrain)
+		flood := site.River.Terrain.FloodBytes(len(site.River.Settings.Roughness) > 0) + bytesPerPlot*uint64(len(site.Plots))
 		if file.Args[0] == sim.Split {
 			flood *= 4
 		}
-		if need += flood; site.Runoff || (inputs[sim.MarksInput] != nil || inputs[sim.StormsInput] != nil) && len(site.Draws.Reaches) > 0 {
+		if need += flood; site.Runoff || file.Args[0] == sim.Full && len(site.Draws.Reaches) > 0 {
 			need += site.River.Terrain.SnapshotBytes()
 		}
-		if file.Args[0] == sim.Solve { // whose file is copied as it grows
-			years, _ := strconv.ParseUint(file.Args[1], 10, 64)
-			kept := min(years*uint64(1+len(site.Draws.Reaches))*uint64(len(site.River.Terrain.Bed))/2, contract.MaxFileBytes)
-			if need += 3 * kept; file.floods != nil {
-				need += kept + uint64(len(site.Draws.Reaches))*sim.KeptBytes(&site.River.Terrain)
-			}
-		}
-	}
-	if file.floods != nil && file.site == nil { // whose files take no more to read than they did to make
-		need += file.floods.File.Contract.MemoryBytes - 2*runtimeBytes
 	}
 	for name, data := range inputs {
-		if need += uint64(len(data)); name != sim.MarksInput && name != sim.PlotsInput { // which are read in place
+		if need += uint64(len(data)); name != sim.MarksInput { // which is read in place
 			need += growth * uint64(len(data))
 		}
 	}
@@ -168,20 +203,11 @@ func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
 // writeJob completes the job file, writes the folder and reads it back.
 func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string][]byte) (*Job, error) {
 	file.Name, file.PoolUse = fmt.Sprintf("%.*s: %s", maxNameRunes, s.Name, label), s.Pool
-	file.Kernel, file.Inputs = "flood.wasm", map[string]any{}
-	job := &Job{Label: label, tabled: file.tabled, floods: file.floods, groups: file.groups, onlyForJobs: file.onlyForJobs, pricingGroup: s.Pool.PricingGroup}
-	if file.PricingGroup = ""; s.Pool.PricingGroup != "" && inputs[sim.BuildingsInput] != nil {
-		file.Group, job.studyGroup = s.Pool.PricingGroup, &s.Pool.Group
-	}
-	var loader jobfile.Loader
-	if file.floods != nil {
-		named, content := file.floods.asInput()
-		file.Inputs[sim.FloodsInput], loader.AtHand = named, jobfile.Contents{sim.FloodsInput: content}
-	}
+	file.Kernel, file.Inputs = "flood.wasm", map[string]string{}
 	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(file, inputs)>>10)
 	files := map[string][]byte{file.Kernel: Kernel}
 	if file.site != nil {
-		inputs, job.plots = maps.Clone(inputs), file.site.Plots
+		inputs = maps.Clone(inputs)
 		inputs[sim.SiteInput] = sim.Encode(file.site)
 	}
 	for name, data := range inputs {
@@ -200,8 +226,8 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 			return nil, err
 		}
 	}
-	job.Path = filepath.Join(dir, jobFileName)
-	job.File, err = loader.Load(job.Path)
+	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), tabled: file.tabled}
+	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }
 
@@ -215,16 +241,13 @@ func (j *Job) CheckRows() error {
 			return fmt.Errorf("%s has %d rows, not %d", output.Name, rows, want)
 		}
 	}
-	if j.keepsWater() && j.NeedsWater() && (j.water == nil || uint64(len(j.water.sizes)) != j.File.Contract.Shards) {
-		return fmt.Errorf("%s lacks a flood for each shard", sim.WaterOutput)
-	}
-	return cmp.Or(j.checkWeighted(), j.checkParts())
+	return j.checkWeighted()
 }
 
 // checkWeighted does the same for the rows of full mode's years, which name replicates and years.
 func (j *Job) checkWeighted() error {
 	years, floods := j.Result.Outputs[sim.WeightedYearsOutput], j.Result.Outputs[sim.WeightedFloodsOutput]
-	if j.File.Contract.OutputIndex(sim.WeightedYearsOutput) < 0 {
+	if j.File.Contract.Args[0] != sim.Full {
 		return nil
 	}
 	if floods.Rows() < years.Rows() {
@@ -256,7 +279,7 @@ func (j *Job) years() uint64 { return j.File.Contract.Shards * j.number(1) }
 func (j *Job) rowsOf(output string) uint64 {
 	c := j.File.Contract
 	switch output {
-	case sim.YearLossOutput, sim.OccurrenceLossOutput, sim.WeightedYearsOutput:
+	case sim.YearLossOutput, sim.WeightedYearsOutput:
 		return j.tabled
 	case sim.RareOutput:
 		return sim.FastRareYears

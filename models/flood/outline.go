@@ -27,9 +27,9 @@ type Outline struct {
 	// Flood solves one in each shard. Floods is how many come before the years, over all scenarios. A study of maps has none.
 	Flood  OutlinedJob
 	Floods uint64
-	// Years is the baseline's. The study has so many YearsJobs, each of as many YearShards.
-	Years                 OutlinedJob
-	YearsJobs, YearShards uint64
+	// Years is the baseline's. Each scenario has as many YearShards.
+	Years      OutlinedJob
+	YearShards uint64
 	// Idle is nil unless those have larger cells than the study. It takes next to no step, and so has the part of their time to leave out.
 	Idle *Job
 }
@@ -60,25 +60,21 @@ func QuickCells(s *study.Study) (sizes []int) {
 
 // NewOutline solves a few of the baseline's floods on cells of a size, and keeps their jobs under dir.
 func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runner Runner) (o Outline, err error) {
-	if s.Mode == study.CatalogueMode {
-		return outlineCatalogue(ctx, planner{s, dir, runner}, size)
-	}
 	brief, baseline, earlier := *s, s.Scenarios[0], ScenarioJobs{}
 	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
-	o = Outline{Floods: floodsBeforeYears(s), YearsJobs: costlyYears(s), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
+	o = Outline{Floods: floodsBeforeYears(s), YearShards: s.Years / s.YearsPerShard, Years: OutlinedJob{Times: 1}}
 	var moreBytes uint64
-	var allPlots []sim.Plot
 	if baseline.Maps == nil {
 		river := &s.Scenarios[0].Site.River
 		layout := subgrid.New(river, size)
 		baseline.Site, moreBytes = layout.Site(baseline.Site), subgrid.Bytes(river, s.Subgrid)-min(subgrid.Bytes(river, size), subgrid.Bytes(river, s.Subgrid))
-		baseline.Site.River.Settings.Tuning, allPlots = subgrid.Untuned(size).Tuning, baseline.Site.Plots
+		baseline.Site.River.Settings.Tuning = subgrid.Untuned(size).Tuning
 		if earlier.Flows, err = (planner{&brief, dir, runner}).solveLadder(ctx, "flows", &baseline.Site, brief.Ladder); err != nil {
 			return o, err
 		}
 		if o.Flood.Times = 1; size > s.Subgrid {
 			o.Flood.Times = timesAsLong(river, layout, s.Subgrid, floodsOf(earlier.Flows))
-			baseline.Site.Plots = baseline.Site.Plots[:1] // or pricing them would take as long as so quick a flood
+			baseline.Site.Plots = baseline.Site.Plots[:1] // or reading them would take as long as so quick a flood
 			idle := baseline.Site
 			idle.River.Seconds, idle.River.MostSeconds = 1, 1
 			if o.Idle, err = writeLadder(s, dir, "idle", idle); err != nil {
@@ -95,7 +91,7 @@ func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runne
 		brief.Buildings, baseline.Portfolio.Buildings = brief.Buildings[:plots], baseline.Portfolio.Buildings[:plots]
 		brief.Years, brief.YearsPerShard, o.Years.Times = min(s.Years, contract.MaxShards), 1, o.Flood.Times*float64(s.YearsPerShard)
 	} else {
-		moreBytes, baseline.Site.Plots = 0, allPlots
+		moreBytes = 0
 	}
 	if o.Years.Job, err = yearsJob(&brief, &baseline, dir, "-years", &earlier); err == nil {
 		o.Years.MemoryBytes = withMore(o.Years.File.Contract.MemoryBytes, moreBytes)
@@ -116,7 +112,7 @@ func withMore(limit, bytes uint64) uint64 {
 
 // timesAsLong returns how much longer some floods would take on smaller cells than their layout's. A flood costs its steps times its wet
 // blocks. The steps go with the cells' size. The blocks are counted, since a narrow river has far fewer than the square of that says.
-func timesAsLong(river *hydro.River, layout *subgrid.Layout, size int, floods []solvedFlood) float64 {
+func timesAsLong(river *hydro.River, layout *subgrid.Layout, size int, floods []solved) float64 {
 	var blocks [2]float64
 	t, sizes := &river.Terrain, [2]int{size, layout.Size}
 	for _, flood := range floods {
@@ -142,54 +138,30 @@ func timesAsLong(river *hydro.River, layout *subgrid.Layout, size int, floods []
 	return times
 }
 
-// withoutTerrain returns a scenario that is quick to hash, and what stands for the rest.
-func withoutTerrain(scenario study.Scenario) (*study.Scenario, terrainKey) {
-	terrain := keyOf(&scenario.Site.River.Terrain)
-	scenario.Site.River.Terrain, scenario.Site.River.Settings.Roughness = hydro.Terrain{}, nil
-	return &scenario, terrain
-}
-
-// A jobKey is the same for scenarios that share a job.
-type jobKey struct {
-	terrain terrainKey
-	inputs  contract.Hash
-}
-
-// costlyYears returns how many of the scenarios pay for their years. In full mode, those with another's water cost next to nothing.
-func costlyYears(s *study.Study) uint64 {
-	if s.Mode != sim.Full {
-		return uint64(len(s.Scenarios))
-	}
-	waters := map[jobKey]bool{}
-	for _, scenario := range s.Scenarios {
-		bare, terrain := withoutTerrain(scenario)
-		_, _, water := floodKeys(bare)
-		waters[jobKey{terrain, water}] = true
-	}
-	return uint64(len(waters))
-}
-
 func floodsBeforeYears(s *study.Study) uint64 {
 	if s.Scenarios[0].Maps != nil {
 		return 0
 	}
-	if s.Mode == study.CatalogueMode {
-		return stormsToSolve(s)
+	type job struct {
+		terrain terrainKey
+		inputs  contract.Hash
 	}
-	floods, counted := 0, map[jobKey]bool{}
+	floods, counted := 0, map[job]bool{}
 	if canSplit(&s.Scenarios[0].Site.River) {
-		floods = splitAtOnce(s.Mode) * splitCost
+		floods = splitFloods * splitCost
 	}
 	for i := range s.Scenarios {
-		bare, terrain := withoutTerrain(s.Scenarios[i])
-		flows, likeliest, worst := floodKeys(bare)
+		bare := s.Scenarios[i] // since hashing a large terrain takes long
+		terrain := keyOf(&bare.Site.River.Terrain)
+		bare.Site.River.Terrain, bare.Site.River.Settings.Roughness = hydro.Terrain{}, nil
+		flows, likeliest, worst := floodKeys(&bare)
 		counts := map[contract.Hash]int{likeliest: len(sim.LikeliestPeriods(s.Mode))}
 		if counts[worst] = len(sim.References(s.Mode, &s.Scenarios[i].Site.Draws)) - counts[likeliest]; s.Mode == sim.Fast {
 			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
 		}
 		for inputs, count := range counts {
-			if !counted[jobKey{terrain, inputs}] {
-				floods, counted[jobKey{terrain, inputs}] = floods+count, true
+			if !counted[job{terrain, inputs}] {
+				floods, counted[job{terrain, inputs}] = floods+count, true
 			}
 		}
 	}

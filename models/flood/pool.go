@@ -1,7 +1,6 @@
 package flood
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/jobfile"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
 // Pool runs one study's jobs on a pool, as a set in which each job's label is its place.
@@ -25,19 +23,13 @@ type Pool struct {
 	Progress Progress
 	// Name is the study's.
 	Name string
-	// Afresh computes every job, though the pool has its result.
-	Afresh bool
 
-	first        sync.Once
-	set, analyst string
-	notOpened    error
-	seen         sync.Map // the labels that it has been given
+	first     sync.Once
+	set       string
+	notOpened error
 	// sources has the jobs that have ended. A study's later jobs are made from them, and so rest on them.
-	// It leaves out those that read buildings, which would draw later floods into their group.
 	mu      sync.Mutex
 	sources []jobfile.Source
-	// leave, if it is not nil, is given each job that has not ended, in place of waiting for it.
-	leave func(*Job) error
 }
 
 // submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
@@ -55,27 +47,19 @@ func (p *Pool) Complete(ctx context.Context) (err error) {
 }
 
 // Run implements Runner.
-func (p *Pool) Run(ctx context.Context, job *Job) error { return p.run(ctx, job, p.isAfresh(job)) }
-
-// isAfresh is true at most once for a place, since a region comes back to its jobs.
-func (p *Pool) isAfresh(job *Job) bool {
-	_, again := p.seen.LoadOrStore(job.Label, nil)
-	return p.Afresh && !again
-}
-
-func (p *Pool) run(ctx context.Context, job *Job, afresh bool) (err error) {
+func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 	// The first job goes alone, and uploads the kernel for all.
 	submitted := false
 	p.first.Do(func() {
 		if p.notOpened = p.open(ctx, job); p.notOpened == nil {
-			submitted, err = true, p.submit(ctx, job, afresh)
+			submitted, err = true, p.submit(ctx, job, false)
 		}
 	})
 	if p.notOpened != nil {
 		return p.notOpened
 	}
 	if !submitted {
-		err = p.submit(ctx, job, afresh)
+		err = p.submit(ctx, job, false)
 	}
 	if err != nil {
 		return err
@@ -86,7 +70,7 @@ func (p *Pool) run(ctx context.Context, job *Job, afresh bool) (err error) {
 			err = p.wait(ctx, job)
 		}
 	}
-	if err == nil && !job.readsBuildings() {
+	if err == nil {
 		p.addSource(job.Result)
 	}
 	return err
@@ -100,12 +84,10 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 		return err
 	}
 	set, err := p.Client.OpenSet(ctx, client.NewSet{
-		Kind: client.Study, Key: key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: *cmp.Or(first.studyGroup, &first.File.Group), Assurance: first.File.Assurance,
+		Kind: client.Study, Key: key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
 		Labels: []string{"flood"}, Jobs: looseJobs(dir),
 	})
-	if p.set, p.analyst = set.ID, set.Analyst; err == nil && first.pricingGroup != "" {
-		err = p.withdrawPricing(ctx, first.pricingGroup)
-	}
+	p.set = set.ID
 	return worthRepeating(err)
 }
 
@@ -131,12 +113,7 @@ func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
 		return err
 	}
 	defer submitTurns.Release(1)
-	if job.keepsWater() && !afresh {
-		if taken, err := p.takeEarlier(ctx, job); taken || err != nil {
-			return worthRepeating(err)
-		}
-	}
-	options := client.SubmitOptions{Set: p.set, Place: job.Label, Afresh: afresh, Labels: job.labels(), Sources: p.sourcesSoFar()}
+	options := client.SubmitOptions{Set: p.set, Place: job.Label, Afresh: afresh, Labels: []string{"flood"}, Sources: p.sourcesSoFar()}
 	if job.Result, err = p.Client.Submit(ctx, job.File, options); err == nil && job.Result.WorkKept {
 		job.Result, err = p.Client.Change(ctx, job.Result.ID, client.Change{Paused: new(false), Timeout: job.File.Timeout.String()})
 	}
@@ -144,18 +121,8 @@ func (p *Pool) submit(ctx context.Context, job *Job, afresh bool) (err error) {
 }
 
 func (p *Pool) wait(ctx context.Context, job *Job) error {
-	if p.leave != nil && !job.Result.State.Ended() {
-		return p.leave(job)
-	}
-	if err := p.waitBy(ctx, job, p.Client.Wait); err != nil {
-		return err
-	}
-	return p.fetchWater(ctx, job)
-}
-
-func (p *Pool) waitBy(ctx context.Context, job *Job, wait func(context.Context, string, func(client.Job)) (client.Job, error)) error {
-	looks := newPollTimer(job)
-	result, err := wait(ctx, job.Result.ID, func(now client.Job) {
+	looks := newLooks(job)
+	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) {
 		p.Progress.tell(job, now.Progress(), now.Waiting)
 		if now.Waiting == "" && now.Screened > 0 {
 			looks.ifDue(func() { p.look(ctx, job) })
@@ -181,11 +148,7 @@ func (p *Pool) look(ctx context.Context, job *Job) {
 	const patience = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if job.interimFiles != nil {
-		job.interimFiles(func(shard uint64) ([]byte, error) {
-			return p.Client.ProvisionalFile(ctx, job.Result.ID, sim.WaterOutput, shard)
-		})
-	} else if now, err := p.Client.Outputs(ctx, job.Result.ID); err == nil && now.ProvisionalShards > 0 {
+	if now, err := p.Client.Outputs(ctx, job.Result.ID); err == nil && now.ProvisionalShards > 0 {
 		job.interim(now.Outputs, now.ProvisionalShards)
 	}
 }

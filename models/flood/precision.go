@@ -146,7 +146,7 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare []func(
 		for i := range found {
 			group.Go(func() (err error) {
 				if err = prepare[i](); err == nil {
-					found[i], err = planner{r.study, p.dir, p.runner}.runRound(ctx, p.study.Years, i, &plan.Scenarios[i])
+					found[i], err = planner{r.study, p.dir, p.runner}.runRound(ctx, i, &plan.Scenarios[i])
 				}
 				return err
 			})
@@ -168,8 +168,8 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare []func(
 }
 
 // runRound brings a scenario's years up to the study's. Full mode solves only the new ones.
-func (p planner) runRound(ctx context.Context, firstRound uint64, index int, jobs *ScenarioJobs) (Scenario, error) {
-	s, suffix := p.study, yearsSuffix
+func (p planner) runRound(ctx context.Context, index int, jobs *ScenarioJobs) (_ Scenario, err error) {
+	s, suffix := p.study, "-years"
 	if index == 0 || jobs.Years != nil {
 		suffix = fmt.Sprint(suffix, s.Years)
 	}
@@ -183,37 +183,11 @@ func (p planner) runRound(ctx context.Context, firstRound uint64, index int, job
 			jobs.Begun, jobs.superseded = nil, slices.Concat(jobs.superseded, done)
 		}
 	}
-	scenario, first, before := &s.Scenarios[index], yearsJobs(jobs.Begun).years(), *jobs
-	steps := p.stepsOfRound(firstRound, first)
-	group, ctx := errgroup.WithContext(ctx)
-	for i := 1; i < len(steps); i++ { // whose floods need not wait for the step before
-		group.Go(func() error {
-			return steps[i].floodsJob(ctx, scenario, yearsSuffix, steps[i-1].study.Years, &before).run(ctx, p)
-		})
+	if jobs.Years, err = yearsJob(s, &s.Scenarios[index], p.dir, suffix, jobs); err == nil {
+		err = p.runYears(ctx, &s.Scenarios[index], jobs)
 	}
-	group.Go(func() error {
-		for _, step := range steps[:len(steps)-1] {
-			if err := step.priceYears(ctx, scenario, fmt.Sprint(yearsSuffix, step.study.Years), jobs); err != nil {
-				return err
-			}
-			jobs.Begun = jobs.allYears()
-		}
-		return p.runYears(ctx, scenario, suffix, jobs)
-	})
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return Scenario{}, err
 	}
 	return readYears(s, jobs.allYears()), nil
-}
-
-// stepsOfRound returns a planner for each of a round's jobs, which go on from some years. Full mode cuts it wherever
-// a round could have ended. Other buildings may give other rounds, and those then still have the same jobs of floods.
-func (p planner) stepsOfRound(firstRound, done uint64) (steps []planner) {
-	r := rounds{study: new(*p.study)}
-	for r.study.Years = firstRound; p.study.Mode == sim.Full && r.study.Years < p.study.Years; r.study.Years = r.toward(0) {
-		if years := r.study.Years; years > done && sim.CountersPerWord(years) == sim.CountersPerWord(p.study.Years) {
-			steps = append(steps, planner{new(*r.study), p.dir, p.runner})
-		}
-	}
-	return append(steps, p)
 }

@@ -152,11 +152,8 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 	return jobs, group.Wait()
 }
 
-// refit returns each scenario's losses under the refits of the gauges' records.
-func (r *Results) refit(records []*Job) []refitted {
-	if len(records) == 0 {
-		return unrefitted(r.Scenarios)
-	}
+// addRanges gives the results the doubt that comes from the length of the gauges' records.
+func (r *Results) addRanges(records []*Job) {
 	r.RecordYears = r.Study.Ladder.Gauge.RecordYears()
 	r.Peaks = peakLimits(records[0].Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
 	var gauges []refits
@@ -167,34 +164,22 @@ func (r *Results) refit(records []*Job) []refitted {
 	if weighted := r.Scenarios[0].weighted; weighted != nil {
 		reweigh = newJointRefits(gauges, r.Study.Scenarios[0].Site.Draws.Companions, weighted.years).reweigh
 	}
-	return reweigh(r.Scenarios)
-}
-
-// addRanges gives the results the doubt that comes from the length of those records, and from any error that the buildings share.
-func (r *Results) addRanges(plan *Plan) {
-	if r.DamageCorrelation = r.Study.DamageCorrelation; len(plan.Records) == 0 && r.DamageCorrelation == 0 {
-		return
-	}
-	all := r.refit(plan.Records)
-	for i := 0; i < len(all) && r.DamageCorrelation > 0; i++ {
-		all[i].averages = withSharedDamage(all[i].averages, plan.Scenarios[i].allYears().sums(sim.SharedOutput))
-	}
+	all := reweigh(r.Scenarios)
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
-		s.refitAverages = all[i].averages
 		averages, periodLosses := slices.Clone(all[i].averages), all[i].periodLosses // a range sorts them
 		if against := r.Study.Scenarios[i].Against; s.Difference != nil && (s.AverageAnnualLoss > 0 || r.Scenarios[against].AverageAnnualLoss > 0 || s.Difference.StandardError == 0) {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
 				changes[refit] = averages[refit] - all[against].averages[refit]
 			}
-			s.Difference.refits, s.Difference.Range = changes, rangeOf(slices.Clone(changes))
+			s.Difference.Range = rangeOf(changes)
 		}
 		if s.AverageAnnualLoss == 0 && s.StandardError > 0 {
 			continue // only rarer floods do damage, and these years cannot say how much the record matters to that
 		}
 		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), rangeOf(averages)
-		for j := range periodLosses {
+		for j := range s.Losses {
 			s.Losses[j].Range = rangeOf(periodLosses[j])
 		}
 	}

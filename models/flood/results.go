@@ -38,22 +38,15 @@ type Results struct {
 	RecordYears int          `json:"record_years,omitempty"`
 	Peaks       []PeakLimits `json:"peaks,omitempty"`
 	Cells       *Cells       `json:"cells,omitempty"`
-	// Region is nil for one town's study. A region's Study has its buildings and its scenarios' names, but no terrain.
-	Region *Region `json:"region,omitempty"`
-	// DamageCorrelation, unless it is zero, has entered the Range of every average.
-	DamageCorrelation float64 `json:"damage_correlation,omitempty"`
 	// Precision is nil unless the study asked for one.
 	Precision *Precision `json:"precision,omitempty"`
 	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
 
-	Calibration *Calibration      `json:"calibration,omitempty"`
-	LeftOut     *LeftOut          `json:"left_out,omitempty"`
-	OffTerrain  *study.OffTerrain `json:"off_terrain,omitempty"`
-	Economics   *Economics        `json:"economics,omitempty"`
-	Catalogue   *Catalogue        `json:"catalogue,omitempty"`
-	Unread      []study.Unread    `json:"unread_columns,omitempty"`
+	Calibration *Calibration   `json:"calibration,omitempty"`
+	LeftOut     *LeftOut       `json:"left_out,omitempty"`
+	Unread      []study.Unread `json:"unread_columns,omitempty"`
 }
 
 // Scenario is the results of the baseline, or of one scenario.
@@ -69,12 +62,6 @@ type Scenario struct {
 	Losses             []PeriodLoss `json:"losses"`
 	Difference         *Difference  `json:"difference,omitempty"`
 	WorstYears         []Year       `json:"worst_years"`
-	Towns              []TownLoss   `json:"towns,omitempty"`
-	// With a catalogue, Losses are of a year's total, and OccurrenceLosses of its costliest storm.
-	OccurrenceLosses []PeriodLoss  `json:"occurrence_losses,omitempty"`
-	Kinds            []KindLoss    `json:"kinds,omitempty"`
-	StormBalance     *StormBalance `json:"solved_storms,omitempty"`
-	Summaries        []SummarySet  `json:"summaries,omitempty"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
 	// Walls is nil unless the scenario has levees, or is against one that has.
@@ -97,17 +84,10 @@ type Scenario struct {
 
 	Curve          ord.Curve   `json:"-"`
 	Ranking        ord.Ranking `json:"-"` // the Curve, in fast mode
-	Largest        ord.Ranking `json:"-"` // each year's costliest storm, with a catalogue
-	Storms         []StormLoss `json:"-"`
 	BuildingLoss   []float64   `json:"-"` // average annual, over the simulated years
 	BuildingChance []float64   `json:"-"` // of any loss in a year
 	WetChance      []float64   `json:"-"` // for each of the solver's cells, in a year
 	DepthMaps      []DepthMap  `json:"-"`
-
-	// A study with tables has these. The first two are parts of BuildingLoss.
-	BuildingContents, BuildingInsured []float64  `json:"-"`
-	parts                             []partsRow // for each flood of the ranked years
-	groups                            townGroups
 
 	layout *subgrid.Layout
 	film   film
@@ -115,11 +95,8 @@ type Scenario struct {
 		chance(cell int, depth float64) float64
 	} // in a year
 
-	refitAverages []float64 // see refitted
-
-	yearLoss    []float64
-	occurrences *occurrences   // with a catalogue
-	weighted    *weightedYears // in full mode
+	yearLoss []float64
+	weighted *weightedYears // in full mode
 
 	// These are fast mode's.
 	strata      strata
@@ -152,8 +129,6 @@ type Difference struct {
 	Low           float64 `json:"low"`
 	High          float64 `json:"high"`
 	Range         *Range  `json:"range,omitempty"`
-
-	refits []float64 // the Mean under each refit of the gauges, if it has a Range
 }
 
 // Year is one simulated year. Its flow is in the study's unit, or is a return period in a study of maps.
@@ -163,8 +138,6 @@ type Year struct {
 	Loss float64 `json:"loss"`
 	// Weight is how many ordinary years it stands for, in full mode.
 	Weight float64 `json:"weight,omitempty"`
-	// Storms names those of a catalogue that did its damage. It then has no Flow.
-	Storms []string `json:"storms,omitempty"`
 }
 
 // Simulated is the average of a scenario's years, by their weights, if in each a reach either fails or holds.
@@ -182,9 +155,6 @@ type Reach struct {
 }
 
 func summarise(s *study.Study, plan *Plan) *Results {
-	if s.Mode == study.CatalogueMode {
-		return summariseCatalogue(s, plan)
-	}
 	r := &Results{Study: s, Method: Method, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(rankedYears(s))}
 	r.YearsOverride, r.Cells = s.YearsOverride, plan.Cells
 	years := float64(s.Years)
@@ -212,7 +182,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
-			marks := job.floods.marks
+			marks, _ := references.marks(s, cells) // as for the job
 			all := jobs.allYears()
 			passed := readExceedance(all, sim.DepthWeightOutput, 0, marks.Marks)
 			weight := all.weight()
@@ -220,12 +190,10 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			scenario.passed, scenario.MapStep = wetYears{passed, weight}, marks.step
 			scenario.Floods, scenario.MapErrors = balances(s, all...), weightedMapErrors(all, passed, scenario.DepthMaps)
 		}
-		scenario.WetChance = slices.Grow(scenario.WetChance, cells)
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
 		}
-		all := withFloods(slices.Concat(plan.Records, plan.Trials, jobs.Solved(), plan.walls[i].jobs, jobs.superseded, jobs.allYears())...)
-		for _, earlier := range all[:len(all)-1] {
+		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved(), plan.walls[i].jobs, jobs.superseded, jobs.Begun) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
 		scenario.Floods = append(scenario.Floods, balances(s, jobs.ladder()...)...)
@@ -241,7 +209,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	if s.Mode == sim.Full {
 		r.RarestPeriod = math.Round(periodPassedBy(1, years, len(s.Origins)))
 	}
-	r.addRanges(plan)
+	if len(plan.Records) > 0 {
+		r.addRanges(plan.Records)
+	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
 }
@@ -279,33 +249,23 @@ func (w wetYears) chance(cell int, depth float64) float64 { return w.passed(cell
 // wetRungs is fast mode's. A year between two solved floods counts half toward
 // each, and one beyond the smallest or the largest counts as that flood.
 type wetRungs struct {
-	floods []solvedFlood
+	floods []solved
 	halves []float64 // of years, for each
 	years  float64
-	depths bool   // whether the floods give those, and not only which cells are wet
-	ever   []byte // their rows, joined bit by bit
+	depths bool // whether the floods give those, and not only which cells are wet
 }
 
-func newWetRungs(floods []solvedFlood, bands []float64, years float64, depths bool) wetRungs {
+func newWetRungs(floods []solved, bands []float64, years float64, depths bool) wetRungs {
 	halves := make([]float64, len(floods))
 	for rung := range floods {
 		halves[rung] = bands[rung] + bands[rung+1]
 	}
 	halves[0] += bands[0]
 	halves[len(floods)-1] += bands[len(floods)]
-	ever := make([]byte, len(floods[0].wet))
-	for _, flood := range floods {
-		for i, bits := range flood.wet {
-			ever[i] |= bits
-		}
-	}
-	return wetRungs{floods, halves, years, depths, ever}
+	return wetRungs{floods, halves, years, depths}
 }
 
 func (w wetRungs) chance(cell int, depth float64) float64 {
-	if !w.passes(w.ever, cell, 0) { // most cells never flood
-		return 0
-	}
 	halves := 0.0
 	for rung := range w.floods {
 		if w.wet(rung, cell, depth) {
@@ -317,9 +277,6 @@ func (w wetRungs) chance(cell int, depth float64) float64 {
 
 // wet reports whether a cell passes a depth in one of the floods.
 func (w wetRungs) wet(rung, cell int, depth float64) bool {
-	return w.passes(w.floods[rung].wet, cell, depth)
-}
-
-func (w wetRungs) passes(wet []byte, cell int, depth float64) bool {
+	wet := w.floods[rung].wet
 	return w.depths && sim.Map(wet).At(cell).Depth() > depth || !w.depths && wet[cell/8]>>(cell%8)&1 != 0
 }

@@ -9,7 +9,7 @@ import (
 // The host prices a ladder roughly, to judge its floods before any year has run.
 
 // sharesOfYears returns the share that each flood stands for: half of those between it and each neighbour, and any beyond.
-func sharesOfYears(floods []solvedFlood, chanceOf func(flood solvedFlood) float64) []float64 {
+func sharesOfYears(floods []solved, chanceOf func(flood solved) float64) []float64 {
 	shares, above := make([]float64, len(floods)), 1.0
 	for i, flood := range floods {
 		next := 0.0
@@ -40,7 +40,7 @@ func roughBuildingLoss(overGround float64, building int, portfolio *damage.Portf
 // laterLossIsNegligible reports whether the floods, by going on, would cost no building more than losing it once in a million years.
 // A good levee may leave only such a loss, from a flood that has just topped it and is slow to settle.
 // Each building is judged alone, or the value of a dry city would hide a village's loss.
-func laterLossIsNegligible(floods []solvedFlood, shares []float64, portfolio *damage.Portfolio) bool {
+func laterLossIsNegligible(floods []solved, shares []float64, portfolio *damage.Portfolio) bool {
 	const years = 1e6
 	for i, b := range portfolio.Buildings {
 		cents := 0.0

@@ -36,24 +36,15 @@ func (p Progress) tell(job *Job, done uint64, waiting string) {
 func (j *Job) note(name string) string { return filepath.Join(filepath.Dir(j.Path), name) }
 
 // Local runs jobs on this machine's cores.
-type Local struct {
-	Progress Progress
-	// Store keeps the solved floods. Without one, only the results folder does.
-	Store Store
-	// Afresh computes every job, whatever is kept of it.
-	Afresh bool
-}
+type Local struct{ Progress Progress }
 
 // localNote is a job's result hash, then its encoded root value.
 const localNote = "result.cache"
 
 // Run implements Runner.
 func (l Local) Run(ctx context.Context, job *Job) (err error) {
-	if job.keptOutput() != "" {
-		return l.runKept(ctx, job)
-	}
 	root := job.rememberedRoot()
-	if root == nil || l.Afresh {
+	if root == nil {
 		if root, err = l.compute(ctx, job); err != nil {
 			return err
 		}
@@ -80,27 +71,19 @@ func (j *Job) rememberedRoot() *reduce.Value {
 	return root
 }
 
-// withRunner lends one for a job, of which some shards are done already.
-func (l Local) withRunner(ctx context.Context, job *Job, before uint64, use func(*compute.Runner) error) error {
+func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
 	if err := localTurns.Acquire(ctx, 1); err != nil {
-		return err
+		return nil, err
 	}
 	defer localTurns.Release(1)
 	runner, err := job.File.Runner(sandbox.DefaultEngine)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer runner.Close()
-	runner.Progress = func(done uint64) { l.Progress.tell(job, before+done, "") }
-	l.Progress.tell(job, before, "")
-	return use(runner)
-}
-
-func (l Local) compute(ctx context.Context, job *Job) (root *reduce.Value, err error) {
-	err = l.withRunner(ctx, job, 0, func(runner *compute.Runner) (err error) {
-		root, err = job.computeBy(ctx, runner)
-		return err
-	})
+	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
+	l.Progress.tell(job, 0, "")
+	root, err := job.computeBy(ctx, runner)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +94,7 @@ func (l Local) compute(ctx context.Context, job *Job) (root *reduce.Value, err e
 // computeBy runs the job in some dozens of blocks, so that its first shards can be looked at on the way.
 func (j *Job) computeBy(ctx context.Context, runner *compute.Runner) (*reduce.Value, error) {
 	const blocksBits = 7
-	shards, folder, looks := j.File.Contract.Shards, reduce.NewFolder(j.File.Contract, 0), newPollTimer(j)
+	shards, folder, looks := j.File.Contract.Shards, reduce.NewFolder(j.File.Contract, 0), newLooks(j)
 	var blocks []reduce.Block
 	for start := uint64(0); start < shards; start = blocks[len(blocks)-1].End() {
 		blocks = append(blocks, reduce.Largest(start, shards, uint8(bits.Len64(shards>>blocksBits))))
@@ -133,18 +116,16 @@ func (j *Job) computeBy(ctx context.Context, runner *compute.Runner) (*reduce.Va
 	return folder.Value()
 }
 
-// A pollTimer spaces out the readings of a running job's outputs, which can be large.
-type pollTimer struct {
+// looks spaces those at a running job's outputs, which can be large.
+type looks struct {
 	wanted     bool
 	began, due time.Time
 }
 
-func newPollTimer(job *Job) *pollTimer {
-	return &pollTimer{wanted: job.interim != nil || job.interimFiles != nil, began: time.Now()}
-}
+func newLooks(job *Job) *looks { return &looks{wanted: job.interim != nil, began: time.Now()} }
 
 // ifDue looks ever less often, and for no more than a twentieth of the time.
-func (l *pollTimer) ifDue(look func()) {
+func (l *looks) ifDue(look func()) {
 	if now := time.Now(); l.wanted && now.After(l.due) {
 		look()
 		l.due = now.Add(max(time.Second, now.Sub(l.began)/10, 20*time.Since(now)))

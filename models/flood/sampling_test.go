@@ -31,7 +31,7 @@ func yearsOf(t *testing.T, s *study.Study) func(seed [32]byte, years int) ([]flo
 	if err != nil {
 		t.Fatal(err)
 	}
-	depths, baseline := depthsInput(floodsAt(plan.Scenarios[0].Flows, s.Scenarios[0].Site.Plots)), &s.Scenarios[0]
+	depths, baseline := depthsInput(floodsOf(plan.Scenarios[0].Flows)), &s.Scenarios[0]
 	return func(seed [32]byte, years int) (losses []float64, rare rareYears) {
 		water, _ := sim.NewInterpolated(depths, len(s.Buildings))
 		for _, cents := range sim.Simulate(chance.NewSource(seed), 0, uint64(years), &baseline.Peaks, &baseline.Portfolio, water).YearLoss {

@@ -46,7 +46,7 @@ type sizedBalance struct {
 
 func readBalances(jobs ...*Job) (floods []sizedBalance) {
 	for _, job := range jobs {
-		table := job.output(sim.BalanceOutput)
+		table := job.Result.Outputs[sim.BalanceOutput]
 		for row := range table.Rows() {
 			size, balance := sim.ReadBalance(table.Floats(row))
 			floods = append(floods, sizedBalance{size, balance})
@@ -84,9 +84,9 @@ func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
 
 // checkLaterLosses refuses fast mode's floods if they would do much more damage by going on.
 func checkLaterLosses(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
-	floods, average, worst, worstPart := floodsAt(jobs, scenario.Site.Plots), sim.Losses{}, 0, 0.0
+	floods, average, worst, worstPart := floodsOf(jobs), sim.Losses{}, 0, 0.0
 	chanceOf := chances(s, scenario)
-	shares := sharesOfYears(floods, func(flood solvedFlood) float64 { return chanceOf(flood.flow()) })
+	shares := sharesOfYears(floods, func(flood solved) float64 { return chanceOf(flood.flow()) })
 	for i, share := range shares {
 		loss := sim.Losses{AtEnd: roughLoss(floods[i].depths[1:], &scenario.Portfolio), Later: roughLoss(floods[i].later, &scenario.Portfolio)}
 		average.Add(loss, share)
@@ -117,7 +117,7 @@ func meanFactor(scenario *study.Scenario) float64 {
 	return (factor.Min + factor.Mode + factor.Max) / 3
 }
 
-func deepestIn(s *study.Study, flood solvedFlood) string {
+func deepestIn(s *study.Study, flood solved) string {
 	return "stands deepest near " + s.Place(sim.FullestCell(flood.tiles, s.Frame.Columns, s.Frame.Rows))
 }
 
@@ -135,8 +135,7 @@ func costlyFloods(missed float64) string {
 // They may be so many times further from having settled than a whole study's.
 func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs, leeway float64) error {
 	unrest, which := sim.ReadUnrest(jobs.sums(sim.UnrestOutput)), anyFloods
-	late := sim.ReadLateLosses(jobs.sums(sim.LateOutput))
-	missed, tooMuch := late.Missed(leeway * math.Sqrt(late.Scatter))
+	missed, tooMuch := unrest.Losses.Missed(leeway * math.Sqrt(unrest.Scatter))
 	switch {
 	case unrest.Leaky > 0:
 		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)

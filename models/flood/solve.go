@@ -11,7 +11,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -66,10 +65,20 @@ type Misfit struct {
 	RMSE   float64 `json:"rmse"`
 }
 
+// cellsOfOneFlood returns those that the study would take. Without a distribution of peaks there is no study, and no pilot.
+func (p planner) cellsOfOneFlood(ctx context.Context) (subgrid.Choice, error) {
+	baseline := &p.study.Scenarios[0]
+	if baseline.Peaks.Gauge.Unit == 0 {
+		return subgrid.Untuned(p.study.Subgrid), nil
+	}
+	choice, _, err := p.fitCells(ctx)
+	return choice, err
+}
+
 // Solve runs one of a scenario's floods, as the study would.
 func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event sim.Event, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
 	site, terrain, points := scenario.Site, &scenario.Site.River.Terrain, scenario.BesideLevees(points)
-	choice, _, err := planner{s, dir, runner}.fitCells(ctx)
+	choice, err := planner{s, dir, runner}.cellsOfOneFlood(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +116,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	one.readGrids(job, s, &site, layout)
 	one.read(points, terrain.Bed, s.Height.SI)
 	one.readHistory(outputs[sim.HistoryOutput], points, layout, s.Height.SI)
-	one.readPassages(outputs[sim.PassageOutput], s, &site)
+	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
 	return one, nil
 }
 
@@ -127,16 +136,11 @@ func (f *OneFlood) readHistory(table reduce.Table, points []study.Point, layout 
 	}
 }
 
-func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, site *sim.Site) {
-	reaches, pumps := site.Draws.Reaches, 0
+func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, reaches []sim.Fragility) {
 	for i := range table.Rows() {
 		row := table.Floats(i)
 		passage := Passage{Name: fmt.Sprint("culvert ", 1+i-len(reaches)), PeakFlow: row[0], Volume: row[1]}
 		if i >= len(reaches) {
-			if site.River.Culverts[i-len(reaches)].Pump.Capacity > 0 {
-				pumps++
-				passage.Name = fmt.Sprint("pump ", pumps)
-			}
 			f.Culverts = append(f.Culverts, passage)
 			continue
 		}
@@ -161,7 +165,7 @@ func (f *OneFlood) readGrids(job *Job, s *study.Study, site *sim.Site, layout *s
 		film.depth = 0 // the kernel has left out what counts as dry
 	}
 	depthOf := func(cell int) float64 { return film.depthAt(layout, cell, solved) }
-	field := func(ifDry float64, unit units.Unit, ifWet func(cell int, depth float64) float64) grid.Field {
+	field := func(ifDry float64, unit study.Unit, ifWet func(cell int, depth float64) float64) grid.Field {
 		return grid.Field{Frame: s.Frame, At: func(cell int) float64 {
 			switch depth := depthOf(cell); {
 			case terrain.Bed[cell] >= hydro.Wall:

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
@@ -58,7 +55,7 @@ func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testin
 		if err != nil {
 			t.Fatal(err)
 		}
-		for i, flood := range floodsAt(jobs, s.Scenarios[0].Site.Plots) {
+		for i, flood := range floodsOf(jobs) {
 			average += shares[i] * roughLoss(flood.depths[1:], &s.Scenarios[0].Portfolio)
 		}
 		return average
@@ -111,77 +108,12 @@ func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		average := total(priceLadder(floodsAt(plan.Scenarios[0].Flows, thirds.Scenarios[0].Site.Plots), &thirds.Scenarios[0].Portfolio).parts(1)) / cents
+		average := total(priceLadder(floodsOf(plan.Scenarios[0].Flows), &thirds.Scenarios[0].Portfolio).parts(1)) / cents
 		moved, stated := math.Abs(average/whole.Scenarios[0].AverageAnnualLoss-1), *whole.Cells.SplitError
 		t.Logf("levee %v: moved %.3f, stated %.3f", levee, moved, stated)
 		if !(moved > 0.1 && moved < stated && stated < 2.5*moved) {
 			t.Errorf("with a levee of %v m, the loss moves by %.3f, and the study says %.3f", levee, moved, stated)
 		}
-	}
-}
-
-// lagoon makes up a bay behind a narrow inlet, in cells of 100 m that are each cut into some parts. Only common floods have to pass the inlet. Rarer ones top the dunes.
-func lagoon(seed uint64, parts int) brook.Site {
-	random := rand.New(rand.NewPCG(seed, 7))
-	between := func(least, most float64) float64 { return least + (most-least)*random.Float64() }
-	inlet, bed, dune, shore, surge := 100*float64(1+random.IntN(2)), between(-2.5, 0), between(1.3, 2.6), between(0.65, 1.3), between(2, 9)
-	series, houses := "hours,tide_m,storm_m\n", ""
-	for hour := range 13 {
-		tide := -0.7 * math.Cos(math.Pi*float64(hour)/6)
-		series += fmt.Sprintf("%d,%.3f,%.3f\n", hour, tide, tide+math.Exp(-float64((hour-6)*(hour-6))/surge))
-	}
-	for x := 50; x < 400; x += 100 {
-		houses += fmt.Sprintf("%[1]d,%[1]d,750,RES,0,1000000,0\n", x)
-	}
-	return madeUp(30*parts, 20*parts, 100/float64(parts), func(x, y float64) float64 {
-		switch x = math.Floor(x/100) * 100; {
-		case x >= 2800:
-			return -4
-		case x >= 2400 && y > 1000 && y < 1000+inlet:
-			return bed
-		case x >= 2400:
-			return dune
-		case x < 400:
-			return shore + (300-x)/400
-		}
-		return -1.5
-	}, houses, `years = 20000
-uncertainty = false
-hydraulics = { series = "series.csv" }
-sea = { edge = "east", level = "storm_m", tide = "tide_m", location = 1.6, scale = 0.35, shape = -0.05, sizes = 10, extra_sizes = 4, cut_off = "wet" }
-`).Append("series.csv", series)
-}
-
-// movedByThirds returns the share by which a site's loss moves on cells a third of the size, and its results on the whole ones.
-func movedByThirds(t *testing.T, site func(parts int) brook.Site) (float64, *Results) {
-	whole, thirds := run(t, load(t, site(1), nil), t.TempDir(), nil), load(t, site(3), nil)
-	plan, err := Prepare(t.Context(), thirds, t.TempDir(), Local{})
-	if err == nil {
-		err = Local{}.Run(t.Context(), plan.Scenarios[0].Years)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return math.Abs(readYears(thirds, plan.Scenarios[0].allYears()).AverageAnnualLoss/whole.Scenarios[0].AverageAnnualLoss - 1), whole
-}
-
-func TestTheErrorOfTheCellsIsMeasuredWhereCommonFloodsMakeTheLoss(t *testing.T) {
-	tier.Numerical(t)
-	t.Parallel()
-	for seed := uint64(4); seed < 8; seed++ {
-		if moved, whole := movedByThirds(t, func(parts int) brook.Site { return lagoon(seed, parts) }); !(moved < *whole.Cells.SplitError) {
-			t.Errorf("the loss of lagoon %d moves by %.4f, and the study says %.4f", seed, moved, *whole.Cells.SplitError)
-		}
-	}
-}
-
-func TestTheErrorOfTheCellsIsMeasuredWhereRareFloodsMakeTheLoss(t *testing.T) {
-	tier.Numerical(t)
-	t.Parallel()
-	moved, whole := movedByThirds(t, func(parts int) brook.Site { return windingRiver(parts, 1.6) })
-	solvedRare := slices.ContainsFunc(whole.Jobs(), func(job JobRecord) bool { return job.Label == "split_rare" })
-	if !solvedRare || !(moved < *whole.Cells.SplitError) {
-		t.Errorf("the loss moves by %.3f, and the study says %.3f; it solved a rare flood: %v", moved, *whole.Cells.SplitError, solvedRare)
 	}
 }
 
@@ -199,19 +131,8 @@ func TestAFloodGoesOnAfterASurveyWithNoStep(t *testing.T) {
 	t.Parallel()
 	s := load(t, brook.Leveed(), nil)
 	for rung := range s.Ladder.Rungs {
-		if tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Scenarios[0].Site.Draws.Likeliest(s.Ladder.Size(rung))).Tiles(); total(tiles) == 0 {
+		if _, tiles := sim.SolveSplit(s.Scenarios[0].Site, s.Scenarios[0].Site.Draws.Likeliest(s.Ladder.Size(rung))); total(tiles) == 0 {
 			t.Errorf("flood %d has no water", rung)
 		}
-	}
-}
-
-func TestAWrongChanceFromFaultyMachinesStillFindsItsReference(t *testing.T) {
-	flood := func(chance float64) solvedFlood {
-		return solvedFlood{depths: []float64{0}, tiles: []float64{1 / chance}, chance: chance}
-	}
-	floods, wrong, none := []solvedFlood{flood(0.5), flood(0.1)}, flood(0.5), new(damage.Portfolio)
-	wrong.chance = 0.5001
-	if got := priceLadder(floods, none).splitError(floods, []solvedFlood{wrong}, none); got != 0 {
-		t.Errorf("the same water on split cells gives an error of %v", got)
 	}
 }

@@ -29,15 +29,6 @@ func TestTheLossSoFarComesEarlyAndEndsAsTheStudys(t *testing.T) {
 					seen = append(seen, tracker.Outlook())
 				}
 			}
-			if look := job.interimFiles; look != nil {
-				job.interimFiles = func(read func(uint64) ([]byte, error)) {
-					look(func(shard uint64) ([]byte, error) {
-						file, err := read(0)
-						return file[:len(file)-int(shard)], err // as if a machine had cut the second short
-					})
-					seen = append(seen, tracker.Outlook())
-				}
-			}
 			return Local{}.Run(ctx, job)
 		})
 		results, err := Run(t.Context(), s, t.TempDir(), tracker)
@@ -55,7 +46,7 @@ func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
 	s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = sim.Full, 1000 })
 	references := len(sim.LikeliestPeriods(sim.Full))
 	job := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: uint64(references), Args: []string{sim.Maps}}}}
-	before := time.Duration(references-5+len(sim.SplitPeriods)*splitCost) * time.Minute
+	before := time.Duration(references-5+splitFloods*splitCost) * time.Minute
 	for _, c := range []struct {
 		runner Runner
 		want   Outlook

@@ -41,13 +41,17 @@ func (p planner) tryYears(ctx context.Context, scenario *study.Scenario, jobs *S
 	if !slices.ContainsFunc(readBalances(slices.Concat(jobs.Maps, jobs.Worst)...), func(b sizedBalance) bool { return !b.Settled() }) {
 		return nil
 	}
-	brief, tried := *p.study, ScenarioJobs{shared: jobs.shared} // with no references, they count no depths
+	brief, tried := *p.study, ScenarioJobs{} // with no references, they count no depths
 	for _, years := range trialYears {
 		brief.Years, brief.YearsPerShard = years, 1
-		if err := (planner{&brief, p.dir, p.runner}).priceYears(ctx, scenario, fmt.Sprint("-trial", years), &tried); err != nil {
+		job, err := yearsJob(&brief, scenario, p.dir, fmt.Sprint("-trial", years), &tried)
+		if err == nil {
+			err = p.run(ctx, job)
+		}
+		if err != nil {
 			return err
 		}
-		tried.Begun, jobs.superseded = tried.allYears(), append(jobs.superseded, tried.Years)
+		tried.Begun, jobs.superseded = append(tried.Begun, job), append(jobs.superseded, job)
 		if refusal = checkYears(p.study, scenario, tried.Begun, trialLeeway); refusal == nil {
 			return nil
 		}

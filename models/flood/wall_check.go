@@ -91,12 +91,7 @@ func (p planner) checkWalls(ctx context.Context, plan *Plan, prepare []func() er
 	for i := 1; i < len(scenarios); i++ {
 		if against := scenarios[i].Against; scenarios[i].HasLevees() || scenarios[against].HasLevees() {
 			c := wallChecker{p, &trials[i], plan.asRead, [2]int{against, i}}
-			group.Go(func() error {
-				if p.study.Mode == study.CatalogueMode {
-					return c.runOnStorms(ctx, plan)
-				}
-				return c.run(ctx, prepare)
-			})
+			group.Go(func() error { return c.run(ctx, prepare) })
 		}
 	}
 	err := group.Wait()
@@ -180,8 +175,8 @@ type lossPair [2][]float64
 func (c wallChecker) price(jobs []*Job) []lossPair {
 	losses := make([]lossPair, jobs[0].File.Contract.Shards)
 	for side, job := range jobs {
-		for row, depths := range job.depthsAt(job.plots) {
-			losses[row][side] = lossesAt(depths, &c.study.Scenarios[c.pair[side]].Portfolio)
+		for row := range losses {
+			losses[row][side] = lossesAt(job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], &c.study.Scenarios[c.pair[side]].Portfolio)
 		}
 	}
 	return losses
@@ -203,16 +198,12 @@ type sample struct {
 
 // typicalFloods chooses among those of the wallPeriods. Each stands for an equal part of the
 // first scenario's loss and of the change together, since small cells may find a change where these have none.
-func typicalFloods(floods []lossPair) []sample {
-	chances := make([]solvedFlood, len(floods))
+func typicalFloods(floods []lossPair) (chosen []sample) {
+	chances := make([]solved, len(floods))
 	for i, period := range wallPeriods {
 		chances[i].chance = 1 / period
 	}
-	return typicalOfShares(floods, sharesOfYears(chances, func(flood solvedFlood) float64 { return flood.chance }))
-}
-
-// typicalOfShares takes how often each flood comes.
-func typicalOfShares(floods []lossPair, years []float64) (chosen []sample) {
+	years := sharesOfYears(chances, func(flood solved) float64 { return flood.chance })
 	parts, changes := make([]float64, len(floods)), make([]float64, len(floods))
 	for i, flood := range floods {
 		for building, before := range flood[0] {

@@ -139,10 +139,7 @@ const yearsPastAPeriod = 10
 
 // WellMetPeriod returns the longest that enough of a study's ranked years pass.
 func WellMetPeriod(s *study.Study) float64 {
-	years := distinctYears(s)
-	if s.Mode == study.CatalogueMode { // a short one is all that is known
-		return max(years/yearsPastAPeriod, min(years, alwaysMapped))
-	}
+	years := float64(rankedYears(s))
 	if s.Mode != sim.Full {
 		return years / yearsPastAPeriod
 	}
@@ -155,12 +152,4 @@ func periodPassedBy(few, years float64, peaks int) float64 {
 }
 
 // LongestPeriod returns the longest whose loss a study gives.
-func LongestPeriod(s *study.Study) float64 { return max(distinctYears(s), WellMetPeriod(s)) }
-
-// distinctYears returns how many of the ranked years are not a catalogue's over again.
-func distinctYears(s *study.Study) float64 {
-	if s.Mode == study.CatalogueMode && s.Scenarios[0].Catalogue.Span > 0 {
-		return float64(s.Scenarios[0].Catalogue.Span)
-	}
-	return float64(rankedYears(s))
-}
+func LongestPeriod(s *study.Study) float64 { return max(float64(rankedYears(s)), WellMetPeriod(s)) }

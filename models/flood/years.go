@@ -8,35 +8,12 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // yearsJobs have a scenario's years between them, in order. There are several only if a precision went on in full mode.
 type yearsJobs []*Job
 
 func (s *ScenarioJobs) allYears() yearsJobs { return append(slices.Clone(s.Begun), s.Years) }
-
-// solver returns the job that solved this one's floods, which may be itself.
-func (j *Job) solver() *Job { return cmp.Or(j.floods, j) }
-
-// output returns one of a job's own, or else of its solver's.
-func (j *Job) output(name string) reduce.Table {
-	if table, own := j.Result.Outputs[name]; own {
-		return table
-	}
-	return j.solver().Result.Outputs[name]
-}
-
-// withFloods returns some jobs, each after any whose files it reads.
-func withFloods(jobs ...*Job) (all []*Job) {
-	for _, job := range jobs {
-		if job.floods != nil {
-			all = append(all, job.floods)
-		}
-		all = append(all, job)
-	}
-	return all
-}
 
 func (jobs yearsJobs) years() (years uint64) {
 	for _, job := range jobs {
@@ -52,9 +29,9 @@ func (jobs yearsJobs) weight() float64 {
 
 // sums returns an output that is a sum, over all the jobs.
 func (jobs yearsJobs) sums(output string) []float64 {
-	sums := jobs[0].output(output).Floats(0)
+	sums := jobs[0].Result.Outputs[output].Floats(0)
 	for _, job := range jobs[1:] {
-		for i, value := range job.output(output).Floats(0) {
+		for i, value := range job.Result.Outputs[output].Floats(0) {
 			sums[i] += value
 		}
 	}
@@ -64,7 +41,7 @@ func (jobs yearsJobs) sums(output string) []float64 {
 // rows returns those of an output, from one job after another.
 func (jobs yearsJobs) rows(output string) (rows [][]float64) {
 	for _, job := range jobs {
-		table := job.output(output)
+		table := job.Result.Outputs[output]
 		for row := range table.Rows() {
 			rows = append(rows, table.Floats(row))
 		}
@@ -166,9 +143,6 @@ func (s *Scenario) setWeighted(w *weightedYears, longest float64) {
 // changeError returns the standard error of a scenario's average less another's. It pairs each year with
 // the same year of the other. What the two share cancels, so it is smaller than their own errors would make it.
 func (s *Scenario) changeError(from *Scenario, years float64) float64 {
-	if s.occurrences != nil {
-		return s.occurrences.changeError(from.occurrences)
-	}
 	if w := s.weighted; w != nil {
 		return w.standardError(func(year int) float64 { return w.years[year].value - from.weighted.years[year].value })
 	}

@@ -54,8 +54,6 @@ type daemon struct {
 	unsaved  bool
 }
 
-var lowerPriority = priority.Lower
-
 func (d *daemon) open(ctx context.Context) (err error) {
 	fresh, instance := false, uint64(0)
 	if invite := d.options.Invite; invite != nil {
@@ -74,7 +72,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 		return err
 	}
 	if settings.LowPriority {
-		if err := lowerPriority(); err != nil {
+		if err := priority.Lower(); err != nil {
 			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
 		}
 	}
@@ -101,7 +99,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 	d.governor.machine.disk = readDisk(d.home.path(cacheDir), d.kernels.CachedBytes())
 	d.decision = d.decide()
 	d.kernels.SetCapacity(d.decision.capacity)
-	d.kernels.LimitDownloads(d.decision.trafficBytes > 0)
+	d.kernels.SetThrifty(d.decision.trafficBytes > 0)
 	d.runner.Runner = d.kernels
 	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
 	config.Engines = d.kernels.Engines()
@@ -200,7 +198,7 @@ func (d *daemon) review() {
 	d.decision = next
 	d.agent.SetCapacity(next.capacity)
 	d.kernels.SetCapacity(next.capacity)
-	d.kernels.LimitDownloads(next.trafficBytes > 0)
+	d.kernels.SetThrifty(next.trafficBytes > 0)
 }
 
 func (d *daemon) decide() decision {

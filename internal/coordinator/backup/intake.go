@@ -13,9 +13,9 @@ import (
 
 // An intake stores the objects that a restored ledger names, and knows which are still to come.
 type intake struct {
-	folder  *objects.Folder
-	bucket  *objects.Bucket
-	timeout objects.AdaptiveTimeout
+	folder *objects.Folder
+	bucket *objects.Bucket
+	pace   objects.Pace
 	// Interim objects hold only values of unfinished jobs, which the pool can make again. All others are lasting.
 	lasting, interim map[ledger.ObjectName]bool
 }
@@ -29,7 +29,7 @@ func newIntake(config coordinator.Config, l *ledger.Ledger) (in *intake, err err
 		delete(in.lasting, name)
 		in.interim[name] = true
 	}
-	in.folder, in.bucket, err = config.OpenBackends()
+	in.folder, in.bucket, err = config.OpenShelves()
 	return in, err
 }
 
@@ -57,7 +57,7 @@ func (in *intake) take(ctx context.Context, name objects.Name, data []byte) erro
 
 func (in *intake) store(ctx context.Context, name objects.Name, data []byte, interim bool) error {
 	if in.bucket != nil {
-		return in.bucket.WritePatiently(ctx, &in.timeout, name, data)
+		return in.bucket.WritePatiently(ctx, &in.pace, name, data)
 	}
 	// The others must copy all that this disk has before they vote, and then they have a log and ballast besides.
 	if space, unknown := in.folder.Space(); interim && unknown == nil && space.Room() < name.Size+space.Reserve() {

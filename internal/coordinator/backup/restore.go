@@ -8,11 +8,9 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/restore"
 )
 
 // Options are an operator's choices for a restore.
@@ -21,8 +19,6 @@ type Options struct {
 	Added *schema.Account
 	// AcceptLoss lets the restore go on though it is not whole.
 	AcceptLoss bool
-	// ReplacePool gives up the coordinators that the settings leave out.
-	ReplacePool bool
 }
 
 // Restored says what a restore was made of, and what it lacks.
@@ -49,16 +45,8 @@ var ErrNotWhole = errors.New("it would not be whole")
 // Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
 // It takes the newest ledger among them, and each object that the ledger names from any that has a sound copy.
 func Restore(ctx context.Context, config coordinator.Config, paths []string, options Options) (Restored, error) {
-	target, err := config.Replica.RestoreTarget()
-	if err != nil {
-		return Restored{}, err
-	}
-	target.Folder.Rest, target.Replaces = objects.FolderName, options.ReplacePool
-	if err := target.Begin(); err != nil {
-		return Restored{}, err
-	}
 	var sources []source
-	var ledgers []*restore.Source
+	var ledgers []*replica.Source
 	for _, path := range paths {
 		s, err := openSource(config.Replica, path)
 		if err != nil {
@@ -67,12 +55,12 @@ func Restore(ctx context.Context, config coordinator.Config, paths []string, opt
 		defer s.close()
 		sources, ledgers = append(sources, s), append(ledgers, s.Source)
 	}
-	newest, err := restore.Newest(ledgers...)
+	newest, err := replica.Newest(ledgers...)
 	if err != nil {
 		return Restored{}, err
 	}
-	restored := describe(newest)
-	target.RestoreRest = func(store replica.Reader, applied uint64, entries [][]byte) error {
+	restored, member := describe(newest), config.Replica
+	member.RestoreRest = func(store replica.Reader, applied uint64, entries [][]byte) error {
 		l, err := coordinator.LedgerAfter(store, applied, entries)
 		if err == nil {
 			err = restored.gatherObjects(ctx, config, l, sources)
@@ -82,11 +70,11 @@ func Restore(ctx context.Context, config coordinator.Config, paths []string, opt
 		}
 		return err
 	}
-	err = target.Restore(newest, coordinator.RestoreEntries(options.Added)...)
+	err = replica.Restore(member, newest, coordinator.RestoreEntries(options.Added)...)
 	return restored, err
 }
 
-func describe(newest restore.Salvage) Restored {
+func describe(newest replica.Salvage) Restored {
 	r := Restored{From: newest.Log.Path}
 	for _, s := range newest.Unranked {
 		r.Notes = append(r.Notes, fmt.Sprintf("%s gave only objects, and may be newer than %s: %v.", s.Path, r.From, s.Unusable))

@@ -12,14 +12,12 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 	"github.com/tidepool-compute/tidepool/internal/replica/kv"
-	"github.com/tidepool-compute/tidepool/internal/replica/restore"
 )
 
 // A source is a backup file or a data folder, with its objects.
 type source struct {
-	*restore.Source
+	*replica.Source
 	file *os.File
 	// archive is set for a backup that has objects after its snapshot.
 	archive *bufio.Reader
@@ -28,7 +26,7 @@ type source struct {
 // openSource reads a backup only once and in order, so it may be a pipe.
 func openSource(member replica.Config, path string) (s source, err error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		s.Source, err = restore.OpenSurvivor(folder.Folder{FS: member.FS, Dir: path, Sizes: member.Sizes, Rest: objects.FolderName})
+		s.Source, err = replica.OpenSurvivor(member, path)
 		return s, err
 	}
 	if s.file, err = os.Open(path); err != nil {
@@ -39,7 +37,7 @@ func openSource(member replica.Config, path string) (s source, err error) {
 		_, _ = backup.Discard(len(line)) // they are buffered
 		s.archive = backup
 	}
-	if s.Source, err = restore.OpenBackup(path, backup); err != nil {
+	if s.Source, err = replica.OpenBackup(path, backup); err != nil {
 		return s, errors.Join(err, s.file.Close())
 	}
 	return s, nil

@@ -24,7 +24,7 @@ import (
 type Basin struct {
 	Town  basin.Town
 	Fleet fleet.Profile
-	// ShardsPerSecond is what `tidepool run` does of the job that solves the years, on all the fleet's machines together. Zero measures this machine.
+	// ShardsPerSecond is what `tidepool run` does of the years job, on all the fleet's machines together. Zero measures this machine.
 	ShardsPerSecond float64
 	// Percent is how much of the export is computed again.
 	Percent float64
@@ -88,8 +88,7 @@ type studyRun struct {
 	began, submitted, nearlyDone, sealed, ended time.Time
 }
 
-// yearsLabel is that of the job which solves the years. Pricing them is part of what comes after.
-const yearsLabel = study.Baseline + "-floods"
+const yearsLabel = study.Baseline + "-years"
 
 func (s *studyRun) Run(ctx context.Context, job *flood.Job) error {
 	if job.Label == yearsLabel {

@@ -76,26 +76,6 @@ func TestSmallDayIsMeasuredAndChecked(t *testing.T) {
 	scenario.Fleet = scenario.Fleet.SpedUp(100)
 	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Fleet.Liars = 100, 10, nil
 	scenario.Job.Shards, scenario.StoredJobs, scenario.Analysts, scenario.Variants = 12, 20, sweepers, 2
-	figures := figuresOf(t, scenario)
-	if busy := figures["busy share, all day"]; busy <= 0 || busy > 1 || figures["small jobs"] < 150 || figures["sealed jobs, all equal to a local run"] == 0 {
-		t.Errorf("%v", figures)
-	}
-}
-
-func TestSmallSurgeIsMeasuredAndChecked(t *testing.T) {
-	tier.Long(t)
-	scenario := Surge()
-	scenario.Fleet.Rush.Over.Duration = time.Minute
-	scenario.Fleet = scenario.Fleet.SpedUp(20)
-	scenario.Fleet.Agents, scenario.Fleet.Offices.Count, scenario.Fleet.Liars = 100, 10, nil
-	scenario.Job.Shards, scenario.Analysts = 300, 3
-	figures := figuresOf(t, scenario)
-	if figures["runs a shard"] < 2 || figures["stretch of all jobs together"] < 2 || figures["sealed jobs, all equal to a local run"] < 3 {
-		t.Errorf("%v", figures)
-	}
-}
-
-func figuresOf(t *testing.T, scenario Scenario) map[string]float64 {
 	result, err := scenario.Run(t.Context(), programs(t))
 	if err != nil {
 		t.Fatal(err)
@@ -104,7 +84,9 @@ func figuresOf(t *testing.T, scenario Scenario) map[string]float64 {
 	for _, figure := range result.Figures {
 		figures[figure.Name] = figure.Value
 	}
-	return figures
+	if busy := figures["busy share, all day"]; busy <= 0 || busy > 1 || figures["small jobs"] < 150 || figures["sealed jobs, all equal to a local run"] == 0 {
+		t.Errorf("%v", figures)
+	}
 }
 
 func programs(t *testing.T) Setup {

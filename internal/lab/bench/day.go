@@ -41,12 +41,8 @@ var errNeverClosed = errors.New("long after the day's end, the pool had not show
 // jobs. Analysts send jobs and sweeps, the leader dies, and most machines go home and come back.
 func Day() Scenario {
 	s := Series(fleet.Desktops())
-	s.Name, s.Steps, s.study, s.asClients = "day", nil, studyDay, true
+	s.Name, s.Steps, s.study = "day", nil, studyDay
 	s.StoredJobs, s.Analysts, s.Variants = storedJobs, crowdAnalysts, sweepVariants
-	after := func(count time.Duration) fleet.Duration {
-		return fleet.Duration{Duration: count * s.Fleet.ShardTime.Duration}
-	}
-	s.Fleet.Exodus = []fleet.Exodus{{Share: eveningShare, After: after(eveningAt), Over: after(eveningTakes), AwayFor: after(nightTakes)}}
 	return s
 }
 
@@ -56,22 +52,14 @@ func studyDay(ctx context.Context, s Scenario, setup Setup) (Result, error) {
 		return result, fmt.Errorf("a day needs at least %d analysts, a variant and a shard", sweepers)
 	}
 	setup.Gateways = cmp.Or(setup.Gateways, gatewaysFor(s.Fleet))
-	past := setup
-	past.FleetElsewhere = false // that fleet is small
-	rig, err := Start(ctx, past, pastFleet(s.Fleet))
+	rig, err := Start(ctx, setup, pastFleet(s.Fleet))
 	if err != nil {
 		return result, err
 	}
 	defer rig.Stop()
-	d := &day{observer{&traffic{scenario: s, rig: rig}, &result}}
+	d := &day{traffic: &traffic{scenario: s, rig: rig}, result: &result}
 	defer d.close()
-	startFleet := func(ctx context.Context) error {
-		if rig.setup.FleetElsewhere = setup.FleetElsewhere; setup.FleetElsewhere {
-			fmt.Fprintln(rig.setup.Progress, "start the fleet now")
-		}
-		return rig.replaceFleet(ctx, s.Fleet)
-	}
-	for _, step := range []func(context.Context) error{d.open, d.storePast, startFleet, d.work, d.check} {
+	for _, step := range []func(context.Context) error{d.open, d.storePast, d.startFleet, d.work, d.check} {
 		if err := step(ctx); err != nil {
 			return result, err
 		}
@@ -80,17 +68,37 @@ func studyDay(ctx context.Context, s Scenario, setup Setup) (Result, error) {
 }
 
 // A day keeps to the timetable, and takes the figures.
-type day struct{ observer }
+type day struct {
+	*traffic
+	result *Result
+}
+
+func (d *day) startFleet(ctx context.Context) error {
+	after := func(count float64) fleet.Duration { return fleet.Duration{Duration: d.shardTimes(count)} }
+	profile := d.scenario.Fleet
+	profile.Exodus = []fleet.Exodus{{Share: eveningShare, After: after(eveningAt), Over: after(eveningTakes), AwayFor: after(nightTakes)}}
+	return d.rig.replaceFleet(ctx, profile)
+}
 
 func (d *day) work(ctx context.Context) error {
 	errOver := errors.New("the day is over")
 	group, ctx := errgroup.WithContext(ctx)
 	d.send(ctx, group)
-	group.Go(func() error { return d.killLeader(ctx, leaderDiesAt) })
+	group.Go(func() error { return d.killLeader(ctx) })
 	group.Go(func() error { return cmp.Or(sleep(ctx, d.shardTimes(lastCallAt)+closingPatience), errNeverClosed) })
 	group.Go(func() error { return cmp.Or(d.watch(ctx), errOver) })
 	if err := group.Wait(); !errors.Is(err, errOver) {
 		return err
+	}
+	return nil
+}
+
+func (d *day) killLeader(ctx context.Context) error {
+	if err := d.sleepUntil(ctx, leaderDiesAt); err != nil {
+		return err
+	}
+	for d.rig.KillLeader() != nil && ctx.Err() == nil { // an overloaded pool may be between leaders
+		time.Sleep(fleetPoll)
 	}
 	return nil
 }
@@ -106,11 +114,16 @@ func (d *day) watch(ctx context.Context) error {
 		name   string
 		endsAt float64
 	}{{"morning", leaderDiesAt}, {"after the leader's death", eveningAt}, {"night", eveningAt + nightTakes}, {"after the return", dayEndsAt}} {
-		spent, err := d.watchFleet(ctx, part.name, part.endsAt)
+		before, began := d.rig.FleetReport().Waits, time.Now()
+		spent, err := d.watchSlots(ctx, part.endsAt)
 		if err != nil {
 			return err
 		}
 		whole.busy, whole.offered = whole.busy+spent.busy, whole.offered+spent.offered
+		d.note("busy share, "+part.name, spent.busy/spent.offered)
+		waits := d.rig.FleetReport().Waits.Plus(-1, before)
+		d.note("votes a second, "+part.name, float64(waits.Count())/time.Since(began).Seconds())
+		d.note("median seconds to ack one, "+part.name, waits.Quantile(0.5).Seconds())
 	}
 	d.note("busy share, all day", whole.busy/whole.offered)
 	coordinators := Run{Usage: usage()}.usageOf(launch.Coordinator)
@@ -125,6 +138,23 @@ func (d *day) watch(ctx context.Context) error {
 	}
 	d.noteSmallJobs()
 	return d.stopSweeps(ctx)
+}
+
+func (d *day) note(name string, value float64) {
+	fmt.Fprintf(d.rig.setup.Progress, "%s: %.3f\n", name, value)
+	d.result.note(name, value)
+}
+
+// slotTime adds up evenly spaced counts of slots.
+type slotTime struct{ busy, offered float64 }
+
+func (d *day) watchSlots(ctx context.Context, until float64) (spent slotTime, err error) {
+	for err == nil && (d.now() < until || spent.offered == 0) {
+		report := d.rig.FleetReport()
+		spent.busy, spent.offered = spent.busy+float64(report.BusySlots), spent.offered+float64(report.Slots)
+		err = cmp.Or(sleep(ctx, fleet.ReportEvery), d.rig.fleet.Err())
+	}
+	return spent, err
 }
 
 // noteProgress shows whether a busy fleet's work was of use, and was shared out evenly within each sweep.
@@ -159,7 +189,6 @@ func (d *day) noteSmallJobs() {
 		}
 		if !r.last.State.Ended() {
 			open, r.endedAt = open+1, d.now()
-			fmt.Fprintf(d.rig.setup.Progress, "open: %s, %d sums, %d of %d shards in %d runs. %s\n", r.Name, r.Sums, r.last.Progress(), r.Shards, r.last.Runs, r.last.Waiting)
 		}
 		if r.endedAt > eveningAt && r.askedAt < eveningAt+eveningTakes+nightTakes {
 			exodus = append(exodus, r.endedAt-r.askedAt)
@@ -180,4 +209,12 @@ func (d *day) noteTimes(name string, times []float64) {
 	for _, percent := range []int{50, 90, 99, 100} {
 		d.note(fmt.Sprintf("%s, p%d", name, percent), times[(len(times)*percent-1)/100])
 	}
+}
+
+func (d *day) check(ctx context.Context) error {
+	d.rig.StopFleet() // the checks want the cores
+	for _, r := range d.soFar() {
+		d.keepForCheck(r.Job, r.last)
+	}
+	return d.result.checkAll(ctx, d.sealed)
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,13 +56,6 @@ func atShare(share float64, act func(*Rig) error) func(*Rig, client.Job) error {
 // KillLeader sends SIGKILL to the coordinator that leads.
 func (r *Rig) KillLeader() error {
 	return r.strike(isLeader, (*process.Process).Kill)
-}
-
-// killNextLeader waits for one, since an overloaded pool may be between leaders.
-func (r *Rig) killNextLeader(ctx context.Context) {
-	for r.KillLeader() != nil && ctx.Err() == nil {
-		time.Sleep(fleetPoll)
-	}
 }
 
 // KillGateway sends SIGKILL to a gateway.

@@ -78,7 +78,6 @@ func (p Precision) Run(ctx context.Context, dir string, progress io.Writer) (res
 				return nil, err
 			}
 			run := exec.CommandContext(ctx, side.Program, "flood", "run", name+".toml", "--local", "-o", name)
-			run.Env = append(os.Environ(), flood.StoreVariable+"="+filepath.Join(name, "floods")) // or it would pay for no flood that another has solved
 			if output, err := run.CombinedOutput(); err != nil {
 				return nil, fmt.Errorf("%s: %w: %s", side.Program, err, output[bytes.LastIndexByte(bytes.TrimSpace(output), '\n')+1:])
 			}

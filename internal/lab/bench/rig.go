@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 )
@@ -32,7 +31,6 @@ type Setup struct {
 	Tidepool, Tidelab string
 	// Gateways is zero for as many as the fleet needs.
 	Coordinators, Gateways int
-	Cells                  coordinator.CellPolicy
 
 	// AnalystFile and OperatorFile, if set, are the client configs of a pool that runs elsewhere.
 	AnalystFile, OperatorFile string
@@ -117,9 +115,7 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 			}
 		}
 		gateways := cmp.Or(r.setup.Gateways, gatewaysFor(r.Profile))
-		r.Pool, err = launch.Start(ctx, launch.Options{
-			Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Cells: r.setup.Cells, Program: r.setup.Tidepool,
-		})
+		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: r.setup.Tidepool})
 		if err != nil {
 			return err
 		}
@@ -157,8 +153,8 @@ func (r *Rig) startFleet(ctx context.Context) error {
 		if err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
-		bar.Set(uint64(figures.Connected), uint64(r.Profile.FirstAgents()), "")
-		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= r.Profile.FirstAgents())
+		bar.Set(uint64(figures.Connected), uint64(r.Profile.Agents), "")
+		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= r.Profile.Agents)
 		if err := r.fleet.Err(); err != nil || ready {
 			return err
 		}

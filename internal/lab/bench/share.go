@@ -85,10 +85,7 @@ func (c *crowd) watch(ctx context.Context, result *Result) error {
 }
 
 func (r *Rig) newAnalyst(ctx context.Context, name string) (*client.Client, error) {
-	account, err := insist(func() (client.Account, error) {
-		defer func() { name += "x" }() // a try that got no answer may have taken the name
-		return r.Operator.AddAccount(ctx, client.NewAccount{Name: name})
-	})
+	account, err := r.Operator.AddAccount(ctx, client.NewAccount{Name: name})
 	if err != nil {
 		return nil, err
 	}
@@ -151,11 +148,11 @@ func (c *crowd) measure(ctx context.Context, result *Result) error {
 func (c *crowd) compareShares(ctx context.Context, result *Result) error {
 	const looks = 20
 	profile, began := c.scenario.Fleet, time.Now()
-	before, err := c.totals(ctx)
+	before, err := c.tally(ctx)
 	after, fewestLeft := before, math.Inf(1)
 	for look := 0; look < looks && err == nil; look++ {
 		if err = sleep(ctx, visitors*c.visitorGap()/looks); err == nil {
-			after, err = c.totals(ctx)
+			after, err = c.tally(ctx)
 			fewestLeft = min(fewestLeft, slices.Min(after.left[:]))
 		}
 	}
@@ -200,10 +197,10 @@ func (c *crowd) visit(ctx context.Context) ([]time.Duration, error) {
 
 type byAnalyst [crowdAnalysts]float64
 
-// A shardTotals sums up each analyst's jobs so far, in shards.
-type shardTotals struct{ runs, accepted, left byAnalyst }
+// A tally sums up each analyst's jobs so far, in shards.
+type tally struct{ runs, accepted, left byAnalyst }
 
-func (c *crowd) totals(ctx context.Context) (t shardTotals, err error) {
+func (c *crowd) tally(ctx context.Context) (t tally, err error) {
 	const allJobs = 1000 // far more than an analyst gets through
 	var group errgroup.Group
 	for i, analyst := range c.analysts[:crowdAnalysts] {

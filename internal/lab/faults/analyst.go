@@ -23,7 +23,7 @@ const (
 
 // An analyst takes one job after another from submission to deletion.
 type analyst struct {
-	recordingClient
+	witness
 	load   *load
 	random *rand.Rand
 	kinds  deck[string]

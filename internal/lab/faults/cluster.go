@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
@@ -33,7 +32,6 @@ const (
 type cluster struct {
 	dir, program string
 	plan         *node.Plan
-	cells        coordinator.CellPolicy
 	network      *network
 	operator     *client.Client
 	record       *history.Recorder
@@ -46,7 +44,7 @@ type cluster struct {
 
 // startCluster returns once all nodes are at work. The relays run until ctx ends, and the nodes until stop.
 func startCluster(ctx context.Context, options Options, record *history.Recorder) (*cluster, error) {
-	c := &cluster{dir: options.Dir, program: options.Program, cells: options.Cells, record: record, named: options.Coordinators}
+	c := &cluster{dir: options.Dir, program: options.Program, record: record, named: options.Coordinators}
 	c.network = newNetwork(c.caller)
 	hosts, err := launch.LoopbackHosts(slices.Concat(numbered("c", options.Coordinators), numbered("g", options.Gateways))...)
 	if err != nil {
@@ -102,7 +100,7 @@ func (c *cluster) add(ctx context.Context, role string, host node.Host) (*server
 		}
 		go c.network.relay(ctx, listener, host.Name, behind[0].Address)
 		if err := c.configure(s, func(config *node.Config) {
-			config.Coordinator.Listen, config.Coordinator.LogMiB, config.Coordinator.Cells = behind[0].Address, logMiB, c.cells
+			config.Coordinator.Listen, config.Coordinator.LogMiB = behind[0].Address, logMiB
 		}); err != nil {
 			return nil, err
 		}

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -40,7 +39,6 @@ type Options struct {
 	// The rest is only for [Run]. Dir is for the pool's folders, and Program is the path of tidepool.
 	Dir, Program           string
 	Coordinators, Gateways int
-	Cells                  coordinator.CellPolicy
 	// Only limits the faults to some of [Kinds].
 	Only []string
 }
@@ -58,16 +56,6 @@ func Volunteers(agents int, seed uint64) fleet.Profile {
 			{Kind: fleet.SameBug, Share: one, Rate: 0.01},
 		},
 	}
-}
-
-// CellsFor divides a fleet that would be too small for that, so that each coordinator has one cell or two. Every fourth seed leaves it whole.
-func CellsFor(options Options) coordinator.CellPolicy {
-	each := [...]int{0, 1, 2, 1}[options.Seed%4]
-	if each == 0 {
-		return coordinator.CellPolicy{}
-	}
-	// With one to spare, as some machines are away.
-	return coordinator.CellPolicy{PerCoordinator: each, LeastMachines: max(options.Fleet.Agents/(each*options.Coordinators+1), 1)}
 }
 
 // Run starts a pool on this machine, and records its clients while faults strike it.
@@ -154,5 +142,5 @@ func (o Options) Validate() error {
 			return fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(Kinds(), ", "))
 		}
 	}
-	return o.Cells.Validate()
+	return nil
 }

@@ -48,7 +48,7 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 	defer watching.Wait()
 	defer stop()
 
-	lister, err := l.newRecordingClient("lister", config.Gateways)
+	lister, err := l.newWitness("lister", config.Gateways)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 	})
 	for i := range watchersEach * len(config.Gateways) {
 		gateway, random := i%len(config.Gateways), split(random)
-		w, err := l.newRecordingClient(fmt.Sprint("watcher", i+1), config.Gateways[gateway:gateway+1])
+		w, err := l.newWitness(fmt.Sprint("watcher", i+1), config.Gateways[gateway:gateway+1])
 		if err != nil {
 			return err
 		}
@@ -67,11 +67,11 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 	}
 	enough := make(chan struct{})
 	for i := range 2 * options.Analysts {
-		w, err := l.newRecordingClient(fmt.Sprint("analyst", i+1), shuffled(random, config.Gateways))
+		w, err := l.newWitness(fmt.Sprint("analyst", i+1), shuffled(random, config.Gateways))
 		if err != nil {
 			return err
 		}
-		a := &analyst{recordingClient: w, load: l, random: split(random), kinds: deck[string]{cards: jobKinds}}
+		a := &analyst{witness: w, load: l, random: split(random), kinds: deck[string]{cards: jobKinds}}
 		if i >= options.Analysts {
 			a.kinds.cards, a.rest = []string{tiny}, tinyRest
 		}
@@ -94,15 +94,15 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 	return nil
 }
 
-func (l *load) newRecordingClient(name string, gateways []string) (recordingClient, error) {
+func (l *load) newWitness(name string, gateways []string) (witness, error) {
 	config := l.config
 	config.Gateways = gateways
 	pool, err := client.New(config)
-	return recordingClient{name, pool, l.record}, err
+	return witness{name, pool, l.record}, err
 }
 
 // watch polls running jobs through one gateway.
-func (l *load) watch(ctx context.Context, w recordingClient, random *rand.Rand) {
+func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	for wait.For(ctx, pollEvery) {

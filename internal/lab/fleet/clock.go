@@ -45,14 +45,14 @@ func (c *clock) thaw(ctx context.Context) error { return c.sleepUntil(ctx, time.
 // agent's own work of folding one and picking the next.
 const backToBack = 2 * time.Millisecond
 
-// shardClock keeps late timers from adding up: a shard that follows another starts when that was due.
-type shardClock struct {
+// pace keeps late timers from adding up: a shard that follows another starts when that was due.
+type pace struct {
 	mu               sync.Mutex
 	lastDue, lastEnd time.Time
 }
 
 // wait returns when a shard that was called for, and takes a time, is due.
-func (p *shardClock) wait(ctx context.Context, c *clock, called time.Time, takes time.Duration) error {
+func (p *pace) wait(ctx context.Context, c *clock, called time.Time, takes time.Duration) error {
 	due := p.startOf(called).Add(takes)
 	if err := c.sleepUntil(ctx, due); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (p *shardClock) wait(ctx context.Context, c *clock, called time.Time, takes
 }
 
 // startOf makes up for each late timer only once, however many slots start a shard after it.
-func (p *shardClock) startOf(called time.Time) time.Time {
+func (p *pace) startOf(called time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if called.Sub(p.lastEnd) >= backToBack || called.Before(p.lastEnd) {

@@ -18,11 +18,11 @@ func TestFreezeHoldsUpAShardByExactlyItsLength(t *testing.T) {
 	})
 }
 
-func TestShardClockMakesUpForALateTimerButNotForIdleness(t *testing.T) {
+func TestPaceMakesUpForALateTimerButNotForIdleness(t *testing.T) {
 	const late = 100 * time.Millisecond
 	for idle, want := range map[time.Duration]time.Duration{0: time.Second - late, time.Minute: time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			p := shardClock{lastDue: time.Now().Add(-late), lastEnd: time.Now()}
+			p := pace{lastDue: time.Now().Add(-late), lastEnd: time.Now()}
 			time.Sleep(idle)
 			called := time.Now()
 			if err := p.wait(t.Context(), new(clock), called, time.Second); err != nil || time.Since(called) != want {
@@ -35,16 +35,16 @@ func TestShardClockMakesUpForALateTimerButNotForIdleness(t *testing.T) {
 // BenchmarkPace reports how much longer than they should a fleet's shards take.
 func BenchmarkPace(b *testing.B) {
 	const agents, shards, takes = 2000, 50, 20 * time.Millisecond
-	for name, wait := range map[string]func(*shardClock, *clock){
-		"sleep": func(*shardClock, *clock) { time.Sleep(takes) },
-		"pace":  func(p *shardClock, c *clock) { _ = p.wait(b.Context(), c, c.now(), takes) },
+	for name, wait := range map[string]func(*pace, *clock){
+		"sleep": func(*pace, *clock) { time.Sleep(takes) },
+		"pace":  func(p *pace, c *clock) { _ = p.wait(b.Context(), c, c.now(), takes) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				var fleet sync.WaitGroup
 				for range agents {
 					fleet.Go(func() {
-						p, c := new(shardClock), new(clock)
+						p, c := new(pace), new(clock)
 						for range shards {
 							wait(p, c)
 						}

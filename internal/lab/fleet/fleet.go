@@ -63,6 +63,7 @@ type Fleet struct {
 	agents    sync.WaitGroup
 	dir       string
 	kernels   *agent.Kernels
+	turns     kernelTurns
 	network   *agent.Network
 	plot      *conspiracy
 	downloads pacedDownloads
@@ -102,7 +103,7 @@ func invite(ctx context.Context, operator client.Config, request client.NewInvit
 	return pki.ParseInvite(invitation.Word)
 }
 
-// Start returns once every agent has been welcomed, but for those of a rush. The fleet runs until ctx ends or it is stopped.
+// Start returns once every agent has been welcomed. The fleet runs until ctx ends or it is stopped.
 func Start(ctx context.Context, config Config) (*Fleet, error) {
 	if err := config.Profile.Validate(); err != nil {
 		return nil, err
@@ -123,11 +124,6 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 	f.paceDownloads()
 	f.waiting.Store(int64(len(seats)) + 1)
 	for _, s := range seats {
-		if s.JoinsAt > 0 {
-			f.agents.Go(func() { f.fillLater(s) })
-			f.noteWelcomed()
-			continue
-		}
 		select {
 		case f.joining <- struct{}{}:
 			f.agents.Go(func() { f.fill(s) })
@@ -164,7 +160,7 @@ func (f *Fleet) open() (err error) {
 	if f.dir, err = os.MkdirTemp("", "tidelab-fleet-"); err != nil {
 		return err
 	}
-	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: filepath.Join(f.dir, "cache"), CacheBytes: cacheBytes, MaxIdle: idleKernels, InProcess: true, ShareInstances: true})
+	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: filepath.Join(f.dir, "cache"), CacheBytes: cacheBytes, MaxIdle: idleKernels, InProcess: true})
 	if err = errors.Join(err, os.Mkdir(f.spoolDir(), 0o700)); err != nil {
 		return errors.Join(err, os.RemoveAll(f.dir))
 	}
@@ -209,18 +205,6 @@ func (f *Fleet) sinceReady() time.Duration {
 		return time.Since(f.readyAt)
 	default:
 		return 0
-	}
-}
-
-func (f *Fleet) fillLater(s Seat) {
-	select {
-	case <-f.ready:
-	case <-f.ctx.Done():
-	}
-	select {
-	case <-time.After(s.JoinsAt - f.sinceReady()):
-		f.fill(s)
-	case <-f.ctx.Done():
 	}
 }
 

@@ -69,7 +69,6 @@ type Profile struct {
 
 	Offices Offices  `toml:"offices,omitempty"`
 	Links   Links    `toml:"links,omitempty"`
-	Rush    Rush     `toml:"rush,omitempty"`
 	Exodus  []Exodus `toml:"exodus,omitempty"`
 	Liars   []Liars  `toml:"liars,omitempty"`
 
@@ -82,13 +81,6 @@ type Offices struct {
 	// Share of the agents are in all offices together, and Largest in the first. Sizes fall on a Zipf curve.
 	Share   float64 `toml:"share"`
 	Largest float64 `toml:"largest"`
-}
-
-// Rush is a share of the agents that the fleet starts without. They join as newcomers, evenly over a time.
-type Rush struct {
-	After Duration `toml:"after"`
-	Share float64  `toml:"share"`
-	Over  Duration `toml:"over"`
 }
 
 // Exodus is a share of the agents that vanish together, and are not replaced.
@@ -194,7 +186,6 @@ func (p Profile) Validate() error {
 		within("platforms", float64(p.Platforms), 0, maxAgents),
 		within("without_cgo", p.WithoutCgo, 0, 1),
 		within("older", p.Older, 0, 1),
-		within("rush.share", p.Rush.Share, 0, 1),
 		p.Offices.validate(),
 		within("links.gateways_mbit", p.Links.GatewaysMbit, 0, maxMbit),
 		within("links.office_mbit", p.Links.OfficeMbit, 0, maxMbit),
@@ -256,9 +247,6 @@ func within(key string, value, least, most float64) error {
 	}
 	return fmt.Errorf("%s is %v, but must be from %.0f to %.0f", key, value, least, most)
 }
-
-// FirstAgents returns how many the fleet starts with.
-func (p Profile) FirstAgents() int { return p.Agents - p.headCount(p.Rush.Share) }
 
 // headCount returns a share of the agents, rounded up.
 func (p Profile) headCount(share float64) int {

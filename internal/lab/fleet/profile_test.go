@@ -121,13 +121,6 @@ func TestSeatsFollowTheShares(t *testing.T) {
 	}
 }
 
-func TestARushOffersWorkOnlyOnceItHasJoined(t *testing.T) {
-	p := profileOf(t, "agents = 10\n[rush]\nafter = '10s'\nshare = 0.4\nover = '4s'")
-	if got := p.Offered(0, time.Minute); got != 10*60-(10+11+12+13) {
-		t.Errorf("the fleet offered %v s in a minute", got)
-	}
-}
-
 func TestAnEveningIsSpreadAndEnds(t *testing.T) {
 	p := profileOf(t, "agents = 10\n[[exodus]]\nafter = '10s'\nshare = 0.4\nover = '4s'\naway_for = '20s'")
 	for second, want := range map[time.Duration]float64{9: 10, 10: 9, 12: 7, 13: 6, 29: 6, 31: 8, 33: 10} {

@@ -5,14 +5,11 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
-	"time"
 )
 
 // Report is what a fleet has done so far.
 type Report struct {
-	// At lets the reports of parts on several machines be added up.
-	At     time.Time `json:"at"`
-	Agents int       `json:"agents"`
+	Agents int `json:"agents"`
 	// Slots are on offer now, and BusySlots of them run a shard.
 	Slots     int64 `json:"slots"`
 	BusySlots int64 `json:"busy_slots"`
@@ -31,7 +28,7 @@ type Report struct {
 // Plus adds the report of another part of the fleet.
 func (r Report) Plus(other Report) Report {
 	return Report{
-		At: other.At, Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
+		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
 		Slots: r.Slots + other.Slots, BusySlots: r.BusySlots + other.BusySlots,
 		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
 		Waits: r.Waits.Plus(1, other.Waits), Liars: slices.Concat(r.Liars, other.Liars),
@@ -50,7 +47,7 @@ type Liar struct {
 // Report returns the fleet's figures.
 func (f *Fleet) Report() Report {
 	report := Report{
-		At: time.Now(), Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
+		Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
 		Slots: f.slots.offered.Load(), BusySlots: f.slots.busy.Load(),
 		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(),
 	}

@@ -22,27 +22,27 @@ const never = 100 * 365 * 24 * time.Hour
 
 // standIn is one volunteer. It is its agent's runner and dialer.
 type standIn struct {
-	fleet      *Fleet
-	seat       Seat
-	key        ed25519.PrivateKey
-	ctx        context.Context // ends when it vanishes
-	vanish     context.CancelFunc
-	agent      *agent.Agent
-	clock      clock
-	steady     clock // never frozen
-	shardClock shardClock
-	rhythm     *Rhythm
-	inputs     map[uint64]chan struct{} // by job; the lock of the fleet's downloads guards it
-	liar       *liar                    // nil if it is honest
-	worker     atomic.Uint32
-	watch      stopwatch
-	slots      slotMeter
+	fleet  *Fleet
+	seat   Seat
+	key    ed25519.PrivateKey
+	ctx    context.Context // ends when it vanishes
+	vanish context.CancelFunc
+	agent  *agent.Agent
+	clock  clock
+	steady clock // never frozen
+	pace   pace
+	rhythm *Rhythm
+	inputs map[uint64]chan struct{} // by job; the lock of the fleet's downloads guards it
+	liar   *liar                    // nil if it is honest
+	worker atomic.Uint32
+	watch  stopwatch
+	slots  slotMeter
 
 	joining bool // it holds a turn to join; only OnLink touches this
 }
 
 func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
-	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0 && s.JoinsAt == 0}
+	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
 	in.slots.totals = &f.slots
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
 	if s.Liars != nil {
@@ -178,12 +178,14 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if in.seat.Build == WithoutCgo {
 		shard.Engine = cmp.Or(shard.Engine, sandbox.Wazero)
 	}
+	endTurn := in.fleet.turns.take(shard.Job.ContractHash, takes)
 	result, err := in.fleet.kernels.Run(ctx, shard)
+	endTurn()
 	if err == nil && in.seat.LiesOn(shard.Engine) && in.liar.rework(shard, result.Outputs) {
 		takes = 0
 	}
 	if in.fleet.config.Profile.ShardTime.Duration > 0 {
-		if err := in.shardClock.wait(ctx, working, called, max(takes, working.now().Sub(called))); err != nil {
+		if err := in.pace.wait(ctx, working, called, max(takes, working.now().Sub(called))); err != nil {
 			return sandbox.Result{}, err
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // inCells returns a warm pool of honest machines that all stay, unless change says otherwise.
@@ -141,9 +140,9 @@ func TestAFaultSearchReachesEveryCellBeforeTheSeal(t *testing.T) {
 		})
 		s.Run(time.Minute) // searches are paid from savings
 		finish(t, s, s.Submit(Order{Shards: 50}))
-		if lied, caught, _ := s.Census(); caught == faulty {
+		if _, caught, _ := s.Census(); caught == faulty {
 			searches++
-		} else if lied > 0 {
+		} else if caught > 0 {
 			t.Errorf("seed %d: %d of %d machines with one bug were caught", seed, caught, faulty)
 		}
 	}
@@ -285,89 +284,16 @@ func TestWorkLeavesACellWhoseMachinesHaveGone(t *testing.T) {
 	}
 }
 
-// withFewLeft returns a pool of four cells, of which all machines but so many in each have gone.
-func withFewLeft(t *testing.T, left [4]int) *Sim {
-	s := inCells(t, 60, Layout{Cells: 4, Followers: 2}, func(c *Config) {
-		c.Delays.Silence, c.Fleet.Offices, c.Cells.ShrinkAfter = time.Second, fleet.Offices{}, time.Hour
-		c.Fleet.SpeedSigma, c.Fleet.CostSigma = 0, 0
-	})
-	for _, m := range s.machines {
-		if left[m.cell]--; left[m.cell] < 0 {
-			s.vacate(m.seat)
-		}
-	}
-	s.Run(30 * time.Second)
-	return s
-}
-
-func TestAShardThatNobodyCanFinishFailsItsJobThoughNoCellHasThreeOwners(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		left  [4]int
-		votes int // without one a page goes round, and with one a block
-	}{{[4]int{0, 1, 1, 1}, 0}, {[4]int{1, 1, 0, 2}, 0}, {[4]int{1, 1, 0, 2}, 1}, {[4]int{2, 2, 2, 2}, 0}, {[4]int{2, 2, 2, 2}, 1}} {
-		s, able := withFewLeft(t, c.left), []ledger.WorkerID{}
-		j := s.Submit(Order{Shards: 9, MaxBlock: 1, TimesOut: func(id ledger.WorkerID, b reduce.Block) bool {
-			if b.Start == 5 && len(able) < c.votes {
-				able = append(able, id)
-			}
-			return b.Start == 5 && !slices.Contains(able, id)
-		}})
-		hasFailed := func() bool { return s.Ledger().Job(j.ID).Failure() != nil }
-		if s.Run(time.Second); !s.RunUntil(4*time.Minute, hasFailed) || s.Ledger().Cells() != len(c.left) {
-			t.Errorf("with %+v, the job is %v in %d cells", c, s.Ledger().Job(j.ID).State(), s.Ledger().Cells())
-		}
-	}
-}
-
-func TestThreeOwnersOfOneCellFailNoJobThatOthersCanFinish(t *testing.T) {
-	t.Parallel()
-	s := withFewLeft(t, [4]int{0, 3, 3, 0})
-	isSlow := func(id ledger.WorkerID, _ reduce.Block) bool { return s.machine(id).cell == 1 }
-	j := s.Submit(Order{Shards: 9, MaxBlock: 1, TimesOut: isSlow})
-	if s.Finish(j); !s.Ledger().Job(j.ID).Sealed() {
-		t.Errorf("the job is %v", s.Ledger().Job(j.ID).State())
-	}
-}
-
-func TestCellsOfAFewOfficesLetALongShardRun(t *testing.T) {
-	t.Parallel()
-	took := func(layout Layout) time.Duration {
-		s := inCells(t, 72, layout, func(c *Config) {
-			c.Fleet.Offices, c.Fleet.SpeedSigma, c.Fleet.CostSigma = fleet.Offices{Count: 4, Share: 1, Largest: 0.3}, 0, 0
-		})
-		j := finish(t, s, s.Submit(Order{Shards: 2, Cost: 300}))
-		return j.Ended - j.Submitted
-	}
-	if one, six := took(Layout{}), took(Layout{Cells: 6}); six > one*5/4 {
-		t.Errorf("shards of a minute took %v, and %v in one cell", six, one)
-	}
-}
-
-func TestEachCellOfOneMachineGivesALongShardTwiceAsLong(t *testing.T) {
-	t.Parallel()
-	s := withFewLeft(t, [4]int{1, 1, 1, 1})
-	const shardTime = 150 * time.Second
-	j := s.Submit(Order{Shards: 1, Cost: float64(shardTime / s.config.Fleet.ShardTime.Duration)})
-	if s.Run(3 * shardTime); s.Ledger().Job(j.ID).Runs() == 0 {
-		t.Error("it has had no vote in three times its length")
-	}
-}
-
 // One cell draws two of them for about a hundredth of the blocks.
 func TestASmallGroupFillsNoMoreQuorumsForBeingInOneCell(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
-	checkSmallGroupsQuorums(t, 400, 24_000)
-	checkSmallGroupsQuorums(t, 800, 8000) // most of whose draws are near the end, and prefer the idle
-}
-
-func checkSmallGroupsQuorums(t *testing.T, agents, shards int) {
+	const agents, shards = 400, 24_000 // so that few draws are near the end, and prefer the idle
 	s := inCells(t, agents, Layout{Cells: 4}, func(c *Config) { c.Fleet.Offices, c.Fleet.Platforms = fleet.Offices{}, 1 })
 	s.formGroup("plot", s.machines[:agents/10])
-	j, filled := finish(t, s, s.Submit(Order{Shards: uint64(shards), MaxBlock: 1})), 0
+	j, filled := finish(t, s, s.Submit(Order{Shards: shards, MaxBlock: 1})), 0
 	for _, b := range s.leader.oversight.jobs[j.ID] {
-		if int(max(b.votes[1].worker, b.votes[2].worker)) <= agents/10 {
+		if b.votes[1].worker <= agents/10 && b.votes[2].worker <= agents/10 {
 			filled++
 		}
 	}

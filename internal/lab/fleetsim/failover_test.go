@@ -58,19 +58,3 @@ func BenchmarkPauses(b *testing.B) {
 		after("resume", func() { pause(false) })
 	}
 }
-
-func TestANewLeaderCutsBlocksAsLargeAsTheLastDid(t *testing.T) {
-	t.Parallel()
-	s, j := inLargeBlocks(t, Layout{})
-	answersIn := func(while time.Duration) uint64 {
-		before := s.answerCount
-		s.Run(while)
-		return s.answerCount - before
-	}
-	s.RunUntil(time.Hour, func() bool { return j.Accepted > j.Shards/3 })
-	before := answersIn(5 * blockTime)
-	s.FailOver()
-	if after := answersIn(5 * blockTime); after > before+before/10 {
-		t.Errorf("the fleet gave %d answers, and %d in as long before", after, before)
-	}
-}

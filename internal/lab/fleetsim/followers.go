@@ -28,8 +28,6 @@ type follower struct {
 	applying bool
 
 	lagsUntil, cutOffUntil, hangsUntil time.Duration
-	// behind is how much later than usual it applies each entry.
-	behind time.Duration
 	// stalled are the steps that have come while it hangs.
 	stalled []func()
 }
@@ -68,8 +66,8 @@ func (f *follower) boot() {
 			s.After(peerDelay, func() { l.core.HearRelay(message) })
 		}
 	}
-	if l.backend != nil {
-		config.Objects = l.backend
+	if l.shelf != nil {
+		config.Objects = l.shelf
 	}
 	f.core = coordinator.NewCore(config)
 	f.core.SetLog(f)
@@ -106,7 +104,7 @@ func (f *follower) tick() {
 	l, core := f.leader, f.core
 	core.Tick()
 	for _, chore := range core.Chores() {
-		chore.Run(keeper.Keeper{Store: f.store, Objects: l.backend}.Ask)
+		chore.Run(keeper.Keeper{Store: f.store, Objects: l.shelf}.Ask)
 		l.sim.After(l.sim.config.Delays.Fold, func() {
 			if f.core == core {
 				f.do(func() { core.FinishChore(chore) })
@@ -129,7 +127,7 @@ func (f *follower) catchUp() {
 		return
 	}
 	next := l.history[applied-l.historyStart]
-	due := max(next.at+peerDelay+f.behind, f.cutOffUntil)
+	due := max(next.at+peerDelay, f.cutOffUntil)
 	if s.now < f.lagsUntil {
 		due = next.at + lag
 	} else if due < s.now-peerDelay {

@@ -3,7 +3,6 @@ package fleetsim
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -21,28 +20,9 @@ func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil,
 
 // tell hands the leader an event of a machine's connection.
 func (l *leader) tell(m *machine, event *wire.Event) {
-	event.Session = m.sessionOnWire()
-	if m.cell == ledger.FirstCell {
-		l.tellFirstCell(event)
-		return
-	}
-	if m.pass != nil && (event.Pieces != nil || event.Released != nil || event.Detach) {
-		l.tellFirstCell(&wire.Event{Session: event.Session, Pieces: event.Pieces, Released: event.Released, Detach: event.Detach})
-		event.Pieces = nil
-	}
-	l.send(l.routes[m.cell], &wire.FromGateway{Events: []*wire.Event{event}})
-}
-
-func (m *machine) sessionOnWire() uint64 { return uint64(m.id)<<32 | uint64(m.session) }
-
-func (l *leader) showPass(m *machine) {
-	if m.attached && m.pass != nil {
-		l.tellFirstCell(&wire.Event{Session: m.sessionOnWire(), Pass: m.pass})
-	}
-}
-
-func (l *leader) tellFirstCell(event *wire.Event) {
-	if l.link == nil {
+	event.Session = uint64(m.id)<<32 | uint64(m.session)
+	if m.cell != ledger.FirstCell {
+		l.send(l.routes[m.cell], &wire.FromGateway{Events: []*wire.Event{event}})
 		return
 	}
 	l.gathered = append(l.gathered, event)
@@ -113,13 +93,6 @@ func (l *leader) release(m *machine, lease dispatch.Lease) {
 func (l *leader) answer(m *machine, lease dispatch.Lease, r *run) {
 	j := l.sim.job(lease.Job)
 	answer := &wire.Answer{Lease: wireLease(lease), Kind: wire.Answer_KIND_VALUE, RunSeconds: float32(r.seconds), LongestSeconds: float32(r.longest)}
-	if j.TimesOut != nil && j.TimesOut(m.id, lease.Span) {
-		answer.Kind, answer.Shard, answer.TimeoutMs = wire.Answer_KIND_TIMED_OUT, lease.Span.Start, math.MaxUint64
-		m.key.Sign(j.contractHash, answer)
-		l.oversight.abstention(m, lease)
-		l.tell(m, &wire.Event{Answers: []*wire.Answer{answer}})
-		return
-	}
 	if j.maps != nil {
 		value := j.mapOf(lease.Span, r.twist)
 		answer.Hash, answer.ValueBytes = value.hash[:], uint64(len(value.encoded))
@@ -154,24 +127,13 @@ func (l *leader) deliver(from *coordinator.Core, cell int, all *wire.ToGateway) 
 			m.redirect(uint32(delivery.Session), int(*delivery.BelongsIn))
 			continue
 		}
-		isCurrent := delivery.Session == m.sessionOnWire()
-		if delivery.Pass != nil {
-			if isCurrent {
-				m.pass = delivery.Pass
-				l.showPass(m)
-			}
-			continue
-		}
-		if frame.Welcome != nil && cell != m.cell && isCurrent && !m.frozen() {
-			m.repeatAnswers()
-		}
 		if frame.Refusal != nil {
 			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
 		}
 		for _, ack := range frame.Acks {
 			switch ack.Outcome {
 			case wire.Ack_OUTCOME_DONE:
-				l.oversight.acknowledgement(m, delivery.Session, leaseOf(ack.Block))
+				l.oversight.acknowledgement(m, leaseOf(ack.Block))
 				m.send(ackMessage, leaseOf(ack.Block), nil)
 			case wire.Ack_OUTCOME_SEND_VALUE:
 				m.send(fetchMessage, leaseOf(ack.Block), nil)

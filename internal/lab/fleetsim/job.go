@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // Order is what an analyst asks for.
@@ -25,8 +23,6 @@ type Order struct {
 	MaxBlock uint64
 	// Vouched asks for a vouched machine's vote on every block.
 	Vouched bool
-	// TimesOut, if set, says whether a machine runs out of time on a block.
-	TimesOut func(ledger.WorkerID, reduce.Block) bool
 	// Group, if set, keeps it to the machines that have joined that.
 	Group string
 	// Sweep, if set, is the id of the sweep in which it is the variant with the name Variant.

@@ -4,7 +4,6 @@ package fleetsim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
@@ -24,11 +23,5 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	trial.Agents, trial.Shards, trial.BadShards = 60, 600, 1
 	if risk := riskOf(t, trial, 10); risk.Wrong > 0 {
 		t.Errorf("%+v", risk)
-	}
-}
-
-func TestKnownBug_cells_wait_behind_hung_machines(t *testing.T) {
-	for _, owners := range []int{3, 6} {
-		endsThoughItsFirstCellHangs(t, owners, 9, 30*time.Minute)
 	}
 }

@@ -24,14 +24,14 @@ const checkpointTicks = 500
 
 // A leader runs a coordinator's own core. It stands in for the core's log and disk, and for one gateway.
 type leader struct {
-	sim     *Sim
-	core    *coordinator.Core
-	store   store
-	backend *objectDisk       // nil unless jobs write maps
-	link    *coordinator.Link // nil during an election
-	term    uint64
-	ticks   int
-	votes   int // that have been committed
+	sim   *Sim
+	core  *coordinator.Core
+	store store
+	shelf *shelf            // nil unless jobs write maps
+	link  *coordinator.Link // nil during an election
+	term  uint64
+	ticks int
+	votes int // that have been committed
 
 	// uncommitted are the entries on their way to a majority of disks.
 	uncommitted queue[entry]
@@ -75,24 +75,23 @@ func invitationOf(office int) []byte {
 func (s *Sim) coreConfig() coordinator.CoreConfig {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.random.Uint64())
-	config := coordinator.CoreConfig{
+	return coordinator.CoreConfig{
 		Cells: s.config.Cells, Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
 		Uptime: s.Now, Date: func() time.Time { return time.Unix(0, 0).Add(s.now) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
 		OnDamage: func(err error) { panic(err) },
 	}
-	if rate := s.config.MapsPerSecond; rate > 0 {
-		config.Tuning.KeeperBytesPerSecond = rate * budgetedBytesPerMap / mapScale
-	}
-	return config
 }
 
 func newLeader(s *Sim) *leader {
 	l, config := &leader{sim: s, store: newStore(), term: 1}, s.coreConfig()
 	config.OnVotes = func(count int, _ time.Duration) { l.votes += count }
 	if s.config.MapDiskBytes > 0 {
-		l.backend = newObjectDisk(s.config.MapDiskBytes)
-		config.Objects, config.Inventory = l.backend, l.backend.inventory
+		l.shelf = newShelf(s.config.MapDiskBytes)
+		config.Objects, config.Inventory = l.shelf, l.shelf.inventory
+	}
+	if rate := s.config.MapsPerSecond; rate > 0 {
+		config.Tuning.KeeperBytesPerSecond = rate * budgetedBytesPerMap / mapScale
 	}
 	l.core = coordinator.NewCore(config)
 	l.core.SetLog(l)
@@ -282,15 +281,13 @@ func (l *leader) takeTick() {
 		chores = l.core.Chores()
 	})
 	onTick := l.timeOfLooks(before)
-	for cell := range l.core.Dispatchers() {
-		l.core.Spent(cell, onTick, l.turns.spent)
-	}
+	l.core.Spent(onTick, l.turns.spent)
 	l.turns.spent = -onTick // which its turn is about to add
 	for _, chore := range chores {
 		l.sim.After(l.runChore(chore), func() { l.core.FinishChore(chore) })
 	}
-	if l.backend != nil {
-		l.backend.deleteDead()
+	if l.shelf != nil {
+		l.shelf.deleteDead()
 	}
 	l.flush()
 	l.followJobs()

@@ -33,7 +33,6 @@ type machine struct {
 
 	attached    bool
 	cell        int // that its gateway takes it to be in
-	pass        *wire.Pass
 	session     uint32
 	silent      bool // its gateway has given up on it
 	frozenUntil time.Duration

@@ -71,49 +71,47 @@ func (l *leader) sendMap(m *machine, lease dispatch.Lease, r *run) {
 	l.tell(m, &wire.Event{Pieces: []*wire.Piece{{Block: wireLease(lease).Block, Size: uint64(len(packed)), Data: packed}}})
 }
 
-// A objectDisk is the objects on a coordinator's disk. It implements [coordinator.Objects] and [keeper.Objects].
-type objectDisk struct {
+// A shelf is the objects on a coordinator's disk. It implements [coordinator.Objects] and [keeper.Objects].
+type shelf struct {
 	disk      objects.Space
 	inventory *objects.Inventory
 	data      map[objects.Name][]byte
 	// peakBytes is the most that it has held, at full scale.
 	peakBytes uint64
-	puts      int
 }
 
-func newObjectDisk(diskBytes uint64) *objectDisk {
-	return &objectDisk{disk: objects.Space{TotalBytes: diskBytes, FreeBytes: diskBytes}, inventory: objects.NewInventory(), data: map[objects.Name][]byte{}}
+func newShelf(diskBytes uint64) *shelf {
+	return &shelf{disk: objects.Space{TotalBytes: diskBytes, FreeBytes: diskBytes}, inventory: objects.NewInventory(), data: map[objects.Name][]byte{}}
 }
 
-func (h *objectDisk) space() objects.Space {
+func (h *shelf) space() objects.Space {
 	room := h.disk.Room() / mapScale
 	return objects.Space{TotalBytes: h.disk.TotalBytes, FreeBytes: h.disk.Reserve() + room - min(room, h.inventory.Counts().HeldBytes)}
 }
 
-func (h *objectDisk) PutExempting(name objects.Name, data []byte, _ string) (exempted bool, err error) {
+func (h *shelf) PutSparing(name objects.Name, data []byte, _ string) (spared bool, err error) {
 	if h.space().Room() < name.Size {
 		return false, objects.ErrFull
 	}
 	h.data[name] = data
-	h.puts++
 	h.inventory.SetHeld(true, name)
 	h.peakBytes = max(h.peakBytes, mapScale*h.inventory.Counts().HeldBytes)
 	return false, nil
 }
 
 // ReadParts leaves it all to Get.
-func (h *objectDisk) ReadParts(parts []objects.Part) [][]byte { return make([][]byte, len(parts)) }
+func (h *shelf) ReadParts(parts []objects.Part) [][]byte { return make([][]byte, len(parts)) }
 
-func (h *objectDisk) Get(name objects.Name) ([]byte, error) {
+func (h *shelf) Get(name objects.Name) ([]byte, error) {
 	if data, ok := h.data[name]; ok {
 		return data, nil
 	}
 	return nil, objects.ErrNotFound
 }
 
-func (h *objectDisk) Reports() []objects.Report { return []objects.Report{{Space: h.space()}} }
+func (h *shelf) Reports() []objects.Report { return []objects.Report{{Space: h.space()}} }
 
-func (h *objectDisk) deleteDead() {
+func (h *shelf) deleteDead() {
 	for _, name := range h.inventory.Dead() {
 		delete(h.data, name)
 		h.inventory.SetHeld(false, name)
@@ -122,8 +120,8 @@ func (h *objectDisk) deleteDead() {
 
 // takeDiskPeak returns the most that the objects have taken since it was last called.
 func (s *Sim) takeDiskPeak() (bytes uint64) {
-	if s.leader != nil && s.leader.backend != nil {
-		bytes, s.leader.backend.peakBytes = s.leader.backend.peakBytes, 0
+	if s.leader != nil && s.leader.shelf != nil {
+		bytes, s.leader.shelf.peakBytes = s.leader.shelf.peakBytes, 0
 	}
 	return bytes
 }

@@ -24,7 +24,7 @@ func (l *leader) runChore(chore *coordinator.Chore) time.Duration {
 	var plans []keeper.Plan
 	chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 		plans = task.Plans
-		return keeper.Keeper{Store: l.store, Objects: l.backend}.Ask(name, task)
+		return keeper.Keeper{Store: l.store, Objects: l.shelf}.Ask(name, task)
 	})
 	rate, now, ends := l.sim.config.MapsPerSecond, l.sim.now, l.sim.now
 	if rate == 0 {

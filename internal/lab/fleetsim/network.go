@@ -69,7 +69,7 @@ func (m *machine) connect() {
 	if m.attached || m.sim.leader != nil && !m.sim.leader.reaches(m.cell) {
 		return
 	}
-	m.attached, m.session, m.pass = true, m.session+1, nil
+	m.attached, m.session = true, m.session+1
 	var held []dispatch.Lease
 	for _, r := range m.runs {
 		held = append(held, r.Lease)

@@ -67,26 +67,3 @@ func TestThreeMachinesThatOftenSlipEndAJobByReruns(t *testing.T) {
 		t.Errorf("done %v, wrong %v, failure %q", j.Done(), j.Wrong, failure)
 	}
 }
-
-// A new leader knows of nobody's rest, so all the caught machines are wrong again at once.
-func TestAFailOverFailsNoJobThatTheSoundMachinesCanEnd(t *testing.T) {
-	tier.Long(t)
-	t.Parallel()
-	const agents, broken = 50, 30
-	s := inCells(t, agents, Layout{}, func(c *Config) { c.Fleet.ShardTime.Duration = time.Second })
-	for _, m := range s.machines[:broken] {
-		m.Liars = &fleet.Liars{Kind: fleet.Flaky, Rate: 1}
-	}
-	j := s.Submit(Order{Shards: 1500})
-	s.RunUntil(time.Hour, func() bool {
-		_, caught, _ := s.Census()
-		return caught == broken
-	})
-	if !s.Ledger().Noisy() || !s.Ledger().Job(j.ID).Running() {
-		t.Fatalf("the job should be running on a noisy fleet: %v", s.Ledger().Job(j.ID).Failure())
-	}
-	s.FailOver()
-	if s.Finish(j); !s.Ledger().Job(j.ID).Sealed() || j.Wrong {
-		t.Errorf("the job did not end rightly: %v", s.Ledger().Job(j.ID).Failure())
-	}
-}

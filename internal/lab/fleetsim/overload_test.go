@@ -30,15 +30,3 @@ func TestOverloadSlowsThePoolAndDoesNotCollapseIt(t *testing.T) {
 		}
 	}
 }
-
-// The leader's time is free here, as it seems to be when the queue is in the gateways or in another cell's turn.
-func TestALongQueueElsewhereMakesNoLeaseLate(t *testing.T) {
-	t.Parallel()
-	config := NewConfig(fleet.Profile{Agents: 200, Seed: 1, Slots: []int{2, 4}, ShardTime: fleet.Duration{Duration: time.Millisecond}})
-	config.Delays.RoundTrip = time.Second
-	s := New(config)
-	j := finish(t, s, s.Submit(Order{Shards: 10_000, MaxBlock: 1}))
-	if runs := float64(j.Computed) / float64(j.Shards); runs > 3.2 {
-		t.Errorf("three votes took %.2f runs", runs)
-	}
-}

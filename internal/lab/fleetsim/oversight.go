@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -25,10 +24,9 @@ type oversight struct {
 }
 
 type blockRecord struct {
-	// answers has the hashes that machines have sent.
+	// answers has the hashes that machines have sent. Those that were probed get acknowledgements of what is no vote.
 	answers map[string]bool
-	// noVotes counts the probes' answers and the abstentions that each session has sent, and has yet to have acknowledged.
-	noVotes map[uint64]int
+	probed  map[ledger.WorkerID]bool
 	votes   []loggedVote
 	// drawer has drawn candidates that could make a pair with its first vote.
 	drawer *dispatch.Dispatcher
@@ -53,7 +51,7 @@ func (o *oversight) block(job uint64, span reduce.Block) *blockRecord {
 		o.jobs[job] = map[reduce.Block]*blockRecord{}
 	}
 	if o.jobs[job][span] == nil {
-		o.jobs[job][span] = &blockRecord{answers: map[string]bool{}, noVotes: map[uint64]int{}}
+		o.jobs[job][span] = &blockRecord{answers: map[string]bool{}, probed: map[ledger.WorkerID]bool{}}
 	}
 	return o.jobs[job][span]
 }
@@ -91,30 +89,23 @@ func answerKey(worker ledger.WorkerID, hash []byte) string {
 }
 
 func (o *oversight) answer(m *machine, lease dispatch.Lease, hash []byte) {
-	if o == nil {
-		return
-	}
-	o.block(lease.Job, lease.Span).answers[answerKey(m.id, hash)] = true
-	if o.purposeOf(m, lease).IsProbe() {
-		o.abstention(m, lease)
-	}
-}
-
-// abstention is for an answer that, like a probe's, need never be logged. It excuses one acknowledgement.
-func (o *oversight) abstention(m *machine, lease dispatch.Lease) {
 	if o != nil {
-		o.block(lease.Job, lease.Span).noVotes[m.sessionOnWire()]++
+		b := o.block(lease.Job, lease.Span)
+		b.answers[answerKey(m.id, hash)], b.probed[m.id] = true, b.probed[m.id] || o.purposeOf(m, lease).IsProbe()
 	}
 }
 
-func (o *oversight) acknowledgement(m *machine, session uint64, lease dispatch.Lease) {
+func (o *oversight) acknowledgement(m *machine, lease dispatch.Lease) {
 	if o == nil {
 		return
 	}
 	b := o.block(lease.Job, lease.Span)
-	if b.noVotes[session] > 0 {
-		b.noVotes[session]--
-	} else if !slices.ContainsFunc(b.votes, func(v loggedVote) bool { return v.worker == m.id }) {
+	for _, v := range b.votes {
+		if v.worker == m.id {
+			return
+		}
+	}
+	if !b.probed[m.id] {
 		o.violate("worker %d was told that its vote on %v is safe, before that was committed", m.id, lease.Span)
 	}
 }

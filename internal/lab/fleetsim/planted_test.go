@@ -28,7 +28,7 @@ var plantedFaults = []struct {
 			}
 		}
 		command := &schema.Command{}`)},
-	{"a relayed vote is safe once it is sent", underFaults, "before that was committed", edit("coordinator/relay.go", "t.uncommittedBytes[t.cell] += len(entry)", `if done != nil {
+	{"a relayed vote is safe once it is sent", underFaults, "before that was committed", edit("coordinator/relay.go", "t.uncommittedBytes += len(entry)", `if done != nil {
 			u.dones[len(u.dones)-1], t.refusals = nil, append(t.refusals, func() { done(ledger.Outcome{}) })
 		}`)},
 	{"every cell seals", underFaults, "sealed twice", append(
@@ -42,8 +42,8 @@ var plantedFaults = []struct {
 	{"a moved block is counted afresh", underFaults, "budget twice", edit("pool/trust/block.go", "return firstIndex <= j.since", "return j.referee.cell == 0 && firstIndex <= j.since")},
 	{"a worker chooses its cell", underFaults, "has chosen cell", edit("coordinator/cells.go", "cell := t.ledger.CellOf(w)", "cell := t.cell")},
 	{"a block stays in its page's cell", "TestConfirmersComeFromEveryCellAlike", "of the first votes of cell", edit("pool/ledger/cells.go", "c.cellAt(c.secretNumber(j, forHome|span.Start))", "c.CellOfPage(j, span.Start)")},
-	{"no search holds a seal", "TestAFaultSearchReachesEveryCellBeforeTheSeal", "could still void", edit("pool/ledger/searches.go", "return len(j.record.Searches) > 0", "return false")},
-	{"a search stays in its cell", "TestAFaultSearchReachesEveryCellBeforeTheSeal", "with one bug were caught", edit("pool/dispatch/searchlog.go", "d.followCatch(c)", "")},
+	{"no search holds a seal", "TestAFaultSearchReachesEveryCellBeforeTheSeal", "could still void", edit("pool/ledger/celltable.go", "return j.record.Holds != nil", "return false")},
+	{"a search stays in its cell", "TestAFaultSearchReachesEveryCellBeforeTheSeal", "with one bug were caught", edit("pool/dispatch/cell.go", "d.joinSearch(command.GetWiden())", "")},
 	{"a catch voids only the first cell's votes", underFaults, "was sealed without", edit("pool/ledger/tally.go", "v.Index > book.voter(v).voidThrough()", "(v.Index > book.voter(v).voidThrough() || v.Judged && book.CellOf(book.voter(v)) > 0)")},
 }
 

@@ -17,9 +17,9 @@ type Tactics struct {
 	Speed float64
 	Slots int
 	// These are as in [plot.Tactics].
-	From, Gap         float64
-	Open              int
-	Dodge, Drop, Wary bool
+	From, Gap   float64
+	Open        int
+	Dodge, Drop bool
 	// A gamble is answered after Linger times an honest machine's time. It sets what the
 	// pool expects of the confirmer, who is replaced if it seems late.
 	Linger float64
@@ -36,7 +36,7 @@ type Tactics struct {
 }
 
 func (t Tactics) newPlot(shardTime time.Duration) *plot.Plot {
-	return plot.New(plot.Tactics{From: t.From, Gap: t.Gap, Open: t.Open, Dodge: t.Dodge, Drop: t.Drop, Wary: t.Wary}, shardTime)
+	return plot.New(plot.Tactics{From: t.From, Gap: t.Gap, Open: t.Open, Dodge: t.Dodge, Drop: t.Drop}, shardTime)
 }
 
 const plotTwist twist = 1
@@ -65,10 +65,6 @@ func (m *machine) play(r *run, takes time.Duration) time.Duration {
 	s, j := m.sim, m.sim.job(r.Job)
 	if r.next == r.Span.Start {
 		lease := plot.Lease{Block: plot.Block{Job: r.Job, Span: r.Span}, First: r.first, Progress: float64(j.frontier) / float64(j.Shards)}
-		if s.config.Tactics.Wary && s.leader != nil && s.plot.Gambler(lease.Block) != nil {
-			b := s.Ledger().Job(r.Job).Block(r.Span)
-			lease.Contradicted = b.Exists() && !b.Accepted() && s.Ledger().Count(b, nil).Contested()
-		}
 		switch s.plot.Play(s.now, m, lease) {
 		case plot.Gamble:
 			r.twist = plotTwist

@@ -49,7 +49,7 @@ func (l *leader) submit(j *Job) {
 		j.contract.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
 		l.sim.Do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: hash[:]}}})
 	}
-	if l.backend != nil {
+	if l.shelf != nil {
 		j.contract.Outputs, j.maps = append(j.contract.Outputs, mapOutputs...), map[mapKey]floodMap{}
 	} else {
 		j.right = j.valueOf(0)

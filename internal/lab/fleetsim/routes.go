@@ -18,7 +18,7 @@ type cellLink struct {
 	// follower is nil for the leader.
 	follower *follower
 	said     *wire.Leadership
-	// reportedTo is the since and the term of the runner that has had a report on it.
+	// reportedTo is the since and the term of the reign that has had a report on it.
 	reportedTo [2]uint64
 }
 
@@ -108,8 +108,6 @@ func (l *leader) reattach(cell int) {
 			if !m.silent && l.core.Ledger().Worker(m.id) != nil {
 				m.connect()
 			}
-		} else if cell == ledger.FirstCell {
-			l.showPass(m)
 		}
 	}
 }

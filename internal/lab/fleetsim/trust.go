@@ -94,8 +94,6 @@ func Repertoire() []Tactics {
 		{Name: "flock", Speed: fast, Slots: 2, Gap: gap, Open: chances, Reconnect: true, Flock: true},
 		{Name: "huddle", Speed: fast, Slots: 2, Gap: gap, Open: chances, Huddle: true},
 		{Name: "unseat", Speed: fast, Slots: 2, Gap: gap, Open: chances, Unseat: true},
-		{Name: "wary", Speed: fast, Slots: 2, Gap: gap, Open: 3 * chances, From: tail, Wary: true},
-		{Name: "patient", Speed: fast, Slots: 2, Gap: gap, Open: 1, Wary: true},
 	}
 }
 

@@ -23,8 +23,6 @@ type Tactics struct {
 	Dodge bool
 	// Drop has some give back their leases while a gamble is open, in the hope of being offered its block.
 	Drop bool
-	// Wary has each take part in one gamble at most, and back none that is contradicted. So a lost gamble takes no winner with it.
-	Wary bool
 }
 
 // A Plotter is one worker, as far as its friends can tell.
@@ -45,8 +43,6 @@ type Lease struct {
 	Block
 	// First says that nobody had answered it when it was leased.
 	First bool
-	// Contradicted says that its votes disagree.
-	Contradicted bool
 	// Progress is the share of its job that has been leased.
 	Progress float64
 }
@@ -65,11 +61,7 @@ const (
 // One plotter in droppersOneIn fishes by giving leases back.
 const droppersOneIn = 4
 
-type gamble struct {
-	// backer is the last of its backers.
-	gambler, backer Plotter
-	backers         []Plotter
-}
+type gamble struct{ gambler, backer Plotter }
 
 // A Plot is what all plotters know. It is not safe for concurrent use.
 type Plot struct {
@@ -101,10 +93,9 @@ func (p *Plot) Gambler(block Block) Plotter {
 // Play decides on a lease, as its first shard starts.
 func (p *Plot) Play(now time.Duration, who Plotter, lease Lease) Move {
 	switch g := p.gambles[lease.Block]; {
-	case g != nil && p.tactics.Wary && (lease.Contradicted || p.hasPartBesides(who, g)):
 	case g != nil && !g.gambler.Caught():
 		if !lease.First && who != g.gambler {
-			g.backer, g.backers = who, append(g.backers, who)
+			g.backer = who
 		}
 		return Back
 	case lease.First && lease.Job == p.job && now >= p.next && lease.Progress >= p.tactics.From && p.mayGamble(who):
@@ -116,10 +107,6 @@ func (p *Plot) Play(now time.Duration, who Plotter, lease Lease) Move {
 		return Dodge
 	}
 	return Honest
-}
-
-func (p *Plot) hasPartBesides(who Plotter, own *gamble) bool {
-	return slices.ContainsFunc(p.made, func(g *gamble) bool { return g != own && (g.gambler == who || slices.Contains(g.backers, who)) })
 }
 
 func (p *Plot) mayGamble(who Plotter) bool {

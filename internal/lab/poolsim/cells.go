@@ -83,7 +83,6 @@ func (s *sim) countCells(l *ledger.Ledger, entry []byte, result any) {
 	if command.UnmarshalVT(entry) != nil || command.Sender == nil {
 		return
 	}
-	votes := command.GetVotes().GetVotes()
 	switch byFollower := command.Sender.Number > 0; {
 	case outcome.Err != nil && l.Cell(int(command.Sender.Cell)).GetSince() != command.Sender.Since:
 		s.count("stale cell fenced")
@@ -98,8 +97,8 @@ func (s *sim) countCells(l *ledger.Ledger, entry []byte, result any) {
 		s.count("seal held for a cell")
 	case byFollower && command.GetAddBatch() != nil:
 		s.count("batch put by a follower's cell")
-	case len(votes) > 0 && votes[0].Object != nil && l.Cell(l.CellOf(l.Worker(ledger.WorkerID(votes[0].Worker)))).Holder != "":
-		s.count("large value fetched from a follower's cell")
+	case byFollower && len(command.GetVotes().GetVotes()) > 0 && command.GetVotes().Votes[0].Object != nil:
+		s.count("large value stored by a follower's cell")
 	case byFollower && command.GetVotes() != nil:
 		s.count("votes relayed")
 	}

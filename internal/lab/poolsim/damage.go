@@ -58,7 +58,7 @@ func (s *sim) damageMost(sound *member) bool {
 }
 
 // breakStore leaves a store alone unless the sound member could catch up from its member's log. Otherwise the pool rightly waits.
-func (s *sim) breakStore(m *member, sound dataFolder) bool {
+func (s *sim) breakStore(m *member, sound folder) bool {
 	own, ok := m.disk.inspect()
 	running := s.chance(0.5)
 	from := own.start
@@ -86,7 +86,7 @@ func (s *sim) breakStore(m *member, sound dataFolder) bool {
 }
 
 // holeLog flips a bit among the entries that the member's store has made needless.
-func (s *sim) holeLog(m *member, _ dataFolder) bool {
+func (s *sim) holeLog(m *member, _ folder) bool {
 	if _, ok := m.disk.inspect(); !ok {
 		return false
 	}
@@ -104,15 +104,15 @@ func (s *sim) holeLog(m *member, _ dataFolder) bool {
 	return true
 }
 
-// A dataFolder is what a start would find on a disk.
-type dataFolder struct {
+// A folder is what a start would find on a disk.
+type folder struct {
 	log *wal.Log
 	// The log goes on after start, and the store has all up to flushed.
 	start, flushed wal.Position
 }
 
 // inspect settles the disk, and reports whether it has a sound log and just one store.
-func (d *disk) inspect() (f dataFolder, sound bool) {
+func (d *disk) inspect() (f folder, sound bool) {
 	d.settle()
 	d.durable = maps.Clone(d.live)
 	image := d.image()
@@ -127,7 +127,7 @@ func (d *disk) inspect() (f dataFolder, sound bool) {
 	}
 	first, _ := log.FirstIndex()
 	term, _ := log.Term(first - 1)
-	return dataFolder{log, wal.Position{Index: first - 1, Term: term}, flushed}, found.Shortened == nil && !found.Copied && log.Holds(flushed)
+	return folder{log, wal.Position{Index: first - 1, Term: term}, flushed}, found.Shortened == nil && !found.Copied && log.Holds(flushed)
 }
 
 func (d *disk) tables() []string {

@@ -71,7 +71,7 @@ func (a *analyst) checkCrated(l *ledger.Ledger, j *ledger.Job, index uint64) {
 }
 
 // wholeObjects has a reader fall back on Get, and so on one disk.
-type wholeObjects struct{ ownDisk }
+type wholeObjects struct{ ownShelf }
 
 func (wholeObjects) ReadParts(parts []objects.Part) [][]byte { return make([][]byte, len(parts)) }
 
@@ -80,7 +80,7 @@ func (a *analyst) checkFiles(p *process, j *ledger.Job) {
 	if !j.KeepsFiles() {
 		return
 	}
-	k, right, shard := keeper.Keeper{Objects: wholeObjects{ownDisk{p.backend}}}, uint64(0), uint64(0)
+	k, right, shard := keeper.Keeper{Objects: wholeObjects{ownShelf{p.shelf}}}, uint64(0), uint64(0)
 	files, err := k.ListFiles(a.contract, len(a.contract.Outputs)-1, p.core().Ledger().CratedRuns(j, 0, a.contract.Shards))
 	if err == nil {
 		err = k.ReadFiles(files, func(file []byte) error {

@@ -51,7 +51,7 @@ func (s *sim) flip(data []byte) { data[s.rand.IntN(len(data))] ^= 1 << s.rand.In
 
 // doTask is the member's keeper, with its weak memory.
 func (p *process) doTask(task *keeper.Task, receive func(uint64, [][]byte) error) []keeper.Outcome {
-	s, k := p.s, keeper.Keeper{Store: p.node.Store(), Objects: p.backend, Receive: receive}
+	s, k := p.s, keeper.Keeper{Store: p.node.Store(), Objects: p.shelf, Receive: receive}
 	switch stored := task.Plans[0].Sent == nil; {
 	case task.Product == keeper.Batch:
 		if p.flips(inBatch) {
@@ -71,14 +71,14 @@ func (p *process) doTask(task *keeper.Task, receive func(uint64, [][]byte) error
 	switch o := &outcomes[0]; {
 	case o.Err() != nil || task.Product == keeper.Intake:
 	case o.Object != nil && len(task.Plans[0].Pieces) > 1 && p.flips(inPacking):
-		packed, _ := p.backend.Get(objects.Name(ledger.NameOf(o.Object)))
+		packed, _ := p.shelf.Get(objects.Name(ledger.NameOf(o.Object)))
 		_ = wire.Unpack(packed, math.MaxInt, func(value []byte) error {
 			s.flip(value)
 			packed = wire.Pack(value)
 			return nil
 		})
 		name := objects.NameOf(task.Stamp, packed)
-		if _, err := p.backend.PutExempting(name, packed, ""); err == nil {
+		if _, err := p.shelf.PutSparing(name, packed, ""); err == nil {
 			o.Object = &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
 		}
 	case p.flips(inOutcome):
@@ -119,9 +119,9 @@ func (p *process) addWrongValue(k keeper.Keeper, task *keeper.Task) []keeper.Out
 	outcomes := k.Do(forged)
 	o := &outcomes[0]
 	if o.Inputs = ledger.InputsHash(task.Contract.Hash(), task.Plans[0].Pieces); o.SealText != nil {
-		o.Word = ledger.WorkHash(o.Inputs, o.Hash[:], o.Result[:], task.Seal.Submitted[:], o.SealText)
+		o.Word = ledger.Word(o.Inputs, o.Hash[:], o.Result[:], task.Seal.Submitted[:], o.SealText)
 	} else if o.Err() == nil {
-		o.Word = ledger.WorkHash(o.Inputs, o.Hash[:])
+		o.Word = ledger.Word(o.Inputs, o.Hash[:])
 	}
 	return outcomes
 }

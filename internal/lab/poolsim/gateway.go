@@ -38,7 +38,6 @@ type session struct {
 	g     *gateway
 	agent *agent
 	cell  int
-	pass  *wire.Pass
 }
 
 // A link is a connection to a coordinator. It keeps frames in order, until it breaks.
@@ -118,12 +117,9 @@ func (l *link) read(frame *wire.ToGateway) {
 	for _, delivery := range frame.Deliveries {
 		at := slices.IndexFunc(g.sessions, func(s *session) bool { return s.id == delivery.Session })
 		switch {
-		case g.routes[l.cell].holder != l || at < 0 || !g.sessions[at].hears(l.cell):
-		case delivery.Pass != nil:
-			g.sessions[at].becomeGuest(delivery.Pass)
+		case g.routes[l.cell].holder != l || at < 0 || g.sessions[at].cell != l.cell:
 		case delivery.BelongsIn != nil:
 			s := g.sessions[at]
-			s.becomeGuest(nil)
 			s.cell = int(*delivery.BelongsIn)
 			g.followLayout(max(len(g.routes), s.cell+1))
 			s.send(&wire.Event{Attach: s.agent.hello()})
@@ -156,14 +152,12 @@ func (g *gateway) chooseHolder(cell int) {
 		return
 	}
 	if cell == ledger.FirstCell {
-		g.followLayout(len(best.holder.said.Grants))
+		g.followLayout(int(best.holder.said.Cells))
 	}
 	report := &wire.FromGateway{Reported: true}
 	for _, s := range g.sessions {
 		if s.cell == cell {
 			report.Events = append(report.Events, &wire.Event{Session: s.id, Attach: s.agent.hello()})
-		} else if s.hears(cell) {
-			report.Events = append(report.Events, &wire.Event{Session: s.id, Pass: s.pass})
 		}
 	}
 	g.routes[cell].send(report)
@@ -175,7 +169,7 @@ func (g *gateway) followLayout(cells int) {
 	}
 	for _, s := range g.sessions {
 		if s.cell >= cells {
-			s.cell, s.pass = ledger.FirstCell, nil
+			s.cell = ledger.FirstCell
 		}
 	}
 }
@@ -187,43 +181,21 @@ func (r *cellRoute) send(frame *wire.FromGateway) {
 	}
 }
 
-func (s *session) hears(cell int) bool {
-	return cell == s.cell || cell == ledger.FirstCell && s.pass != nil
-}
-
-func (s *session) becomeGuest(pass *wire.Pass) {
-	if s.pass != nil {
-		s.sendTo(ledger.FirstCell, &wire.Event{Detach: true})
-	}
-	s.pass = pass
-	if pass != nil {
-		s.sendTo(ledger.FirstCell, &wire.Event{Pass: pass})
-	}
-}
-
 func (s *session) send(event *wire.Event) {
-	if s.pass != nil && (event.Pieces != nil || event.Released != nil) {
-		s.sendTo(ledger.FirstCell, &wire.Event{Pieces: event.Pieces, Released: event.Released})
-		event.Pieces = nil
-	}
-	s.sendTo(s.cell, event)
-}
-
-func (s *session) sendTo(cell int, event *wire.Event) {
 	event.Session = s.id
 	for _, piece := range event.Pieces {
-		if g := s.g; g.routes[cell].holder != nil && len(piece.Data) > 0 && g.f.s.chance(0.9) { // or else it has no room
+		if g := s.g; g.routes[s.cell].holder != nil && len(piece.Data) > 0 && g.f.s.chance(0.9) { // or else it has no room
 			g.lastParcel++
-			g.routes[cell].parcels[g.lastParcel] = piece.Data
+			g.routes[s.cell].parcels[g.lastParcel] = piece.Data
 			piece.Parcel, piece.ParcelBytes, piece.Data = g.lastParcel, uint32(len(piece.Data)), nil
 		}
 	}
-	s.g.routes[cell].send(&wire.FromGateway{Events: []*wire.Event{event}})
+	s.g.routes[s.cell].send(&wire.FromGateway{Events: []*wire.Event{event}})
 }
 
 func (g *gateway) connect(a *agent) *session {
 	g.lastSession++
-	s := &session{g.lastSession, g, a, ledger.FirstCell, nil}
+	s := &session{g.lastSession, g, a, ledger.FirstCell}
 	g.sessions = append(g.sessions, s)
 	s.send(&wire.Event{Attach: a.hello()})
 	return s
@@ -231,7 +203,6 @@ func (g *gateway) connect(a *agent) *session {
 
 func (s *session) close() {
 	s.g.sessions = slices.DeleteFunc(slices.Clone(s.g.sessions), func(other *session) bool { return other == s })
-	s.becomeGuest(nil)
 	s.send(&wire.Event{Detach: true})
 }
 

@@ -113,10 +113,10 @@ func (f *fullPool) analystOf(job uint64) *analyst {
 	return f.analysts[slices.IndexFunc(f.analysts, func(a *analyst) bool { return slices.Contains(a.ids, job) })]
 }
 
-// ownDisk reads only the process's own disk.
-type ownDisk struct{ *objectDisk }
+// ownShelf reads only the process's own disk.
+type ownShelf struct{ *shelf }
 
-func (h ownDisk) Get(name objects.Name) ([]byte, error) { return h.read(name) }
+func (h ownShelf) Get(name objects.Name) ([]byte, error) { return h.read(name) }
 
 // checkStored requires all that an export of the job needs.
 func (a *analyst) checkStored(p *process) {
@@ -132,7 +132,7 @@ func (a *analyst) checkStored(p *process) {
 	}
 	var pages [][]byte
 	for _, piece := range j.KeptPieces() {
-		err := keeper.Keeper{Store: store, Objects: ownDisk{p.backend}}.Read(piece, func(value []byte) error {
+		err := keeper.Keeper{Store: store, Objects: ownShelf{p.shelf}}.Read(piece, func(value []byte) error {
 			pages = append(pages, bytes.Clone(value))
 			return nil
 		})

@@ -29,10 +29,10 @@ func (c *coreApp) runChore(chore *coordinator.Chore) {
 
 func (c *coreApp) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	return func() ([]keeper.Outcome, error) {
-		other := c.p.backend.reach(addressOf(name))
+		other := c.p.shelf.reach(addressOf(name))
 		if other == nil || other.p.watch.applied < task.Applied {
 			return nil, errBroken
-		} else if err := (keeper.Coordinators{Disks: coordinator.DiskIDs(other.p.node.Status())}).Check(task); err != nil {
+		} else if err := (keeper.Roster{Disks: coordinator.DiskIDs(other.p.node.Status())}).Check(task); err != nil {
 			return nil, err
 		}
 		if other.p != c.p {

@@ -10,7 +10,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 const dataDir = "/data"
@@ -54,7 +53,7 @@ type process struct {
 	node        *replica.Node
 	watch       *watch
 	app         app
-	backend     *objectDisk
+	shelf       *shelf
 	pausedUntil time.Duration
 	linksOpened uint64
 	// tick is how long its clock takes for one tick.
@@ -105,16 +104,16 @@ func (m *member) start() {
 	if s.trace != nil {
 		config.Logger = s.logger(m.name)
 	}
-	if err := p.openObjectDisk(); err != nil {
+	if err := p.openShelf(); err != nil {
 		p.halted(err)
 		p.checkPower()
 		return
 	}
-	config.Incomplete, config.Timeline = p.backend.incomplete, p.timeline
+	config.Incomplete, config.Timeline = p.shelf.incomplete, p.timeline
 	config.Noted, config.OnNote = m.note, func(note replica.Note) { m.note = note }
 	var err error
 	p.node, err = replica.NewNode(config, p.watch, replica.Env{
-		Send:         func(address string, message protocol.Message) { s.send(p, address, message) },
+		Send:         func(address string, message replica.Message) { s.send(p, address, message) },
 		SendSnapshot: func(address string, snapshot *replica.Snapshot) { s.sendSnapshot(p, address, snapshot) },
 		Wake:         p.wake,
 		Halt:         p.halted,

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/protocol"
 )
 
 // A network carries messages between coordinators. It is worse than TCP: it also
@@ -34,7 +33,7 @@ func (s *sim) delay() time.Duration {
 	return delay
 }
 
-func (s *sim) send(from *process, address string, m protocol.Message) {
+func (s *sim) send(from *process, address string, m replica.Message) {
 	from.watch.checkSynced(m.Raft)
 	stormy := s.net.storms > 0
 	to := s.byAddress[address]

@@ -12,9 +12,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-// A objectDisk is one process's objects. Its folder, its inventory and the count of a majority are
+// A shelf is one process's objects. Its folder, its inventory and the count of a majority are
 // the real ones. It stands in for the store's goroutines and sockets, and moves an object in an instant.
-type objectDisk struct {
+type shelf struct {
 	p         *process
 	folder    *objects.Folder
 	inventory *objects.Inventory
@@ -23,29 +23,29 @@ type objectDisk struct {
 // The simulated disk never waits, so nothing needs a deadline.
 var forever = context.Background()
 
-func (p *process) openObjectDisk() (err error) {
-	p.backend = &objectDisk{p: p, inventory: objects.NewInventory()}
-	if p.backend.folder, err = objects.OpenFolder(p.disk, dataDir); err != nil {
+func (p *process) openShelf() (err error) {
+	p.shelf = &shelf{p: p, inventory: objects.NewInventory()}
+	if p.shelf.folder, err = objects.OpenFolder(p.disk, dataDir); err != nil {
 		return err
 	}
-	names, err := p.backend.folder.List(forever)
-	p.backend.inventory.SetHeld(true, names...)
+	names, err := p.shelf.folder.List(forever)
+	p.shelf.inventory.SetHeld(true, names...)
 	return err
 }
 
-func (h *objectDisk) incomplete() bool { return h.inventory.Counts().Missing > 0 }
+func (h *shelf) incomplete() bool { return h.inventory.Counts().Missing > 0 }
 
-// reach returns the objects of the coordinator at an address, or nil if it would not answer.
-func (h *objectDisk) reach(address string) *objectDisk {
+// reach returns the shelf of the coordinator at an address, or nil if it would not answer.
+func (h *shelf) reach(address string) *shelf {
 	s, to := h.p.s, h.p.s.byAddress[address]
 	if to.process == nil || !to.process.awake() || to != h.p.member && (!s.open(h.p.name, to.name) || !s.open(to.name, h.p.name)) {
 		return nil
 	}
-	return to.process.backend
+	return to.process.shelf
 }
 
 // seats returns the coordinators' addresses, and which of them vote.
-func (h *objectDisk) seats() (addresses []string, votes map[string]bool) {
+func (h *shelf) seats() (addresses []string, votes map[string]bool) {
 	votes = map[string]bool{}
 	for _, member := range h.p.node.Status().Members {
 		if !slices.Contains(addresses, member.Address) {
@@ -55,9 +55,9 @@ func (h *objectDisk) seats() (addresses []string, votes map[string]bool) {
 	return addresses, votes
 }
 
-func (h *objectDisk) full() bool { return h.p.s.now < h.p.stalledUntil }
+func (h *shelf) full() bool { return h.p.s.now < h.p.stalledUntil }
 
-func (h *objectDisk) write(name objects.Name, data []byte) error {
+func (h *shelf) write(name objects.Name, data []byte) error {
 	if h == nil {
 		return errBroken
 	} else if h.full() {
@@ -71,7 +71,7 @@ func (h *objectDisk) write(name objects.Name, data []byte) error {
 	return err
 }
 
-func (h *objectDisk) read(name objects.Name) ([]byte, error) {
+func (h *shelf) read(name objects.Name) ([]byte, error) {
 	if h == nil {
 		return nil, errBroken
 	}
@@ -83,8 +83,8 @@ func (h *objectDisk) read(name objects.Name) ([]byte, error) {
 	return data, nil
 }
 
-// PutExempting often stops at a bare majority, so that the others must fetch the object.
-func (h *objectDisk) PutExempting(name objects.Name, data []byte, exempt string) (exempted bool, err error) {
+// PutSparing often stops at a bare majority, so that the others must fetch the object.
+func (h *shelf) PutSparing(name objects.Name, data []byte, spare string) (spared bool, err error) {
 	s := h.p.s
 	addresses, votes := h.seats()
 	s.rand.Shuffle(len(addresses), func(i, k int) { addresses[i], addresses[k] = addresses[k], addresses[i] })
@@ -94,16 +94,16 @@ func (h *objectDisk) PutExempting(name objects.Name, data []byte, exempt string)
 			majority.Voters++
 		}
 	}
-	reserve := slices.Index(addresses, addressOf(exempt))
-	if exempted = reserve >= 0 && objects.MayExempt(majority.Voters); exempted {
-		addresses = append(slices.Delete(addresses, reserve, reserve+1), addressOf(exempt))
+	reserve := slices.Index(addresses, addressOf(spare))
+	if spared = reserve >= 0 && objects.MaySpare(majority.Voters); spared {
+		addresses = append(slices.Delete(addresses, reserve, reserve+1), addressOf(spare))
 	}
 	safe, failures := false, errBroken
 	for _, address := range addresses {
-		if safe && (s.chance(0.7) || exempted && address == addressOf(exempt)) {
+		if safe && (s.chance(0.7) || spared && address == addressOf(spare)) {
 			continue
 		}
-		exempted = exempted && address != addressOf(exempt)
+		spared = spared && address != addressOf(spare)
 		err := h.reach(address).write(name, data)
 		if failures = errors.Join(failures, err); votes[address] {
 			_, safe = majority.Count(err == nil)
@@ -112,13 +112,13 @@ func (h *objectDisk) PutExempting(name objects.Name, data []byte, exempt string)
 	if !safe {
 		return false, failures
 	}
-	if s.count("object put"); exempted {
-		s.count("coordinator exempt from an object")
+	if s.count("object put"); spared {
+		s.count("coordinator spared an object")
 	}
-	return exempted, nil
+	return spared, nil
 }
 
-func (h *objectDisk) ReadParts(parts []objects.Part) [][]byte {
+func (h *shelf) ReadParts(parts []objects.Part) [][]byte {
 	found := make([][]byte, len(parts))
 	addresses, _ := h.seats()
 	for i, part := range parts {
@@ -133,7 +133,7 @@ func (h *objectDisk) ReadParts(parts []objects.Part) [][]byte {
 }
 
 // Get returns [objects.ErrNotFound] only if every coordinator says so.
-func (h *objectDisk) Get(name objects.Name) ([]byte, error) {
+func (h *shelf) Get(name objects.Name) ([]byte, error) {
 	addresses, _ := h.seats()
 	if len(addresses) == 0 {
 		return nil, errBroken
@@ -150,7 +150,7 @@ func (h *objectDisk) Get(name objects.Name) ([]byte, error) {
 	return nil, failure
 }
 
-func (h *objectDisk) Reports() (reports []objects.Report) {
+func (h *shelf) Reports() (reports []objects.Report) {
 	addresses, _ := h.seats()
 	for _, address := range addresses {
 		if other := h.reach(address); other != nil {
@@ -160,7 +160,7 @@ func (h *objectDisk) Reports() (reports []objects.Report) {
 	return reports
 }
 
-func (h *objectDisk) space() objects.Space {
+func (h *shelf) space() objects.Space {
 	s, space := h.p.s, objects.Space{TotalBytes: 1 << 40, FreeBytes: 1 << 40}
 	if h.full() {
 		space.FreeBytes = 0
@@ -170,7 +170,7 @@ func (h *objectDisk) space() objects.Space {
 	return space
 }
 
-func (h *objectDisk) keepUp() {
+func (h *shelf) keepUp() {
 	s := h.p.s
 	if s.healed { // the store's scrub, which also meets the flipped bits of a restored copy
 		for _, name := range h.inventory.Held() {
@@ -211,10 +211,10 @@ func (d *disk) has(name objects.Name) bool {
 
 // rotObject flips a bit of one object. Its coordinator finds out when it reads it, or else when it scrubs.
 func (s *sim) rotObject(m *member) bool {
-	if m.process == nil || len(m.process.backend.inventory.Held()) == 0 || !s.mayForget(m) {
+	if m.process == nil || len(m.process.shelf.inventory.Held()) == 0 || !s.mayForget(m) {
 		return false
 	}
-	name := pick(&s.world, m.process.backend.inventory.Held()...)
+	name := pick(&s.world, m.process.shelf.inventory.Held()...)
 	node := m.disk.live[objectPath(name)]
 	node.data[s.rand.IntN(len(node.data))] ^= 1 << s.rand.IntN(8)
 	m.forgetful, m.everRotted = true, append(m.everRotted, name)
@@ -231,7 +231,7 @@ func (s *sim) awaitScrub(m *member, name objects.Name) {
 			l := p.core().Ledger()
 			// Nothing raises the floor of an idle pool.
 			unused := !l.Holds(ledger.ObjectName(name)) && (name.Stamp < l.Pool().ObjectFloor || s.healed && s.work.unfinished() == "")
-			if _, _ = p.backend.read(name); m.disk.has(name) || unused {
+			if _, _ = p.shelf.read(name); m.disk.has(name) || unused {
 				m.rotten--
 				return
 			}
@@ -278,10 +278,10 @@ func (p *process) mayLeave(old *member) bool {
 	}
 	var going objects.Holding
 	var staying []objects.Holding
-	addresses, votes := p.backend.seats()
+	addresses, votes := p.shelf.seats()
 	for _, address := range addresses {
 		var holding objects.Holding
-		if other := p.backend.reach(address); other != nil {
+		if other := p.shelf.reach(address); other != nil {
 			holding = objects.Holding{Held: other.inventory.Held(), Space: other.space()}
 		}
 		if address == old.address() {
@@ -293,17 +293,17 @@ func (p *process) mayLeave(old *member) bool {
 	stranded := objects.Stranded(wanted, going, staying)
 	slices.SortFunc(stranded, func(a, b objects.Name) int { return cmp.Compare(a.String(), b.String()) })
 	for _, name := range stranded {
-		if data, err := p.backend.Get(name); err == nil {
-			_, _ = p.backend.PutExempting(name, data, "")
+		if data, err := p.shelf.Get(name); err == nil {
+			_, _ = p.shelf.PutSparing(name, data, "")
 		}
 	}
 	return len(stranded) == 0
 }
 
-// untidy says which disk does not yet hold exactly what its ledger wants.
+// untidy says which shelf does not yet hold exactly what its ledger wants.
 func (s *sim) untidy() string {
 	for _, m := range s.members {
-		inventory := m.process.backend.inventory
+		inventory := m.process.shelf.inventory
 		if len(inventory.Missing(1, true))+len(inventory.Dead()) > 0 {
 			return m.name + " lacks an object, or keeps a dead one"
 		} else if slices.ContainsFunc(inventory.Held(), func(name objects.Name) bool { return !m.disk.has(name) }) {

@@ -24,25 +24,25 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a vote from an empty disk", "promise 2|lost entries", []mutant.Edit{
 		{File: "replica/boot.go", Sound: "n.state.ID = n.newID()", Broken: "n.state.ID = 1 << (n.cfg.Name[1] - '0')"},
-		{File: "replica/rollback/marks.go", Sound: "return s.ID != 0 &&", Broken: "return false &&"},
+		{File: "replica/state.go", Sound: "return s.ID != 0 &&", Broken: "return false &&"},
 	}},
 	{"a vote from an earlier copy of a disk", "promise 2|lost entries", []mutant.Edit{
-		{File: "replica/boot.go", Sound: "n.state.Doubt = max(n.state.Doubt, folder.DoubtCopied)", Broken: ""},
+		{File: "replica/boot.go", Sound: "n.state.Doubt = max(n.state.Doubt, doubtCopied)", Broken: ""},
 	}},
 	{"a stale status", "promise [45]", []mutant.Edit{
-		{File: "replica/reads.go", Sound: "n.leadership.readsWaiting = append(n.leadership.readsWaiting, done)", Broken: "n.addTask(func() { done(nil) })"},
+		{File: "replica/reads.go", Sound: "n.office.readsWaiting = append(n.office.readsWaiting, done)", Broken: "n.addTask(func() { done(nil) })"},
 	}},
 	{"a late answer counted twice", "promise 3", []mutant.Edit{
 		{File: "pool/ledger/votes.go", Sound: "if !b.Accepted && t.Reached() &&", Broken: "if t.Reached() &&"},
 	}},
 	{"a large value taken as safe on one disk", "promise 2: .* counts on a value", []mutant.Edit{
-		{File: "objects/put.go", Sound: "safe = 2*m.stored > m.Voters", Broken: "safe = m.stored > 0"},
+		{File: "objects/store.go", Sound: "safe = 2*m.stored > m.Voters", Broken: "safe = m.stored > 0"},
 	}},
 	{"a block accepted before its large value has come", "promise 2: .* lacks a value", []mutant.Edit{
 		{File: "pool/ledger/tally.go", Sound: "decided && j.safe(b, int(b.Votes[t.First].Answer))", Broken: "decided"},
 	}},
 	{"a vote from a disk that has not fetched its objects", "promise 2: .* counts on a value", []mutant.Edit{
-		{File: "replica/membership.go", Sound: "!p.Hello.Incomplete", Broken: "true"},
+		{File: "replica/membership.go", Sound: "!p.hello.Incomplete", Broken: "true"},
 	}},
 	{"an object deleted while its vote is on its way", "promise 2: .* counts on a value", []mutant.Edit{
 		{File: "objects/inventory.go", Sound: "return name.Stamp >= v.floor", Broken: "return false"},
@@ -69,7 +69,7 @@ var plantedBugs = []plantedBug{
 		{File: "pool/ledger/ending.go", Sound: "return book.checkResult(j, finish)", Broken: "return nil"},
 	}},
 	{"a block accepted before its value is on a majority", "promise 2: .* lacks a value", []mutant.Edit{
-		{File: "coordinator/applying.go", Sound: "outcome := c.ledger.Apply(index, command, store)", Broken: `for _, v := range command.GetVotes().GetVotes() {
+		{File: "coordinator/core.go", Sound: "outcome := c.ledger.Apply(index, command, store)", Broken: `for _, v := range command.GetVotes().GetVotes() {
 			if v.Value != nil && !c.leading {
 				v.Value.Data = nil
 			}

@@ -139,7 +139,7 @@ func (f *fullPool) boot(p *process) app {
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   p.date,
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
-		Objects: p.backend, Inventory: p.backend.inventory, DiskName: p.name, Batching: f.batching,
+		Objects: p.shelf, Inventory: p.shelf.inventory, Shelf: p.name, Batching: f.batching,
 		OnDamage: func(err error) {
 			if !s.flipped {
 				s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err)
@@ -147,7 +147,7 @@ func (f *fullPool) boot(p *process) app {
 		},
 	})
 	core.SetLog(weakLog{p.watch})
-	p.after(s.outage(), p.backend.keepUp)
+	p.after(s.outage(), p.shelf.keepUp)
 	return &coreApp{core, f, p}
 }
 
@@ -184,9 +184,7 @@ func (c *coreApp) tick() {
 	c.Tick()
 	c.checkEstimates()
 	spent := time.Duration(c.f.busy * float64(c.p.tick))
-	for cell := range c.Dispatchers() {
-		c.Spent(cell, spent/4, spent-spent/4)
-	}
+	c.Spent(spent/4, spent-spent/4)
 	for _, chore := range c.Chores() {
 		c.runChore(chore)
 	}

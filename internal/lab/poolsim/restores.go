@@ -15,8 +15,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/recovery"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
-	"github.com/tidepool-compute/tidepool/internal/replica/restore"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
@@ -82,13 +80,10 @@ func (s *sim) backUp(*member) bool {
 // restored returns a disk with a staged restore, which has every sound object of the members' disks.
 func (s *sim) restored(m *member, backup []byte) *disk {
 	d := newDisk(&s.world)
-	source, err := restore.OpenBackup("backup", bytes.NewReader(backup))
+	source, err := replica.OpenBackup("backup", bytes.NewReader(backup))
 	if err == nil {
-		target := restore.Target{
-			Folder: folder.Folder{FS: d, Dir: dataDir, Sizes: s.sizes},
-			Name:   m.name, Address: m.address(), Peers: s.peers, OpenStore: d.openStore, Rand: s.rand,
-		}
-		err = target.Restore(restore.Salvage{Store: source, Log: source})
+		config := replica.Config{Name: m.name, Address: m.address(), Peers: s.peers, Dir: dataDir, FS: d, Sizes: s.sizes}
+		err = replica.RestoreIn(replica.Env{OpenStore: d.openStore, Rand: s.rand}, config, replica.Salvage{Store: source, Log: source})
 	}
 	if err != nil {
 		s.violate("%s cannot restore a backup: %v", m.name, err)

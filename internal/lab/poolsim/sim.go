@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/replica/folder"
 )
 
 // A workload is what runs on the coordinators, with its clients.
@@ -40,7 +39,7 @@ type sim struct {
 	byAddress map[string]*member
 	peers     map[string]string
 
-	sizes    folder.Sizes
+	sizes    replica.Sizes
 	syncTime time.Duration
 	hiccups  float64 // the share of the machine lane's work that is late
 
@@ -106,7 +105,7 @@ func newSim(seed uint64, options Options) *sim {
 	s.hiccups = pick(w, 0, 0.05)
 	// Tiny sizes, so that a few seconds see many segments, flushes and snapshots.
 	segment := pick(w, 2<<10, 8<<10, 64<<10)
-	s.sizes = folder.Sizes{Segment: segment, Cache: pick(w, 512, 64<<10), Keep: segment, Hold: 8 * segment, Flush: pick(w, 1<<10, 8<<10)}
+	s.sizes = replica.Sizes{Segment: segment, Cache: pick(w, 512, 64<<10), Keep: segment, Hold: 8 * segment, Flush: pick(w, 1<<10, 8<<10)}
 	for range s.size {
 		m := s.addMember()
 		s.peers[m.name] = m.address()

@@ -31,7 +31,7 @@ func sweep(t *testing.T, options Options) {
 		t.Error(violation)
 	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
-		"parcels shipped", "value read from a batch", "coordinator exempt from an object", "crate put", "voter sent other files"}
+		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files"}
 	if options.LogOnly {
 		wanted = nil
 	}
@@ -51,13 +51,6 @@ func sweep(t *testing.T, options Options) {
 func TestPoolKeepsItsPromises(t *testing.T) { sweep(t, Options{}) }
 
 func TestLogKeepsItsPromises(t *testing.T) { sweep(t, Options{LogOnly: true}) }
-
-// In this seed, two of three members each lost their log's copy of the checkpoint, and then their store.
-func TestTwiceDamagedDisksNeedNoRestore(t *testing.T) {
-	if violation := Run(437, Options{NoFiles: true}).Violation; violation != nil {
-		t.Error(violation.What)
-	}
-}
 
 func TestSeedReplaysExactly(t *testing.T) {
 	tier.Long(t)
@@ -221,7 +214,7 @@ func TestPoolOfCellsKeepsItsPromises(t *testing.T) {
 	}
 	for _, name := range []string{
 		"votes relayed", "cell moved", "stale cell fenced", "seal held for a cell", "work referred to another cell",
-		"batch put by a follower's cell", "large value fetched from a follower's cell",
+		"batch put by a follower's cell", "large value stored by a follower's cell",
 	} {
 		if summary.Counts[name] == 0 && !t.Failed() {
 			t.Errorf("no seed had %q", name)

@@ -75,14 +75,6 @@ func (w *watch) Apply(index uint64, entry []byte, store replica.Writer) any {
 	return result
 }
 
-func (w *watch) TakeTurn(entries [][]byte, applyAll func()) {
-	if taker, takesTurns := w.p.app.(replica.TurnTaker); takesTurns {
-		taker.TakeTurn(entries, applyAll)
-	} else {
-		applyAll()
-	}
-}
-
 func (w *watch) Checkpoint(store replica.Writer) {
 	store.Set(watchKey, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, w.applied), w.digest))
 	w.p.app.Checkpoint(store)

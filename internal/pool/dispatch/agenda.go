@@ -123,7 +123,7 @@ func (d *Dispatcher) count(w *work) {
 
 // tendDue is the jobs' part of a tick.
 func (d *Dispatcher) tendDue(elapsed float64) {
-	due := d.work.takeDue(d.now, tendedPerSecond*d.throttle.stride)
+	due := d.work.takeDue(d.now, tendedPerSecond*d.pace.stride)
 	d.review(due)
 	d.reclaim()
 	for _, w := range due {
@@ -168,7 +168,6 @@ func (d *Dispatcher) tend(w *work) {
 		d.awaitRecheck(w, source)
 	}
 	d.advanceSearches(w)
-	d.reportSearches(w)
 	d.tendCell(w)
 	d.giveUpIfHopeless(w)
 	d.giveUpOnNoise(w)
@@ -177,7 +176,7 @@ func (d *Dispatcher) tend(w *work) {
 	d.advanceTurn(w)
 	d.count(w)
 	switch {
-	case w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 && !w.job.SearchingIn(d.cell):
+	case w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0:
 		d.retire(w)
 	case w.hasNothingOut() && d.queue.has(w.id):
 		d.work.remove(w)
@@ -190,7 +189,7 @@ func (d *Dispatcher) tend(w *work) {
 func (d *Dispatcher) stepsFor(w *work) float64 {
 	share := (float64(w.counted.tasks)/float64(max(d.total.tasks, 1)) + 1/float64(len(d.work))) / 2
 	ticks := max((d.now-w.tendedAt)/max(d.now-d.lastTick, minCheckPeriod/2), 1) // that it has waited for
-	return min(share*ticks, 1) * stepsPerVote * d.throttle.planned * d.throttle.stride
+	return min(share*ticks, 1) * stepsPerVote * d.pace.planned * d.pace.stride
 }
 
 // tendPeriod returns how long a job can be left alone.

@@ -47,17 +47,17 @@ type agent struct {
 	exposed bool
 }
 
-// A agentSet is some agents that may run a job, and their sums.
-type agentSet struct {
-	*trust.MachineSet
+// A roster is some agents that may run a job, and their sums.
+type roster struct {
+	*trust.Roster
 	census census
 }
 
-func (d *Dispatcher) agentSetOf(group string) *agentSet {
-	r := d.agentSets[group]
+func (d *Dispatcher) roster(group string) *roster {
+	r := d.rosters[group]
 	if r == nil {
-		r = &agentSet{MachineSet: d.referee.Machines(group)}
-		d.agentSets[group] = r
+		r = &roster{Roster: d.referee.Roster(group)}
+		d.rosters[group] = r
 		d.takeCensus(r)
 	}
 	return r
@@ -71,7 +71,7 @@ func (d *Dispatcher) agentOf(m *trust.Machine) *agent {
 	return &agent{Machine: *m}
 }
 
-func (d *Dispatcher) agentsOf(r *agentSet) iter.Seq[*agent] {
+func (d *Dispatcher) agentsOf(r *roster) iter.Seq[*agent] {
 	return func(yield func(*agent) bool) {
 		for _, m := range r.Machines() {
 			if !yield(d.agentOf(m)) {
@@ -139,7 +139,7 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	a.Weigh(a.timedSpeed)
 	d.referee.Offer(&a.Machine, capacity)
 	d.fit(a, hadPaused)
-	if d.throttle.overloaded { // its leases must wait for their straggler checks
+	if d.pace.overloaded { // its leases must wait for their straggler checks
 		d.fill(a)
 	} else {
 		d.visit(a)

@@ -61,7 +61,6 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		v.Awaited = l.ticket == draw.TicketID(answer.Lease.Ticket)
 		d.endLoad(a, l.task.work, answer.LongestSeconds)
 		d.clock(l, answer)
-		d.noteDelay(l, answer)
 		d.take(l)
 		taken = true
 	default:
@@ -77,7 +76,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	if taken {
 		d.hear(l, v)
 	}
-	if taken && !d.throttle.overloaded { // or else its next lease goes out with the acknowledgement, in one frame
+	if taken && !d.pace.overloaded { // or else its next lease goes out with the acknowledgement, in one frame
 		d.fill(a)
 	}
 	return v
@@ -127,7 +126,7 @@ func (d *Dispatcher) take(l *lease) {
 	l.state, l.startedAt, l.late, a.leasedAt = uncounted, d.now, l.reclaimed, d.now
 	delete(l.task.work.rests, a.ID())
 	l.task.work.setbacks.count = 0
-	d.throttle.answers++
+	d.pace.answers++
 	d.startNext(a)
 }
 
@@ -190,8 +189,6 @@ type rest struct {
 	since, until float64
 	releases     int // in a row
 	offers       int // that its agent had made
-	// silent says that it has kept a lease for far too long. No block waits for it until it answers one.
-	silent bool
 }
 
 // mayTake reports whether the agent can be given some of the job now.

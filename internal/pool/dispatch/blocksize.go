@@ -48,10 +48,10 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 
 // harmlessSize returns the most shards in a block that would not hold the job up.
 func (d *Dispatcher) harmlessSize(a *agent, w *work, cost float64) float64 {
-	census := &w.agentSet.census
+	census := &w.roster.census
 	// Its confirmer may be slower than the median.
 	inTime := w.outlook.horizon * firstVoteShare * min(a.SpeedNow(), census.medianSpeed/2) / cost
-	inTime = max(inTime, min(inTime*d.throttle.spread(a), float64(d.tuning.BlockShards)))
+	inTime = max(inTime, min(inTime*d.pace.spread(a), float64(d.tuning.BlockShards)))
 	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.SpeedNow()/census.medianSpeed)
 	// The first times to come in are those of the cheapest shards.
 	proven := 1 + w.costs.all.count/float64(max(census.slots, 1))
@@ -78,7 +78,7 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 		votesPerRun = 2
 	}
 	// Sizes are rounded down to a power of two, so the factor gives the nearest.
-	shards := runsPerSecond * max(math.Sqrt2*votesPerRun/d.throttle.votesPerSecond(), sentBytes/d.tuning.KeeperBytesPerSecond/d.ledger.ShareOfCell(d.cell))
+	shards := runsPerSecond * max(math.Sqrt2*votesPerRun/d.pace.votesPerSecond(), sentBytes/d.tuning.KeeperBytesPerSecond)
 
 	// A job whose neighbours are all cut has the whole fleet for a moment. It must not be cut as if that would last.
 	agents := max(min(w.outlook.capacity, census.capacity/float64(max(d.total.busy, 1)))/census.meanCapacity, 1)
@@ -99,7 +99,7 @@ func (d *Dispatcher) mustAwaitScouts(a *agent, w *work) bool {
 	case d.hintedRuns(w) > 0:
 		return a.isFilledBy(w)
 	}
-	return float64(w.cuts) > flatOut*d.throttle.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
+	return float64(w.cuts) > flatOut*d.pace.planned*(firstSeconds+(d.now-w.began)*w.analyst.fraction)
 }
 
 func (w *work) valuesGrow() bool {

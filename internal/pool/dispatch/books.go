@@ -19,7 +19,7 @@ func (d *Dispatcher) CheckBooks() error {
 		errs = append(errs, fmt.Errorf("the totals are %+v, but the jobs add up to %+v", d.total, total))
 	}
 	for _, j := range d.ledger.OpenJobs() {
-		if d.needsRuns(j) && d.hasPartIn(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
+		if needsRuns(j) && d.hasPartIn(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
 			errs = append(errs, fmt.Errorf("job %d needs runs, and has been forgotten", j.ID()))
 		}
 	}
@@ -88,8 +88,7 @@ func (d *Dispatcher) checkCuts(w *work) error {
 			gaps = slices.DeleteFunc(slices.AppendSeq(gaps, gapsIn(p)), func(g gap) bool { return g.start == g.end })
 		}
 		for b := range p.Blocks() {
-			t := w.taskAt(b.Span())
-			if b.Settled() || !d.isHomeOf(b) && (t == nil || !t.IsCalled()) || t == nil && slices.Contains(w.backlog.spans, b.Span()) {
+			if b.Settled() || !d.isHomeOf(b) || w.taskAt(b.Span()) == nil && slices.Contains(w.backlog.spans, b.Span()) {
 				gaps = append(gaps, wholeGap(b.Span()))
 			}
 		}

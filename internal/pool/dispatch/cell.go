@@ -3,7 +3,6 @@ package dispatch
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -23,24 +22,11 @@ type cellWork struct {
 	toRefer      []*task
 	referAt      float64
 	pagesRefused int
-	// doublings says how often any cell has given up waiting for a first vote, as far as this one has heard.
-	doublings int
-	// hasSentToBeTimed says that it has referred a task for that alone.
-	hasSentToBeTimed bool
-	// longestSeen is the most seconds that a vote has given for a shard, while this cell has no mean.
-	longestSeen float64
-	// inherited are the troubles of shards that were referred here, and have no task yet.
-	inherited []*trouble
-	// referredAt is when it last got pages from another cell.
-	referredAt float64
 	// hasAsked says that it has asked for pages since it last got any. askers are the cells that it has yet to answer.
 	hasAsked bool
 	askers   []uint32
 	// proposing says that a command to the other cells is on its way.
 	proposing bool
-	// The job has had so many runs, in all cells, since movedAt.
-	runs    uint64
-	movedAt float64
 }
 
 func (d *Dispatcher) isFirstCell() bool { return d.cell == ledger.FirstCell }
@@ -67,7 +53,7 @@ func (d *Dispatcher) shareOf(j *ledger.Job) float64 {
 }
 
 // isSeldomDrawn is true of a small group's machine among all. If a census counted on those, all the others would seem late, and get more draws.
-func (d *Dispatcher) isSeldomDrawn(a *agent, among *agentSet) bool {
+func (d *Dispatcher) isSeldomDrawn(a *agent, among *roster) bool {
 	return d.ledger.Cells() > 1 && among == d.everyone && d.ledger.KeepsGroupTogether(a.Group()) && d.sampler.Float64() > d.ledger.ShareOfCell(d.cell)
 }
 
@@ -76,10 +62,9 @@ func (d *Dispatcher) concerning(outcome ledger.Outcome) []ledger.BlockRef {
 	if d.ledger.Cells() == 1 {
 		return outcome.Reviewed
 	}
-	refs := slices.Grow(slices.Clone(outcome.Referred), 4*len(outcome.Reviewed)/d.ledger.Cells())
+	refs := slices.Grow(slices.Clone(outcome.Referred), 3*len(outcome.Reviewed)/d.ledger.Cells())
 	for _, ref := range outcome.Reviewed {
-		if d.cuts(ref.Job, ref.Span.Start) || d.ledger.FirstHome(ref.Job, ref.Span) == d.cell || d.ledger.SecondHome(ref.Job, ref.Span) == d.cell ||
-			ref.Job.Running() && d.workByID[ref.Job.ID()] == nil {
+		if d.cuts(ref.Job, ref.Span.Start) || d.ledger.FirstHome(ref.Job, ref.Span) == d.cell || ref.Job.Running() && d.workByID[ref.Job.ID()] == nil {
 			refs = append(refs, ref)
 		}
 	}
@@ -94,21 +79,27 @@ func (d *Dispatcher) observeCells(command *schema.Command, outcome ledger.Outcom
 	if a := d.agent(outcome.Worker); a != nil && d.ledger.CellOf(a.Worker) != d.cell { // it has been vouched for, or has joined a group
 		d.dismiss(a)
 	}
-	job := max(command.GetRefer().GetJob(), command.GetAskForPages())
+	for _, c := range outcome.Caught {
+		if c.Job.HeldSince(d.cell) != 0 {
+			d.wake(c.Job.ID())
+		}
+	}
+	job := max(command.GetRefer().GetJob(), command.GetSearched().GetJob(), command.GetAskForPages())
 	w := d.workByID[job]
 	if w != nil && d.proposed(command) {
 		w.proposing = false
 	}
 	switch {
 	case outcome.Err != nil:
-	case command.GetVotes() != nil:
-		d.takeHandovers(command.GetVotes().Votes)
 	case command.GetRefer() != nil:
-		d.inheritTroubles(command.GetRefer())
 		d.followReferral(command.GetRefer(), d.proposed(command))
 	case d.proposed(command):
 	case command.GetAskForPages() != 0 && w != nil && !w.isDormant():
 		w.askers = append(w.askers, command.Sender.GetCell())
+	case command.GetWiden() != nil:
+		d.joinSearch(command.GetWiden())
+	default:
+		d.takeHandovers(command.GetVotes().GetVotes())
 	}
 }
 
@@ -125,13 +116,10 @@ func (d *Dispatcher) addHandover(v *schema.Vote, t *task) {
 // takeHandovers makes the tasks for the blocks that come home. They are counted and drawn for before the command is done with.
 func (d *Dispatcher) takeHandovers(votes []*schema.Vote) {
 	for _, v := range votes {
-		w, span := d.workByID[v.Job], ledger.SpanOf(v)
-		if w != nil && w.outlook.shardTime == 0 {
-			w.longestSeen = max(w.longestSeen, float64(v.Seconds)/float64(span.Size()))
-		}
-		if int(v.Home) != d.cell+1 || w == nil {
+		if int(v.Home) != d.cell+1 || d.workByID[v.Job] == nil {
 			continue
 		}
+		w, span := d.workByID[v.Job], ledger.SpanOf(v)
 		if w.costs.all.count < borrowedTimings {
 			w.costs.all.add(float64(v.Work), float64(span.Size()))
 			d.assess(w)
@@ -145,16 +133,13 @@ func (d *Dispatcher) takeHandovers(votes []*schema.Vote) {
 
 // tendCell tells the other cells what they must know of a job, one command at a time.
 func (d *Dispatcher) tendCell(w *work) {
-	if w.runs != w.job.Runs() || w.movedAt == 0 {
-		w.runs, w.movedAt = w.job.Runs(), d.now
-	}
 	if w.proposing || !d.ledger.Spreads(w.job) || d.ledger.Pool().Halted != "" {
 		return
 	}
 	command := &schema.Command{}
-	if referral := d.nextReferral(w); referral != nil {
-		d.addTroubles(w, referral)
-		referral.Doublings = uint32(w.doublings)
+	if w.job.HeldSince(d.cell) != 0 && !d.Searching(w.id) {
+		command.Op = &schema.Command_Searched{Searched: &schema.Searched{Job: w.id, Through: d.ledger.Pool().Applied}}
+	} else if referral := d.nextReferral(w); referral != nil {
 		command.Op = &schema.Command_Refer{Refer: referral}
 	} else if w.runsOut() {
 		w.hasAsked, command.Op = true, &schema.Command_AskForPages{AskForPages: w.id}
@@ -163,12 +148,6 @@ func (d *Dispatcher) tendCell(w *work) {
 	}
 	w.proposing = true
 	d.out.Propose(command)
-}
-
-// mayMoveElsewhere reports whether a job has had a run so lately that other cells may have the machines which this one lacks.
-func (d *Dispatcher) mayMoveElsewhere(w *work) bool {
-	const leastSeconds, shardTimes = 5, 4
-	return d.ledger.Spreads(w.job) && (w.movedAt == 0 || d.now-w.movedAt < leastSeconds+shardTimes*w.job.ShardSeconds())
 }
 
 // ownChecks leaves other cells' pages to them, unless a job has long waited for those: they may have no machine for it.
@@ -184,18 +163,3 @@ func (d *Dispatcher) ownChecks(r *round, blocks []ledger.OwedBlock) []ledger.Owe
 
 // Machines returns how many are connected to this cell.
 func (d *Dispatcher) Machines() int { return d.everyone.Size() }
-
-// WorkUnderWay returns about how long each slot has worked on blocks that it has yet to answer.
-func (d *Dispatcher) WorkUnderWay() time.Duration {
-	seconds, slots, machines := 0.0, 1, d.everyone.Machines()
-	for i := 0; i < len(machines); i += 1 + len(machines)/panelSize {
-		a := d.agentOf(machines[i])
-		slots += a.Slots()
-		for _, l := range a.held {
-			if l.running() {
-				seconds += max(min(d.now, a.stoppedAt)-l.startedAt, 0) * float64(l.width())
-			}
-		}
-	}
-	return time.Duration(seconds / float64(slots) * float64(time.Second))
-}

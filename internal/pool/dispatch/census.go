@@ -19,7 +19,7 @@ const (
 	panelSize = 48
 )
 
-// A census sums up those of a set's agents that are working.
+// A census sums up those of a roster's agents that are working.
 type census struct {
 	capacity     float64 // work a second
 	slots        int
@@ -40,7 +40,7 @@ type census struct {
 	mostMachines bool
 
 	takenAt float64
-	changes int // of its set of agents, until then
+	changes int // of its roster, until then
 }
 
 // refreshCensus counts the agents again if a job needs newer figures than it has.
@@ -49,14 +49,14 @@ func (d *Dispatcher) refreshCensus(w *work) {
 	if w.hasShortShards() {
 		life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a straggler check is due
 	}
-	for _, r := range []*agentSet{d.everyone, w.agentSet} {
+	for _, r := range []*roster{d.everyone, w.roster} {
 		if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.Changes()-r.census.changes) > censusDrift*float64(r.Size()) {
 			d.takeCensus(r)
 		}
 	}
 }
 
-func (d *Dispatcher) takeCensus(r *agentSet) {
+func (d *Dispatcher) takeCensus(r *roster) {
 	c := census{takenAt: d.now, changes: r.Changes(), platforms: map[string]int{}}
 	sample := min(r.Size(), censusSample)
 	standsFor := float64(r.Size()) / float64(sample)
@@ -64,7 +64,7 @@ func (d *Dispatcher) takeCensus(r *agentSet) {
 	machines := map[uint32]int{}
 	slots, idle, trusted, caught, owners := 0, 0, 0, 0, map[uint32]float64{}
 	for i := range sample {
-		// One at random from each stretch of the set of agents: a fixed stride could fall in step with how machines were enrolled.
+		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
 		from, to := i*r.Size()/sample, (i+1)*r.Size()/sample
 		a := d.agentOf(r.Machines()[from+d.sampler.IntN(to-from)])
 		if !a.MayVote() {

@@ -1,7 +1,5 @@
 package dispatch
 
-import "github.com/tidepool-compute/tidepool/internal/pool/ledger"
-
 const (
 	// minTimings is how many shards' times make a mean worth acting on. Half as many do if they are a third of the job.
 	minTimings = 8
@@ -10,7 +8,7 @@ const (
 	// A job has at most maxRegions regions, of at least minRegionShards.
 	maxRegions, minRegionShards = 32, 1024
 	// A job with about as many shards as a study has flood sizes has four all the same, whose scouts tell its time left.
-	// journal/bugs/time-left-is-too-short.md says why larger ones do not.
+	// journal/bug-time-left-is-too-short.md says why larger ones do not.
 	quarters, leastQuartered, mostQuartered = 4, 32, 128
 )
 
@@ -50,16 +48,6 @@ type costs struct {
 	// uneven says that the regions differ by more than chance. dearest is the dearest that has uncut shards.
 	uneven  bool
 	dearest int
-}
-
-// costsOf starts from the ledger's mean. If more shards are behind that than a job has scouts, they count
-// as such. Otherwise each move of a cell would have it cut single shards again, until new scouts were back.
-func costsOf(j *ledger.Job, regions int) costs {
-	c := costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, regions)}
-	if j.TimedShards() > maxRegions*scoutsPerRegion {
-		c.scoutsBack = int(j.TimedShards())
-	}
-	return c
 }
 
 func (w *work) regionOf(shard uint64) *region { return &w.costs.regions[w.uncut.regionOf(shard)] }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A job has a crew if its inputs come to heavyBytes. It starts with minCrew agents, which in a small pool is all of them. Cells share those.
+	// A job has a crew if its inputs come to heavyBytes. It starts with minCrew agents, which in a small pool is all of them.
 	heavyBytes, minCrew = 32 << 20, 256
 	// A crew has crewFactor times the job's share of the agents, so that nearly every agent is in
 	// one. But each member should get crewShards shards, or twice as much work as its download takes.
@@ -28,7 +28,7 @@ const (
 //
 // A nil crew is that of a light job, which any agent may run.
 type crew struct {
-	from     *agentSet // of the agents that may see the job
+	from     *roster // of the agents that may see the job
 	loaded   map[*agent]bool
 	isShared bool
 	// Agents below the rank entitled may join. Those without a cache must also be below frontier.
@@ -52,7 +52,7 @@ func isHeavyBeside(c, other *contract.Contract) bool {
 	return isHeavy(&contract.Contract{Inputs: lacking})
 }
 
-func newCrew(from *agentSet) *crew {
+func newCrew(from *roster) *crew {
 	return &crew{from: from, loaded: map[*agent]bool{}, window: minWindow, bestSeconds: never}
 }
 
@@ -60,15 +60,15 @@ func newCrew(from *agentSet) *crew {
 func (d *Dispatcher) findCrew(w *work) {
 	if sibling := w.lastSibling(); sibling != nil && !isHeavyBeside(w.contract, sibling.contract) {
 		w.trust.ShareCrew(sibling.trust)
-		w.crew, w.agentSet, w.usualLoad = sibling.crew, sibling.agentSet, sibling.usualLoad
+		w.crew, w.roster, w.usualLoad = sibling.crew, sibling.roster, sibling.usualLoad
 		w.crew.isShared = true
 		return
 	}
-	w.crew, w.agentSet = newCrew(w.agentSet), &agentSet{MachineSet: w.trust.Machines()}
+	w.crew, w.roster = newCrew(w.roster), &roster{Roster: w.trust.Roster()}
 	if d.started {
 		d.recruit(w)
 	}
-	d.takeCensus(w.agentSet)
+	d.takeCensus(w.roster)
 }
 
 // lastSibling returns the last job with a crew to have begun, of those that run abreast with this one, or nil.
@@ -117,21 +117,21 @@ func (d *Dispatcher) recruit(w *work) {
 		return
 	}
 	// Each look goes through the fleet, and most of a sweep's jobs only wait for their last blocks, or for their next turn.
-	if !w.hasTurn && len(w.waiting) == 0 && w.agentSet.Size() > 0 && w.job.Order().Abreast {
+	if !w.hasTurn && len(w.waiting) == 0 && w.roster.Size() > 0 && w.job.Order().Abreast {
 		return
 	}
 	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2, lookSeconds*float64(len(w.analyst.inTurn)*c.from.Size()))
 	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.Connected() || a.loading == nil || a.loading.crew != c })
 
-	fleet, least := float64(c.from.Size()), max(minCrew*d.shareOf(w.job), minWindow)
-	if len(w.waiting) > 0 || fleet <= least {
-		c.entitled, c.frontier = min(2*c.entitled+1/max(fleet, 1), 1), min(2*c.frontier+least/max(fleet, 1), 1) // it may lack an owner or a class
+	fleet := float64(c.from.Size())
+	if len(w.waiting) > 0 || fleet <= minCrew {
+		c.entitled, c.frontier = min(2*c.entitled+1/max(fleet, 1), 1), min(2*c.frontier+minCrew/max(fleet, 1), 1) // it may lack an owner or a class
 	}
-	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || w.agentSet.Size() == 0 {
-		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, d.worthLoading(w)/fleet), least/fleet)
+	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || w.roster.Size() == 0 {
+		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, d.worthLoading(w)/fleet), minCrew/fleet)
 		d.enrolCrew(w)
 		// A crew that its offices have filled starts with few other downloads, which would only slow the caches.
-		room := max(c.window-float64(len(c.downloading)), least-float64(w.agentSet.Size()))
+		room := max(c.window-float64(len(c.downloading)), minCrew-float64(w.roster.Size()))
 		c.frontier = max(c.frontier, min(c.frontier+room/fleet, c.entitled))
 		c.window = max(c.window, room)
 	}

@@ -60,12 +60,12 @@ type Dispatcher struct {
 	// Times are in seconds.
 	now, lastTick, ledSince float64
 	started                 bool
-	throttle                throttle
+	pace                    pace
 
-	agents    []*agent             // by worker id
-	agentSets map[string]*agentSet // of attached agents, by group
-	everyone  *agentSet
-	expected  []*trust.Machine // room for a draw's
+	agents   []*agent           // by worker id
+	rosters  map[string]*roster // of attached agents, by group
+	everyone *roster
+	expected []*trust.Machine // room for a draw's
 	// unswept are the agents that may still have leases of a job that has been retired.
 	unswept    []*agent
 	departures []departure
@@ -81,17 +81,16 @@ type Dispatcher struct {
 
 	feeding
 	fairShare
-	fleetTiming
+	habits
 
-	checking       checking
-	recalling      recalling
-	rechecking     rechecking
-	adoption       adoption
-	thirdVoteCalls thirdVoteCalls
-	recountAsked   bool
-	droppedBy      []uint32 // for the log: the workers who have given a lease back since the last tick
-	searchFunds    float64  // seconds of work
-	hasSavings     bool
+	checking     checking
+	recalling    recalling
+	rechecking   rechecking
+	adoption     adoption
+	recountAsked bool
+	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
+	searchFunds  float64  // seconds of work
+	hasSavings   bool
 
 	expiredShards, lateAnswers uint64
 }
@@ -102,12 +101,12 @@ func New(l *ledger.Ledger, cell int, tuning Tuning, seed [32]byte, out Outbox) *
 	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
 		ledger: l, cell: cell, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
-		sampler: rand.New(rand.NewPCG(1, 1)), throttle: newThrottle(tuning.VotesPerSecond),
-		agentSets: map[string]*agentSet{}, workByID: map[uint64]*work{}, queue: newQueue(),
-		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, fleetTiming: fleetTiming{usualPause: typicalWait{seconds: 60}},
+		sampler: rand.New(rand.NewPCG(1, 1)), pace: newPace(tuning.VotesPerSecond),
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, queue: newQueue(),
+		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
 	d.referee = trust.New(l, cell, d.random, func() float64 { return d.now })
-	d.everyone = d.agentSetOf("")
+	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
 	}
@@ -127,7 +126,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 	}
 	d.now, d.lastTick, d.ledSince, d.started = now.Seconds(), now.Seconds(), now.Seconds(), true
 	d.referee.Start()
-	for _, r := range d.agentSets {
+	for _, r := range d.rosters {
 		d.takeCensus(r)
 	}
 	for _, w := range d.work {
@@ -153,7 +152,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	d.observeChecks(command, outcome)
 	d.observeRecount(command, outcome)
 	d.observeCells(command, outcome)
-	d.observeSearches(command, outcome)
 	d.recalling.observe(command.GetRecall(), outcome.Err)
 	for _, j := range outcome.Changed {
 		d.follow(j)
@@ -169,11 +167,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, ref := range prefetch.Ahead(d.concerning(outcome), d.PrefetchBlocks) {
 		d.reconsider(ref)
 	}
-	if outcome.Err == nil {
-		d.takeCalls(command.GetVotes().GetCalls())
-	}
 	for _, c := range outcome.Caught {
-		if d.followCatch(c); d.isNewFault(c) {
+		isNewFault := d.followCatch(c)
+		if isNewFault {
 			d.referee.NoteFault()
 		}
 	}
@@ -184,7 +180,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.reviewAfter(outcome.Changed)
 		d.offerWork()
 	}
-	d.sendCalls()
 }
 
 // Tick lets time pass.
@@ -194,7 +189,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.throttle.pass(elapsed, d.lastCost)
+	d.pace.pass(elapsed, d.lastCost)
 	d.askForRecount()
 	d.searchArchives()
 	d.fundSearches(elapsed)
@@ -207,7 +202,6 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.lastTick = d.now
 	d.feedInTurn(elapsed)
 	d.advanceChecks(elapsed)
-	d.sendCalls()
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil

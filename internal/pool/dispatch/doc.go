@@ -33,15 +33,15 @@
 //   - Machines that have long gone: departed.go.
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Several cells, each with a dispatcher: cell.go picks out this one's part, and referral.go passes work on.
-//   - Wrong answers: faultsearch.go, searchlog.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
+//   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
 //   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.
 //   - Few owners: closing.go and pairing.go.
 //   - Large inputs: crew.go and loading.go.
-//   - A leader that is short of CPU: throttle.go and prefetch.go.
+//   - A leader that is short of CPU: pace.go and prefetch.go.
 //
 // # Changing a rule
 //
 // `tidelab sim stretch` runs this code against a simulated fleet. Single jobs differ by 0.1, so compare
 // twenty or more, on at least 10,000 agents. A rule that makes draws choosier also needs the trials of
-// docs/trust-trials.md. journal/what-each-rule-is-worth.md says what each rule gains.
+// docs/trust.md. journal/what-each-rule-is-worth.md says what each rule gains.
 package dispatch

@@ -35,7 +35,7 @@ func (d *Dispatcher) planEarlyLook(w *work) {
 		}
 	}
 	e.deadline = e.dueAt - d.now
-	if d.now > e.expiresAt || d.total.running > 1 || d.throttle.doublings > 1 { // a leader that is full for only a moment keeps it
+	if d.now > e.expiresAt || d.total.running > 1 || d.pace.doublings > 1 { // a leader that is full for only a moment keeps it
 		e.end = 0
 	}
 }

@@ -14,7 +14,7 @@ const horizonMargin, deadlineMargin = 8, 4
 
 // sample is for a task whose block has just been settled on a value. It may be nil.
 func (d *Dispatcher) sample(settled *task) {
-	if settled == nil || !d.started || d.throttle.isShort() || !d.ledger.IsInEarlySample(settled.work.job, settled.span) {
+	if settled == nil || !d.started || d.pace.isShort() || !d.ledger.IsInEarlySample(settled.work.job, settled.span) {
 		return
 	}
 	w := settled.work

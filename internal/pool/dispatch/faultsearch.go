@@ -23,14 +23,12 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
-	// announced says that the log has its range as it stands.
+	// announced says that the other cells know of it as it stands.
 	announced bool
 
 	// span is the smallest range so far on which the liar answered lie.
 	span reduce.Block
 	lie  []byte
-	// hasLie is false after a catch on an assigned engine, until the liar is wrong on its usual one too.
-	hasLie bool
 	// parts are those of span that may yet show the lie. It is nil unless the search is narrowing.
 	parts map[reduce.Block]*part
 
@@ -38,11 +36,8 @@ type faultSearch struct {
 	next, unasked int
 	repeated      bool
 	asked         map[*agent]bool
-	// So many of their probes have been answered, and so many may yet be.
-	heard, open int
-	suspects    []*agent // have repeated the lie, and await their lease of the block
-	// So many of those have since given the block's right answer, and so many another.
-	cleared, wrong int
+	heard         int
+	suspects      []*agent // have repeated the lie, and await their lease of the block
 
 	awaited  []*task // for parts, and for suspects
 	deadline float64
@@ -53,10 +48,8 @@ type part struct{ liars, others []byte }
 
 const (
 	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
-	// the liar and to controlsPerPart others, in case one has gone.
-	narrowLevels, controlsPerPart = 4, 2
-	// The block goes to firstSuspects at a time, and to one more for each that gets it wrong.
-	firstSuspects = 32
+	// the liar and to partWitnesses others, in case one has gone.
+	narrowLevels, partWitnesses = 4, 2
 	// One in sampleOneIn workers gets the range, but at least leastSample of them: that
 	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
 	sampleOneIn, leastSample = 40, 1000
@@ -79,7 +72,7 @@ func (d *Dispatcher) fundSearches(seconds float64) {
 
 // searchCredit returns what the job's remaining time will add to the funds.
 func (d *Dispatcher) searchCredit(w *work) float64 {
-	return d.tuning.SearchShare * w.agentSet.census.capacity * min(w.outlook.horizon, longestSaving)
+	return d.tuning.SearchShare * w.roster.census.capacity * min(w.outlook.horizon, longestSaving)
 }
 
 func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
@@ -87,55 +80,76 @@ func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
 	return a != nil && a.exposed
 }
 
-// followCatch begins the search that this cell owes after a catch, or takes in the range that the log has for it.
-func (d *Dispatcher) followCatch(c ledger.Catch) {
-	if s := d.owedSearch(c); s != nil && !s.begun {
-		d.beginSearch(s)
-	}
+// needsSearch leaves out a machine that has never been right: it cannot earn the trust that would make its like dangerous.
+// It also leaves out a catch on an assigned engine, where no machine's vote could repeat the lie.
+func (d *Dispatcher) needsSearch(c ledger.Catch) bool {
+	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0 && c.Verdict.Engine == 0
 }
 
-// owedSearch returns nil if there is none. One that has not begun does so when its job is next tended.
-func (d *Dispatcher) owedSearch(c ledger.Catch) *faultSearch {
-	narrowed, owed := d.ledger.SearchOwed(c, d.cell)
-	if !owed {
-		return nil
-	}
-	w := d.wake(c.Job.ID())
-	if w == nil || narrowed == nil && d.isExposed(c.Worker) || d.tuning.SearchShare == 0 {
-		return nil
-	}
-	s := w.searchFor(c)
-	switch {
-	case narrowed != nil && (!s.begun || s.parts != nil):
-		s.span, s.lie, s.hasLie = reduce.Block{Start: narrowed.Start, Level: uint8(narrowed.Level)}, narrowed.Lie, true
-		s.repeated, s.announced, s.begun = narrowed.Repeated, true, false
-	case narrowed.GetRepeated() && !s.repeated:
-		s.repeated, s.announced = true, true
-		d.widen(s)
-	}
-	return s
-}
-
-// isNewFault reports whether a catch tells a running job of a fault that no search had found. Every cell learns from each,
-// since all spend one risk budget. Only the liar's cell knows whom it has exposed, so the others go by the block.
-func (d *Dispatcher) isNewFault(c ledger.Catch) bool {
+// followCatch starts a search, and reports whether the catch tells a running job of a fault that no search had found.
+func (d *Dispatcher) followCatch(c ledger.Catch) (isNewFault bool) {
 	w := d.workByID[c.Job.ID()]
-	if w == nil || !c.Job.Running() || !c.CallsForSearch() || d.isExposed(c.Worker) {
+	if w == nil || !d.needsSearch(c) {
 		return false
 	}
-	hasFoundIt := func(s *faultSearch) bool { return s.catch.Span == c.Span && s.catch.Worker != c.Worker }
-	return d.ledger.CellOf(c.Worker) == d.cell || !slices.ContainsFunc(w.searches, hasFoundIt)
+	// The liar's cell narrows, and tells the others when to look. One that begins anew may have missed that.
+	isOwn := d.ledger.CellOf(c.Worker) == d.cell
+	if d.ledger.Spreads(c.Job) && c.Job.HeldSince(d.cell) < c.Verdict.Index {
+		return false
+	}
+	if s, isNew := d.searchFor(w, c); isNew {
+		s.announced = !isOwn
+		d.beginSearch(s)
+	}
+	return isOwn
 }
 
-// searchFor finds or makes the search for a lie.
-func (w *work) searchFor(c ledger.Catch) *faultSearch {
+// searchFor finds or makes the search for a lie. It returns nil if searches are off.
+func (d *Dispatcher) searchFor(w *work, c ledger.Catch) (s *faultSearch, isNew bool) {
 	lie := c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
 	if at := slices.IndexFunc(w.searches, func(s *faultSearch) bool { return s.catch.Span == c.Span && bytes.Equal(s.blockLie, lie) }); at >= 0 {
-		return w.searches[at]
+		return w.searches[at], false
 	}
-	s := &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, hasLie: c.Verdict.Engine == 0, asked: map[*agent]bool{}}
+	if d.tuning.SearchShare == 0 {
+		return nil, false
+	}
+	s = &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
 	w.searches = append(w.searches, s)
-	return s
+	return s, true
+}
+
+// announceSearch has the other cells widen it too.
+func (d *Dispatcher) announceSearch(s *faultSearch) {
+	if s.announced || !d.ledger.Spreads(s.work.job) {
+		return
+	}
+	s.announced = true
+	d.out.Propose(&schema.Command{Op: &schema.Command_Widen{Widen: &schema.Widening{
+		Job: s.work.id, Worker: uint32(s.catch.Worker.ID()), Verdict: s.catch.Verdict.Index,
+		Span: &schema.Span{Start: s.span.Start, Level: uint32(s.span.Level)}, Lie: s.lie, Repeated: s.repeated,
+	}}})
+}
+
+// joinSearch is for one that another cell has announced.
+func (d *Dispatcher) joinSearch(news *schema.Widening) {
+	w := d.wake(news.Job)
+	if w == nil {
+		return
+	}
+	for _, c := range d.ledger.CatchesIn(w.job) {
+		if uint32(c.Worker.ID()) != news.Worker || c.Verdict.Index != news.Verdict {
+			continue
+		}
+		switch s, isNew := d.searchFor(w, c); {
+		case isNew:
+			s.span, s.lie = reduce.Block{Start: news.Span.GetStart(), Level: uint8(news.Span.GetLevel())}, bytes.Clone(news.Lie)
+			s.repeated, s.announced = news.Repeated, true
+			d.beginSearch(s)
+		case s != nil && news.Repeated && !s.repeated:
+			s.repeated, s.announced = true, true
+			d.widen(s)
+		}
+	}
 }
 
 func (d *Dispatcher) beginSearch(s *faultSearch) {
@@ -146,55 +160,33 @@ func (d *Dispatcher) beginSearch(s *faultSearch) {
 		d.hasSavings = true
 		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Worker(1).Joined())-(d.now-d.ledSince), 0))
 	}
-	if s.begun = true; s.announced {
-		d.widen(s)
-	} else {
-		d.narrow(s)
-	}
+	s.begun = true
+	d.narrow(s)
 }
 
 // narrow has the liar and others run each part of the search's range.
 func (d *Dispatcher) narrow(s *faultSearch) {
 	d.stopNarrowing(s)
 	s.parts = map[reduce.Block]*part{}
-	liar, level := d.agent(s.catch.Worker.ID()), s.span.Level-min(s.span.Level, narrowLevels)
+	level := s.span.Level - min(s.span.Level, narrowLevels)
 	for start := s.span.Start; start < s.span.End(); start += 1 << level {
 		span := reduce.Block{Start: start, Level: level}
 		s.parts[span] = &part{}
-		sent := d.probe(s, liar, span, true)
+		sent := d.probe(s, d.agent(s.catch.Worker.ID()), span, true)
 		if !sent {
 			d.widen(s)
 			return
 		}
-		for range controlsPerPart {
-			d.probeAnother(s, span)
+		for range partWitnesses {
+			trial := &task{work: s.work, span: span, region: s.work.regionOf(start), side: true, search: s}
+			s.work.trust.Open(&trial.Block, span)
+			other := d.choose(trial).Machine()
+			if other != nil {
+				d.probe(s, d.agentOf(other), span, true)
+			}
 		}
 	}
-	s.deadline = d.probeDeadline(s, s.span, liar.Slots(), min(liar.Speed(), s.work.agentSet.census.medianSpeed))
-}
-
-// probeAnother draws an agent that the search has not asked, and returns it if it took the probe.
-func (d *Dispatcher) probeAnother(s *faultSearch, span reduce.Block) *agent {
-	trial := &task{work: s.work, span: span, region: s.work.regionOf(span.Start), side: true, search: s}
-	s.work.trust.Open(&trial.Block, span)
-	if other := d.choose(trial).Machine(); other != nil && d.probe(s, d.agentOf(other), span, true) {
-		return d.agentOf(other)
-	}
-	return nil
-}
-
-// replaceProbe is for one that was withdrawn from a machine that has gone. Nobody can stand in for the liar, or for a suspect.
-func (d *Dispatcher) replaceProbe(s *faultSearch, lost *lease) {
-	switch p := s.parts[lost.span]; {
-	case lost.agent.Worker == s.catch.Worker || d.now > s.deadline:
-	case p != nil && p.others == nil:
-		d.probeAnother(s, lost.span)
-	case !lost.task.pressing:
-		if a := d.probeAnother(s, lost.span); a != nil {
-			s.asked[a] = true
-			delete(s.asked, lost.agent)
-		}
-	}
+	s.deadline = d.probeDeadline(s, s.span, min(s.catch.Worker.Speed(), s.work.roster.census.medianSpeed))
 }
 
 func (d *Dispatcher) stopNarrowing(s *faultSearch) {
@@ -203,7 +195,7 @@ func (d *Dispatcher) stopNarrowing(s *faultSearch) {
 			d.dropTask(t)
 		}
 	}
-	s.awaited, s.parts, s.deadline = nil, nil, 0
+	s.awaited, s.parts = nil, nil
 }
 
 // widen has the search go through the fleet, from a random agent. A liar that another search has exposed needs no sample of its own.
@@ -211,21 +203,15 @@ func (d *Dispatcher) widen(s *faultSearch) {
 	if s.parts != nil {
 		d.stopNarrowing(s)
 	}
-	if s.repeated || s.hasLie && !d.isExposed(s.catch.Worker) {
+	if s.repeated || !d.isExposed(s.catch.Worker) {
 		s.next, s.unasked = d.random.IntN(max(len(d.agents), 1)), len(d.agents)
 		d.announceSearch(s)
 	}
 }
 
-// probeDeadline is for a machine with some slots and speed. Nobody waits for a sealed job, so its probes may wait for their turns.
-func (d *Dispatcher) probeDeadline(s *faultSearch, span reduce.Block, slots int, speed float64) float64 {
+func (d *Dispatcher) probeDeadline(s *faultSearch, span reduce.Block, speed float64) float64 {
 	const steps = 4 // each of them a round trip and a commit
-	inEachSlot := math.Ceil(float64(span.Size()) / float64(max(slots, 1)))
-	seconds := probePatience*inEachSlot*s.work.shardSeconds()/speed + steps*d.throttle.roundTrip()
-	if s.work.job.Sealed() {
-		seconds += recheckHorizon
-	}
-	return d.now + seconds
+	return d.now + probePatience*float64(span.Size())*s.work.shardSeconds()/speed + steps*latency
 }
 
 // probe gives an agent a side task, and reports whether it could. Its answer is a vote unless isProbe is set.
@@ -236,8 +222,6 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 	t := s.work.list(&task{span: span, side: true, search: s, pressing: s.parts != nil || !isProbe})
 	if t.pressing {
 		s.awaited = append(s.awaited, t)
-	} else {
-		s.open++
 	}
 	d.searchFunds -= t.seconds()
 	grant := t.Probe(&a.Machine)
@@ -253,9 +237,7 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 
 func (d *Dispatcher) hearProbe(s *faultSearch, l *lease, v *schema.Vote) {
 	switch {
-	case s.isMistaken():
 	case !v.Probe:
-		s.hearSuspect(l.agent, v)
 	case s.parts != nil:
 		d.hearPart(s, l, v)
 	case l.span == s.span && l.agent.Worker != s.catch.Worker:
@@ -268,31 +250,12 @@ func (d *Dispatcher) hearProbe(s *faultSearch, l *lease, v *schema.Vote) {
 
 func (d *Dispatcher) suspect(s *faultSearch, a *agent) {
 	a.exposed, s.suspects = true, append(s.suspects, a)
-	s.deadline = max(s.deadline, d.probeDeadline(s, s.catch.Span, a.Slots(), a.Speed()))
+	s.deadline = max(s.deadline, d.probeDeadline(s, s.catch.Span, a.Speed()))
 	if !s.repeated {
 		s.repeated, s.announced = true, false
 		d.widen(s)
 	}
 }
-
-func (s *faultSearch) hearSuspect(a *agent, v *schema.Vote) {
-	if !bytes.Equal(v.Hash, s.work.job.Block(s.catch.Span).Winner().GetHash()) {
-		s.wrong++
-		return
-	}
-	s.cleared, a.exposed = s.cleared+1, false
-	if s.isMistaken() {
-		for _, other := range s.suspects {
-			other.exposed = false
-		}
-		s.suspects, s.unasked = nil, 0
-		clear(s.asked)
-	}
-}
-
-// isMistaken reports that it has taken the truth for the lie, as it does if the liar was right on a part and the
-// machine beside it was wrong. Every sound machine then seems a suspect, and all would vote on the one block.
-func (s *faultSearch) isMistaken() bool { return s.cleared >= firstSuspects/2+s.wrong }
 
 func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 	p, answer := s.parts[l.span], append([]byte{}, v.Hash...) // empty for a failure
@@ -314,10 +277,10 @@ func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 			d.stopNarrowing(s)
 		}
 	case l.span.Level > 0:
-		s.span, s.lie, s.hasLie = l.span, p.liars, true
+		s.span, s.lie = l.span, p.liars
 		d.narrow(s)
 	default:
-		s.span, s.lie, s.hasLie = l.span, p.liars, true
+		s.span, s.lie = l.span, p.liars
 		d.widen(s)
 	}
 }
@@ -337,18 +300,17 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 		}
 		sent := d.probe(s, a, s.span, true)
 		if sent {
-			census := &s.work.agentSet.census
-			s.asked[a], s.deadline = true, max(s.deadline, d.probeDeadline(s, s.span, int(census.meanSlots), census.medianSpeed/2))
+			s.asked[a], s.deadline = true, d.probeDeadline(s, s.span, s.work.roster.census.medianSpeed/2)
 		}
 	}
 }
 
 func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
-	w, agents := s.work, s.work.agentSet.Size()
+	w, agents := s.work, s.work.roster.Size()
 	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/sampleOneIn, max(leastSample*d.shareOf(w.job), affordable)/float64(agents))
 	liar := d.agent(s.catch.Worker.ID())
-	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.agentSet.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
+	if liar != nil && a.Claims().Platform == liar.Claims().Platform && w.roster.census.platforms[a.Claims().Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
 	}
 	return d.random.Float64() < chance
@@ -358,7 +320,7 @@ func (d *Dispatcher) advanceSearches(w *work) {
 	for _, s := range w.searches {
 		// A suspect's probe may be on the very block, so this waits until that is counted.
 		s.suspects = slices.DeleteFunc(s.suspects, func(a *agent) bool {
-			return !a.Connected() || !a.MayVote() || len(s.awaited) < firstSuspects+s.wrong && d.probe(s, a, s.catch.Span, false)
+			return !a.Connected() || !a.MayVote() || d.probe(s, a, s.catch.Span, false)
 		})
 		s.awaited = slices.DeleteFunc(s.awaited, func(t *task) bool { return t.place < 0 })
 		switch {
@@ -370,20 +332,42 @@ func (d *Dispatcher) advanceSearches(w *work) {
 			d.askMore(s)
 		}
 	}
-	w.searches = slices.DeleteFunc(w.searches, func(s *faultSearch) bool { return s.open == 0 && s.hasHeardEnough() })
+	w.searches = slices.DeleteFunc(w.searches, func(s *faultSearch) bool { return s.heard >= len(s.asked) && !s.isBusy() })
 }
 
 // isBusy reports whether the search may yet void some votes.
 func (s *faultSearch) isBusy() bool {
-	return !s.begun || s.parts != nil || s.unasked+len(s.suspects)+len(s.awaited) > 0 || !s.isEnough(len(s.asked)-s.open)
-}
-
-func (s *faultSearch) hasHeardEnough() bool { return !s.isBusy() && s.isEnough(s.heard) }
-
-func (s *faultSearch) isEnough(probes int) bool {
-	return float64(probes) >= enoughHeard*float64(len(s.asked))
+	return !s.begun || s.parts != nil || s.unasked+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
 }
 
 func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
 	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0)
+}
+
+// Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.
+// A paused job has no searches. They begin again when it is resumed.
+func (d *Dispatcher) Searching(job uint64) bool {
+	if w := d.workByID[job]; w != nil {
+		return slices.ContainsFunc(w.searches, d.holdsSeal)
+	}
+	j := d.ledger.Job(job)
+	if j != nil && d.ledger.Spreads(j) {
+		return j.HeldSince(d.cell) != 0
+	}
+	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(d.ledger.CatchesIn(j), d.needsSearch)
+}
+
+// SearchedThrough returns a log index up to which all catches in a job have had their searches.
+func (d *Dispatcher) SearchedThrough(job uint64) uint64 {
+	w := d.workByID[job]
+	if w == nil {
+		return 0
+	}
+	index := d.ledger.Pool().Applied
+	for _, s := range w.searches {
+		if d.holdsSeal(s) {
+			index = min(index, s.catch.Verdict.Index-1)
+		}
+	}
+	return index
 }

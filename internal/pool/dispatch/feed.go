@@ -49,12 +49,12 @@ func (d *Dispatcher) feedInTurn(elapsed float64) {
 		d.toFeed += float64(len(d.hungry)) * elapsed / max(d.period, retryInterval)
 	}
 	d.toFeed = min(d.toFeed, float64(len(d.hungry)))
-	d.feed(leasesPerSecond * d.throttle.stride)
+	d.feed(leasesPerSecond * d.pace.stride)
 }
 
 // feed makes offers that come to about so many leases.
 func (d *Dispatcher) feed(leases float64) {
-	count := whole(min(d.toFeed, math.Ceil(min(leases, max(d.throttle.budget, 0))/d.everyone.census.meanSlots)), len(d.hungry))
+	count := whole(min(d.toFeed, math.Ceil(leases/d.everyone.census.meanSlots)), len(d.hungry))
 	if count == 0 || !d.anyUncut {
 		return
 	}

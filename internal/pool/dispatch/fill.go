@@ -87,9 +87,6 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 		if fresh != nil {
 			return fresh
 		}
-		if at = slices.Index(a.owed, l); at < 0 { // a job began its turn, and its draws filled the agent
-			return nil
-		}
 	}
 	a.takeOwed(at)
 	return l
@@ -98,7 +95,7 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 // freshLease cuts a block for the agent, from the job that is next in the fair share.
 func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.moveUpStirred()
-	if !d.anyUncut || d.throttle.isSpent() {
+	if !d.anyUncut || d.pace.isSpent() {
 		return nil
 	}
 	d.sortAnalysts()
@@ -136,7 +133,7 @@ func (d *Dispatcher) cut(w *work, from uint64, level uint8) *task {
 // shard may prove many times as long, and must then be confirmed. So near the end slow agents only confirm.
 func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 	o := &w.outlook
-	if float64(d.shardsBehind(w)) > float64(w.agentSet.census.slots) && a.ConfirmedShards() > 0 {
+	if float64(d.shardsBehind(w)) > float64(w.roster.census.slots) && a.ConfirmedShards() > 0 {
 		return true // or a long queue of small jobs would leave all slow agents idle
 	}
 	if o.horizon == never {
@@ -147,7 +144,7 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	return cost/a.SpeedNow() <= max(o.horizon*share, cost/w.agentSet.census.fastSpeed)+d.now-w.lastCut+latency/2
+	return cost/a.SpeedNow() <= max(o.horizon*share, cost/w.roster.census.fastSpeed)+d.now-w.lastCut+latency/2
 }
 
 // fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.
@@ -155,11 +152,11 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	nobodyElse := d.now > w.lastCut+retryInterval
 	switch {
 	case w.outlook.urgent:
-		return a.SpeedNow() >= w.agentSet.census.fastSpeed || nobodyElse
-	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.agentSet.Size()) > w.dealt+d.shardsBehind(w):
+		return a.SpeedNow() >= w.roster.census.fastSpeed || nobodyElse
+	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.roster.Size()) > w.dealt+d.shardsBehind(w):
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
 	}
 	// A shard must not wait behind another while other agents idle.
-	return len(a.held) < a.Slots() || float64(w.uncut.shards+d.shardsBehind(w)) > float64(w.agentSet.census.slots)*w.analyst.fraction
+	return len(a.held) < a.Slots() || float64(w.uncut.shards+d.shardsBehind(w)) > float64(w.roster.census.slots)*w.analyst.fraction
 }

@@ -71,7 +71,7 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 			patience *= 2
 		}
 	}
-	return d.ran(l) - patience - d.throttle.roundTrip()
+	return d.ran(l) - patience - latency
 }
 
 // blindPatience goes by the job's hint, or else by whatever times it has had, though they are too few for a mean.
@@ -84,7 +84,7 @@ func (t *task) blindPatience(a *agent) float64 {
 	case w.costs.all.count == 0 && !w.nearlyEmpty():
 		return maxBlindPatience
 	default:
-		return max(minBlindPatience, min(w.costs.all.value/w.agentSet.census.medianSpeed*maxCostSurprise, maxBlindPatience))
+		return max(minBlindPatience, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
 	}
 }
 
@@ -117,7 +117,7 @@ type workload struct {
 	aside int
 	// The work of those that have not started, and of the urgent among them.
 	waitingWork, urgentWork float64
-	// When the lease began that should end first, and how long it should take. A round trip after overdueAt, all that run are overdue.
+	// When the lease began that should end first, and how long it should take. From overdueAt on, all that run are overdue.
 	firstBegan, firstTakes, overdueAt float64
 }
 
@@ -127,7 +127,7 @@ func (a *agent) noteRunning(l *lease, now float64) {
 		return
 	}
 	takes := l.work / a.SpeedNow() / float64(l.width())
-	due := l.startedAt + float64(l.slack)*takes
+	due := l.startedAt + float64(l.slack)*takes + latency
 	if l.slack == 0 { // its cost was not known
 		takes, due = 0, never
 	}
@@ -153,14 +153,12 @@ func (d *Dispatcher) reweigh(a *agent) {
 }
 
 // isStalled reports whether the agent has stopped answering: it is full, and all that it runs is overdue.
-func (d *Dispatcher) isStalled(a *agent) bool {
-	return a.busySlots >= a.Slots() && d.now > a.overdueAt+d.throttle.roundTrip()
-}
+func (d *Dispatcher) isStalled(a *agent) bool { return a.busySlots >= a.Slots() && d.now > a.overdueAt }
 
 // firstEnd returns how much longer the first of the agent's running leases should take, once it works.
 func (d *Dispatcher) firstEnd(a *agent) float64 {
 	until := min(d.now, a.stoppedAt)
-	return timeLeft(a.firstTakes, until-a.firstBegan) + overdueFactor*max(until-a.overdueAt-d.throttle.roundTrip(), 0)
+	return timeLeft(a.firstTakes, until-a.firstBegan) + overdueFactor*max(until-a.overdueAt, 0)
 }
 
 // firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
@@ -179,7 +177,7 @@ func (d *Dispatcher) absence(a *agent) float64 {
 	case a.Connected():
 		return d.usualPause.left(gone)
 	default:
-		return max(typicalWait{seconds: ReconnectSeconds}.left(gone), gone)
+		return max(usual{seconds: ReconnectSeconds}.left(gone), gone)
 	}
 }
 

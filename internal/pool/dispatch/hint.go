@@ -1,11 +1,9 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // A hint is what a job's shards are expected to cost before any has been timed. It may be wrong, or a lie, so it
@@ -42,21 +40,13 @@ func (w *work) takeHint() {
 	}
 }
 
-// GuessShardSeconds goes by as little as one answer or a hint, and is zero without either. Agents choose by it whether to keep checkpoints.
-func (d *Dispatcher) GuessShardSeconds(j *ledger.Job) float64 {
-	if w := d.workByID[j.ID()]; w != nil {
-		return cmp.Or(w.costs.all.value, j.ShardSeconds(), w.costs.hint)
-	}
-	return cmp.Or(j.ShardSeconds(), j.Order().ShardSeconds)
-}
-
 // hintedRuns returns how many of the job's shards the fleet would run in a second, if its hint were right.
 // That is zero once the hint is too old, or if single shards would do.
 func (d *Dispatcher) hintedRuns(w *work) float64 {
 	if w.costs.hint < leastHint || d.now > w.began+hintLife*(w.costs.hint+latency) {
 		return 0
 	}
-	if runs := d.everyone.census.capacity / w.costs.hint; runs > d.throttle.planned {
+	if runs := d.everyone.census.capacity / w.costs.hint; runs > d.pace.planned {
 		return runs
 	}
 	return 0

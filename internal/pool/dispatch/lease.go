@@ -141,7 +141,7 @@ func (a *agent) takeOwed(at int) {
 func (d *Dispatcher) send(l *lease) {
 	a, at := l.agent, len(l.agent.held)
 	l.state, l.urgent, l.sentAt, a.leasedAt = held, l.task.urgent(), d.now, d.now
-	d.throttle.budget--
+	d.pace.budget--
 	d.suspendChecks(a)
 	for l.urgent && at > 0 && !a.held[at-1].running() && !a.held[at-1].urgent {
 		at--
@@ -201,7 +201,7 @@ func (d *Dispatcher) end(l *lease) {
 	case held:
 		l.charge(min(l.charged, max(0, d.ran(l))*a.SpeedNow()*float64(l.width())))
 		a.held = without(a.held, l)
-		d.throttle.budget++
+		d.pace.budget++
 		if l.standsAside() && !slices.ContainsFunc(a.held, func(other *lease) bool { return other.job == l.job }) {
 			a.loading = nil
 		}

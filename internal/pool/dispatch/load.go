@@ -9,8 +9,8 @@ type Load struct {
 	// Slots are those of the agents that are at work, and BusyShare of them have a lease.
 	Slots     int
 	BusyShare float64
-	// TimeShare is the part of its time that it has lately worked. ShortOfVotes says that it could not keep up.
-	TimeShare    float64
+	// LeaderShare is the part of its time that the leader has lately worked. ShortOfVotes says that it could not keep up.
+	LeaderShare  float64
 	ShortOfVotes bool
 }
 
@@ -19,12 +19,12 @@ func (d *Dispatcher) Load() Load {
 	if d.now >= d.everyone.census.takenAt+quietSeconds || d.everyone.Size() <= censusSample {
 		d.takeCensus(d.everyone)
 	}
-	census, p := &d.everyone.census, &d.throttle
+	census, p := &d.everyone.census, &d.pace
 	return Load{
 		HasJobs:     d.total.running > 0,
 		HasWorkLeft: d.total.behind > 0 || slices.ContainsFunc(d.analysts, (*analyst).hasFreshWork),
 		Slots:       census.slots, BusyShare: 1 - census.idleShare,
-		TimeShare:    min((p.onChecks+p.onAllElse)/max(p.elapsed, latency), 1),
+		LeaderShare:  min((p.onChecks+p.onAllElse)/max(p.elapsed, latency), 1),
 		ShortOfVotes: p.overloaded || p.doublings > mostDoublings/4.0,
 	}
 }

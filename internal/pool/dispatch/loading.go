@@ -49,16 +49,16 @@ func (a *agent) isReadyFor(w *work) bool {
 	return (a.loading == nil || a.loading != w && !w.crew.mustLoad(a)) && a.hasMemoryFor(w)
 }
 
-// A typicalWait is the geometric mean of how long some kind of wait has lately been.
-type typicalWait struct{ seconds, count float64 }
+// A usual is the geometric mean of how long some kind of wait has lately been.
+type usual struct{ seconds, count float64 }
 
-func (u *typicalWait) add(seconds float64) {
+func (u *usual) add(seconds float64) {
 	const gain = 0.05
 	u.count++
 	u.seconds = math.Pow(u.seconds, 1-max(gain, 1/u.count)) * math.Pow(max(seconds, latency), max(gain, 1/u.count))
 }
 
 // left returns how much longer such a wait should last. One that has outlasted the usual is often much longer.
-func (u typicalWait) left(waited float64) float64 {
+func (u usual) left(waited float64) float64 {
 	return max(u.seconds-waited, overdueFactor*(waited-u.seconds))
 }

@@ -21,8 +21,6 @@ type outlook struct {
 	horizon float64
 	// deadline is how soon a lease must end so as not to hold the job up.
 	deadline float64
-	// roundTrip is allowed on top of that.
-	roundTrip float64
 	// As of takenAt, the blocks before cutTo had been cut in order. None of those should stay open for over longest.
 	takenAt, longest float64
 	cutTo            uint64
@@ -34,7 +32,7 @@ type outlook struct {
 }
 
 func (d *Dispatcher) assess(w *work) {
-	census, cost, o := &w.agentSet.census, w.shardSeconds(), &w.outlook
+	census, cost, o := &w.roster.census, w.shardSeconds(), &w.outlook
 	o.shardTime, o.capacity = cost/census.medianSpeed, min(census.capacity, d.everyone.census.capacity*w.analyst.fraction)
 	w.throughput.update(d.now, o, w.uncut.shards > 0)
 	w.compareRegions()
@@ -59,7 +57,7 @@ func (d *Dispatcher) assess(w *work) {
 		longest /= 2 // its neighbours' values wait for each open block
 	}
 	o.deadline = min(max(o.horizon/w.throughput.share, tailFloor*o.shardTime), longest)
-	o.takenAt, o.longest, o.roundTrip = d.now, longest, d.throttle.roundTrip()
+	o.takenAt, o.longest = d.now, longest
 	if w.uncut.shards > 0 {
 		o.cutTo = w.uncut.next()
 	}
@@ -124,10 +122,10 @@ func (t *task) allowed(work float64) float64 {
 	if t.firstIndex == 0 && !t.side && !t.work.job.TakesOneVote() {
 		deadline /= 2 // its confirmation comes after it
 	}
-	return max(deadline, t.atBest(work)) + max(o.roundTrip, latency)
+	return max(deadline, t.atBest(work)) + latency
 }
 
 func (t *task) atBest(work float64) float64 {
-	census := &t.work.agentSet.census
+	census := &t.work.roster.census
 	return work * t.serialShare(int(census.meanSlots)) / census.topSpeed
 }

@@ -9,18 +9,18 @@ package dispatch
 // This needs a pool of so few owners that a draw may prefer one of them. See [trust.Job.HasFewOwners]. The owner
 // must also have most of the machines, so that nobody becomes the checker by claiming many slots.
 func (d *Dispatcher) hasChecker(w *work) bool {
-	return w.agentSet.census.mostMachines && !w.job.TakesOneVote() && w.trust.HasFewOwners()
+	return w.roster.census.mostMachines && !w.job.TakesOneVote() && w.trust.HasFewOwners()
 }
 
 // awaitsChecker reports whether that owner's vote is all that the task lacks.
 func (d *Dispatcher) awaitsChecker(t *task) bool {
-	return d.hasChecker(t.work) && t.firstIndex != 0 && t.SeeksPair() && len(t.leases) == 0 && !t.HasHeard(t.work.agentSet.census.dominant)
+	return d.hasChecker(t.work) && t.firstIndex != 0 && t.SeeksPair() && len(t.leases) == 0 && !t.HasHeard(t.work.roster.census.dominant)
 }
 
 // mustAwaitConfirmers keeps first votes from running far ahead of the owners who must confirm them.
 // An owner with most of the fleet stops first, so that the others are never idle.
 func (d *Dispatcher) mustAwaitConfirmers(a *agent, w *work) bool {
-	census := &w.agentSet.census
+	census := &w.roster.census
 	limit := maxWait * float64(census.slots)
 	if cost := w.shardSeconds(); cost > 0 {
 		limit = max(limit, maxWait*census.capacity/cost)

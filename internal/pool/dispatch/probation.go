@@ -17,13 +17,6 @@ const (
 	mostRelapses = 20
 )
 
-// relapses counts the wrong answers on probation since a job last had voters enough.
-type relapses struct {
-	count     int
-	since     float64 // or since it last settled a block
-	unsettled uint64  // the job's shards, when it was last tended
-}
-
 // probationLease gives a caught worker a block whose answer is known. That is a new one each
 // time, as they are accepted. But a job that lacks voters accepts none, and repeats the last, or one that waits.
 // So does a sealed one, while another job waits for its recheck.
@@ -55,7 +48,6 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 	return nil
 }
 
-// hearProbation rests a worker that is wrong again. If a job is waiting for voters of its kind, the rest starts at a second, and doubles.
 func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
 	w := l.task.work
 	if b := w.job.Block(l.span); !d.ledger.Leads(b, v) && (b.Winner() == nil || !b.WonBy(v)) {
@@ -64,19 +56,18 @@ func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
 			rest = min(rest, math.Exp2(float64(a.relapses)))
 		}
 		a.restUntil, a.relapses = d.now+rest, a.relapses+1
-		w.relapses.count++
+		w.relapses++
 	}
 }
 
 // giveUpOnNoise fails a job whose machines are wrong so often that it cannot end:
 // they are caught and cannot earn their way back, or too few of a tiny pool were right on one block.
-// It must have stood still for a while too, since under a new dispatcher all the caught workers relapse at once.
 func (d *Dispatcher) giveUpOnNoise(w *work) {
 	const cause = "too many of the pool's machines give wrong answers"
 	if !w.job.Running() || w.job.Unsettled() == 0 {
 		return
 	}
-	lacksVoters := d.ledger.Noisy() && w.agentSet.census.mostlyCaught
+	lacksVoters := d.ledger.Noisy() && w.roster.census.mostlyCaught
 	for _, t := range w.firstWaiting() {
 		if t.place < 0 {
 			continue
@@ -86,13 +77,10 @@ func (d *Dispatcher) giveUpOnNoise(w *work) {
 			d.fail(w, &t.span.Start, cause+", and all have voted on this shard without a winner: invite another owner")
 		}
 	}
-	switch r := &w.relapses; {
+	switch {
 	case !lacksVoters:
-		r.count, r.since = 0, d.now
-	case w.job.Unsettled() < r.unsettled: // the count stands, or a job that only trickles would neither end nor fail
-		r.since = d.now
-	case r.count >= mostRelapses && d.now > max(r.since, w.began)+farOverdue(w.shardSeconds()):
+		w.relapses = 0
+	case w.relapses >= mostRelapses:
 		d.fail(w, new(w.job.SettledPrefix()), cause+", also on probation: look for the cause in `tidepool worker list --standing caught`")
 	}
-	w.relapses.unsettled = w.job.Unsettled()
 }

@@ -61,7 +61,7 @@ func (d *Dispatcher) awaitRecheck(w *work, source *ledger.Job) {
 }
 
 func (w *work) forgetTrouble() {
-	w.stuck, w.inherited = nil, nil
+	w.stuck = nil
 	for _, t := range w.tasks {
 		t.trouble = nil
 	}

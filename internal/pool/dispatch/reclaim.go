@@ -32,7 +32,7 @@ type setbacks struct {
 
 // A slotCount finds out who has the fleet's slots. A large fleet is counted over many ticks.
 type slotCount struct {
-	// The next count begins at dueAt. One that is under way has yet to meet the first unmet agents of the set of agents.
+	// The next count begins at dueAt. One that is under way has yet to meet the first unmet agents of the roster.
 	dueAt float64
 	unmet int
 	// followsAnother says that it began in time, so that those who were short at the last count have been so since.
@@ -51,7 +51,7 @@ func (d *Dispatcher) reclaim() {
 		*c = slotCount{unmet: d.everyone.Size(), followsAnother: d.now < c.dueAt+reclaimInterval, slots: map[*analyst]int{}}
 	}
 	end := min(c.unmet, d.everyone.Size())
-	c.unmet = max(end-1-int(agentsCountedPerSecond*d.throttle.stride), 0)
+	c.unmet = max(end-1-int(agentsCountedPerSecond*d.pace.stride), 0)
 	for _, m := range d.everyone.Machines()[c.unmet:end] {
 		d.countSlots(d.agentOf(m))
 	}
@@ -124,7 +124,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	// In a small pool, a quorum may need this very agent, however little its holder has.
 	waits := (slices.ContainsFunc(a.held, kept) || slices.ContainsFunc(a.owed, kept)) && (d.surplus(holder) >= 1 || short.slots == 0)
 	fresh := slices.IndexFunc(short.inTurn, func(w *work) bool {
-		return outlasted(w) && w.hasFreshWork() && w.agentSet.census.idleShare < idleEnough && d.mayTake(a, w) && !d.mustAwaitConfirmers(a, w)
+		return outlasted(w) && w.hasFreshWork() && w.roster.census.idleShare < idleEnough && d.mayTake(a, w) && !d.mustAwaitConfirmers(a, w)
 	})
 	if !waits && (fresh < 0 || d.surplus(holder) < 1 && short.slots > 0) {
 		return false

@@ -47,7 +47,7 @@ func (d *Dispatcher) fundReopening(works []*work, elapsed float64) {
 // hasRoomToReopen reports whether another block of the job's backlog may have a task.
 func (d *Dispatcher) hasRoomToReopen(w *work) bool {
 	switch q := &w.backlog; {
-	case q.open >= max(minReopened, reopenedPerSlot*w.agentSet.census.slots), w.fillsSlots(q.open-len(w.waiting), reopenedPerSlot*w.agentSet.census.slots):
+	case q.open >= max(minReopened, reopenedPerSlot*w.roster.census.slots), w.fillsSlots(q.open-len(w.waiting), reopenedPerSlot*w.roster.census.slots):
 		return false
 	case q.credit > 0:
 		return true

@@ -8,7 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
-// Fleet sums up the agents that are attached to some cells.
+// Fleet sums up the agents that are attached to the leader.
 type Fleet struct {
 	Agents, Owners   int
 	Slots, BusySlots int
@@ -17,39 +17,13 @@ type Fleet struct {
 	Standings map[ledger.Standing]int
 	Versions  map[string]int
 	Platforms map[string]int
-	// AtWork says which owners are among the Owners.
-	AtWork []bool
+
+	counted []bool // by owner
 }
 
 // NewFleet returns the figures for no agents.
 func NewFleet() Fleet {
 	return Fleet{Standings: map[ledger.Standing]int{}, Versions: map[string]int{}, Platforms: map[string]int{}}
-}
-
-// Add counts the agents of other cells too.
-func (f *Fleet) Add(other Fleet) {
-	f.Agents, f.Slots, f.BusySlots, f.Capacity = f.Agents+other.Agents, f.Slots+other.Slots, f.BusySlots+other.BusySlots, f.Capacity+other.Capacity
-	addCounts(f.Standings, other.Standings)
-	addCounts(f.Versions, other.Versions)
-	addCounts(f.Platforms, other.Platforms)
-	for owner, atWork := range other.AtWork {
-		if atWork {
-			f.countOwner(owner)
-		}
-	}
-}
-
-func (f *Fleet) countOwner(owner int) {
-	if f.AtWork = append(f.AtWork, make([]bool, max(owner+1-len(f.AtWork), 0))...); !f.AtWork[owner] {
-		f.AtWork[owner] = true
-		f.Owners++
-	}
-}
-
-func addCounts[K comparable](to, from map[K]int) {
-	for key, count := range from {
-		to[key] += count
-	}
 }
 
 // Busy reports whether any agent that is at work holds a lease.
@@ -70,22 +44,18 @@ func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
 	}
 	fleet.Agents++
 	fleet.Slots += a.Offer().Slots
-	fleet.BusySlots += min(a.busySlots, a.Offer().Slots)
+	fleet.BusySlots += min(len(a.held), a.Offer().Slots)
 	fleet.Standings[d.ledger.Standing(a.Worker)]++
 	fleet.Versions[a.Claims().Version]++
 	fleet.Platforms[a.Claims().Platform]++
 	if a.MayVote() && a.Offer().Slots > 0 {
 		fleet.Capacity += a.capacity()
-		fleet.countOwner(int(a.Owner()))
+		fleet.counted = append(fleet.counted, make([]bool, max(d.ledger.Owners()-len(fleet.counted), 0))...)
+		if !fleet.counted[a.Owner()] {
+			fleet.counted[a.Owner()] = true
+			fleet.Owners++
+		}
 	}
-}
-
-// Attached returns a worker, or nil if it is not connected to this cell.
-func (d *Dispatcher) Attached(id ledger.WorkerID) *ledger.Worker {
-	if a := d.agent(id); a != nil && a.Connected() {
-		return a.Worker
-	}
-	return nil
 }
 
 // Presence returns what a worker said of itself and how many leases it holds, if it is attached.
@@ -96,25 +66,8 @@ func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int
 	return Presence{}, 0, false
 }
 
-// OwnersAtWork returns how many could run a job's blocks now, but counts no further than most. Other cells are taken to have that many.
-func (d *Dispatcher) OwnersAtWork(job uint64, most int) int {
-	w, owners := d.workByID[job], map[uint32]bool{}
-	if w == nil || d.ledger.Spreads(w.job) {
-		return most
-	}
-	for a := range d.agentsOf(w.agentSet) {
-		if d.available(a) && a.MayVote() && d.mayTake(a, w) {
-			owners[a.Owner()] = true
-		}
-		if len(owners) == most {
-			break
-		}
-	}
-	return len(owners)
-}
-
 // Losses returns how many shards' leases have expired, and how many answers
-// came after their lease had ended, since this dispatcher began.
+// came after their lease had ended, since this leader began.
 func (d *Dispatcher) Losses() (expiredShards, lateAnswers uint64) {
 	return d.expiredShards, d.lateAnswers
 }
@@ -134,26 +87,15 @@ func (d *Dispatcher) Waiting(job uint64) string {
 		return d.waitsForRecheck(j, j.SourceInDoubt())
 	case line != nil && line.first != nil && line.first.hasTurn && (w == nil || w.hasNothingOut()):
 		return d.Waiting(line.first.id)
-	case w == nil || !d.started || d.mayMoveElsewhere(w):
+	case w == nil || !d.started:
 		return ""
 	}
 
 	// The search takes a millisecond on a large fleet, and every open web page asks.
-	if d.now >= w.waitsUntil || w.agentSet.Size() < censusSample {
+	if d.now >= w.waitsUntil || w.roster.Size() < censusSample {
 		w.waitsFor, w.waitsUntil = d.findWhyWaiting(w), d.now+1
 	}
 	return w.waitsFor
-}
-
-// LastWait says what runs a job still lacks though it shows all of its shards as done, as it may since progress never falls. None of that is a fault.
-func (d *Dispatcher) LastWait(j *ledger.Job) string {
-	switch {
-	case j.Unsettled() > 0:
-		return fmt.Sprintf("%d of its shards must be run again, as when a machine has given a wrong answer", j.Unsettled())
-	case j.Searching() || d.Searching(j.ID()):
-		return "a machine gave a wrong answer, so the pool first looks for others with the same fault"
-	}
-	return ""
 }
 
 // AsksForRoom returns the job that must get its room before one can go on. That is the job itself, unless it waits in line behind one that has none.
@@ -228,9 +170,6 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
 	if j.Order().Group != "" {
 		why += fmt.Sprintf(" in group %q", j.Order().Group)
-	}
-	if d.ledger.Spreads(j) {
-		why += fmt.Sprintf(" in the first of the pool's %d cells", d.ledger.Cells())
 	}
 	if len(owners) >= quorum.Trusted {
 		why += w.trust.Absentees()

@@ -10,15 +10,13 @@ import (
 // rescue draws another agent for a lease that would end too late, in so many seconds. A running lease goes on, and the first answer wins.
 func (d *Dispatcher) rescue(l *lease, finish float64) {
 	switch t := l.task; {
-	case t.side:
+	case t.side: // nobody else is drawn for those
 		if d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.Connected() || !l.running()) {
-			if d.withdraw(l); t.search != nil {
-				d.replaceProbe(t.search, l)
-			}
+			d.withdraw(l)
 		}
 	case t.span.Start > t.work.runsTo():
 		d.reassign([]*lease{l})
-	case l.late || d.now < l.rescueAt || d.throttle.steps > d.throttle.stepLimit+stepsToFinish:
+	case l.late || d.now < l.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
 	case finish > t.allowed(0) && (t.work.outlook.shardTime > 0 || d.seemsLost(l, finish)):
 		d.rescueIfWorthIt(l, finish)
 	}
@@ -43,13 +41,11 @@ func (d *Dispatcher) seemsLost(l *lease, finish float64) bool {
 // Until then only those candidates may rescue it. It goes by an ordinary block, since a gambler can claim any time for its own.
 func (t *task) mustAwaitItsDraw(now float64) bool {
 	const patience = 2
-	census := &t.work.agentSet.census
+	census := &t.work.roster.census
 	usual := t.meanSeconds() / min(float64(t.span.Size()), math.Floor(census.meanSlots)) / census.medianSpeed
 	return now < t.drawnAt+patience*usual && t.HasHadItsChoice()
 }
 
-// rescueIfWorthIt weighs the time that a rescue would save against its risk, since each new candidate is one more chance for a liar's friend.
-// So while its agent is at work, a block that has had its choice is offered only to the candidates that it has already paid for.
 func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
 	t, work, within := l.task, d.likelySeconds(l.task), finish-latency/2
 	if finish <= t.allowed(work) {
@@ -61,7 +57,7 @@ func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
 	switch period := min(finish, t.retryPeriod(work)); {
 	case l.agent.stoppedAt == never && t.mustAwaitItsDraw(d.now):
 		d.replace(l, within, period, d.chooseAgain)
-	case d.worthADraw(t, work, finish, within), d.isGone(l.agent) && len(t.work.agentSet.census.panel) == 0:
+	case d.worthADraw(t, work, finish, within), d.isGone(l.agent) && len(t.work.roster.census.panel) == 0:
 		d.replace(l, within, period, d.choose)
 	}
 }
@@ -115,7 +111,7 @@ func (d *Dispatcher) hasSpare(t *task) bool {
 // worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.
 // One in vain costs risk, and when the whole fleet is late, all would be. To ask the census's panel makes nobody a candidate.
 func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
-	panel, needed := t.work.agentSet.census.panel, 1
+	panel, needed := t.work.roster.census.panel, 1
 	if t.firstIndex != 0 && (len(t.passedOver) == 0 || !t.runsAreCheap(work)) {
 		if !t.Affordable() && finish <= d.worthAThirdVote(t, work) {
 			return false

@@ -126,8 +126,8 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
 		d.followChecks(j)
 	}
-	if command.GetOpenSet() != nil && d.ledger.Set(outcome.Job) != nil { // its group may have changed
-		for _, j := range d.ledger.Set(outcome.Job).Jobs() {
+	if set := d.ledger.Set(outcome.Job); set != nil && command.GetOpenSet() != nil { // its group may have changed
+		for _, j := range set.Jobs() {
 			d.followChecks(j)
 		}
 	}
@@ -149,9 +149,7 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	for len(s.resting) > 0 && d.now >= s.resting[0].restUntil {
 		s.due, s.resting = append(s.due, s.resting[0]), s.resting[1:]
 	}
-	isBusy := func() bool {
-		return d.everyone.census.idleShare < idleEnough || d.throttle.overloaded || d.throttle.yields
-	}
+	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
 	if d.total.running > 0 && isBusy() {
 		s.calmFrom = d.now + calmSeconds
 	}
@@ -172,10 +170,10 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	}
 	room := d.roomForChecks(d.everyone.Size())
 	for _, r := range s.rounds {
-		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.throttle.stride/float64(len(s.rounds)))
+		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
 		room -= len(r.open)
 	}
-	d.openChecks(min(room, int(math.Ceil(checkDrawsPerSecond*d.throttle.stride))))
+	d.openChecks(min(room, int(math.Ceil(checkDrawsPerSecond*d.pace.stride))))
 }
 
 func (d *Dispatcher) roomForChecks(agents int) int {
@@ -192,7 +190,7 @@ func (d *Dispatcher) visitChecks(r *round, elapsed, most float64) {
 // openChecks draws for at most so many blocks. If the rounds under way have none to give, it begins another.
 func (d *Dispatcher) openChecks(most int) {
 	for _, r := range d.checking.rounds {
-		room := min(most, d.roomForChecks(r.trust.Machines().Size())-len(r.open))
+		room := min(most, d.roomForChecks(r.trust.Roster().Size())-len(r.open))
 		if room > 0 && len(r.ahead) == 0 && !r.cursor.Done {
 			r.list(d.ownChecks(r, d.ledger.BlocksToCheck(r.job, r.kind, &r.cursor)))
 			if len(r.ahead) == 0 && !r.cursor.Done {

@@ -46,9 +46,6 @@ func (t *task) isExtra() bool {
 	if t.work.job.Strict() {
 		runs = quorum.Full
 	}
-	if t.IsCalled() {
-		runs-- // the first home has leased one
-	}
 	return t.side || t.firstIndex != 0 && t.Heard()+len(t.leases) >= runs
 }
 

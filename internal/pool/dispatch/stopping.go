@@ -25,5 +25,5 @@ func (d *Dispatcher) Slots(job uint64) int {
 }
 
 func (w *work) slots() int {
-	return whole(float64(w.agentSet.census.slots)*w.analyst.fraction, w.agentSet.census.slots)
+	return whole(float64(w.roster.census.slots)*w.analyst.fraction, w.roster.census.slots)
 }

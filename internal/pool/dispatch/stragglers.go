@@ -29,25 +29,25 @@ func (d *Dispatcher) checkPeriod(w *work) float64 {
 	if w.early.end > 0 {
 		period /= earlyChecks
 	}
-	return max(o.shardTime/checksPerShard, period, minCheckPeriod, o.roundTrip/2)
+	return max(o.shardTime/checksPerShard, period, minCheckPeriod)
 }
 
 // checkStragglers goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
 func (d *Dispatcher) checkStragglers(w *work, elapsed float64, maxSteps float64) {
 	period, all := d.checkPeriod(w), float64(len(w.tasks))
 	w.checksDue = min(w.checksDue+all*elapsed/period, all)
-	if d.throttle.yields {
+	if d.pace.yields {
 		return
 	}
-	d.throttle.stepLimit = d.throttle.steps + maxSteps
-	defer func() { d.throttle.stepLimit = never }()
-	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.throttle.steps <= d.throttle.stepLimit; w.checksDue-- {
+	d.pace.stepLimit = d.pace.steps + maxSteps
+	defer func() { d.pace.stepLimit = never }()
+	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.pace.steps <= d.pace.stepLimit; w.checksDue-- {
 		w.nextToCheck = (w.nextToCheck + 1) % len(w.tasks)
 		if w.nextToCheck%prefetch.Batch == 0 {
 			prefetchHolders(w.tasks[w.nextToCheck:min(w.nextToCheck+prefetch.Batch, len(w.tasks))])
 		}
 		t := w.tasks[w.nextToCheck]
-		d.throttle.steps++
+		d.pace.steps++
 		for i := 0; i < len(t.leases); i++ {
 			if a := t.leases[i].agent; d.now-a.visitedAt >= period*0.9 {
 				d.visit(a)
@@ -75,7 +75,7 @@ func (d *Dispatcher) visit(a *agent) {
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {
-		d.throttle.steps++
+		d.pace.steps++
 		switch {
 		case l.running():
 			if l.task.seconds() == 0 {
@@ -108,11 +108,11 @@ func (d *Dispatcher) CheckAbsence(id ledger.WorkerID) (hasLeases bool, err error
 			continue
 		}
 		slowest := 0.0
-		for _, other := range w.agentSet.census.panel {
+		for _, other := range w.roster.census.panel {
 			slowest = max(slowest, d.finishOn(other, t, d.workToPlace(t)))
 		}
 		limit := w.outlook.longest + 2*d.checkPeriod(w) + t.retryPeriod(d.workToPlace(t)) + slowest/overdueFactor
-		if gone := d.now - a.stoppedAt; min(gone, d.throttle.checkedFor) > limit {
+		if gone := d.now - a.stoppedAt; min(gone, d.pace.checkedFor) > limit {
 			return true, fmt.Errorf("%v of job %d waits for worker %d, which has been gone for %.0f s", t.span, w.id, id, gone)
 		}
 	}

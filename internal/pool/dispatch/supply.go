@@ -34,7 +34,6 @@ func (d *Dispatcher) supply(t *task) {
 		}
 		d.owe(grant, t)
 	}
-	d.callSecondHome(t)
 }
 
 func (d *Dispatcher) findAgent(t *task) (grant trust.Grant) {
@@ -82,7 +81,7 @@ func (d *Dispatcher) draw(t *task, picky bool) trust.Draw {
 	few, checker := picky && t.work.trust.HasFewOwners(), picky && d.awaitsChecker(t)
 	return t.Draw(trust.Request{Expected: d.expected, Veto: func(m *trust.Machine) bool {
 		a := d.agentOf(m)
-		return !d.canUse(a, t) || few && a.swamped() || checker && a.Owner() != t.work.agentSet.census.dominant
+		return !d.canUse(a, t) || few && a.swamped() || checker && a.Owner() != t.work.roster.census.dominant
 	}})
 }
 
@@ -123,7 +122,7 @@ func (d *Dispatcher) bestCandidate(t *task, mayDraw bool) (best trust.Grant) {
 	}
 	consider := func(g trust.Grant) {
 		a := d.agentOf(g.Machine())
-		d.throttle.steps += a.stepsToQueue()
+		d.pace.steps += a.stepsToQueue()
 		if finish := d.finishOn(a, t, work); best.Machine() == nil || finish < bestFinish {
 			best, bestFinish, g = g, finish, best
 		}
@@ -181,7 +180,7 @@ func (d *Dispatcher) guessSeconds(t *task) float64 { return d.lastCost * float64
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
 // because slots are idle, or because it is one of the few that are so long or so late.
 func (t *task) runsAreCheap(work float64) bool {
-	return t.work.agentSet.census.idleShare > idleEnough || work > rarelyLong*t.meanSeconds() || t.holdsUpEarlyLook()
+	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*t.meanSeconds() || t.holdsUpEarlyLook()
 }
 
 // worthAThirdVote returns how late a run must be for that to cost more than another vote would.
@@ -215,11 +214,11 @@ func (a *agent) holdsTwinOf(t *task) bool {
 
 // preferred reports whether the agent is fast enough to try a task on which others have run out of time.
 func (d *Dispatcher) preferred(a *agent, t *task) bool {
-	return t.trouble.wantedAtOnce() == 0 || a.SpeedNow() >= t.work.agentSet.census.medianSpeed
+	return t.trouble.wantedAtOnce() == 0 || a.SpeedNow() >= t.work.roster.census.medianSpeed
 }
 
 func (d *Dispatcher) mostlyTrusted(w *work) bool {
-	return w.agentSet.census.trustedShare >= trustedShare
+	return w.roster.census.trustedShare >= trustedShare
 }
 
 // swamped reports whether the agent owes more than it can do before a block has waited too long.

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -30,9 +29,6 @@ type task struct {
 	scout             bool
 	fromBacklog       bool
 	referring         bool // it is among those that its work is to refer
-	hasCalled         bool // its second home, for a third voter
-	// doublings is how often its job had been referred for want of a first vote, when it was made.
-	doublings uint8
 	// A side task is one lease, for a fault search or a probation, on shards that need no more votes.
 	side bool
 
@@ -52,16 +48,7 @@ type task struct {
 
 // lacking returns how many more leases the task should have.
 func (t *task) lacking() int {
-	missing, leased := t.votesToCome()
-	if t.HasTwoHomes() {
-		missing = 1
-	}
-	return max(missing, t.trouble.wantedAtOnce()) - leased
-}
-
-// votesToCome returns how many the block needs, and how many of this cell's leases should give one in time.
-func (t *task) votesToCome() (missing, leased int) {
-	missing, overBudget := t.missing, t.SeeksPair()
+	missing, leased, overBudget := t.missing, 0, t.SeeksPair()
 	for _, l := range t.leases {
 		if !l.late && l.grant.Counts() {
 			leased++
@@ -71,7 +58,7 @@ func (t *task) votesToCome() (missing, leased int) {
 	if overBudget && leased > 0 {
 		missing++ // none of them can make a quorum of two
 	}
-	return missing, leased
+	return max(missing, t.trouble.wantedAtOnce()) - leased
 }
 
 func (w *work) taskAt(span reduce.Block) *task {
@@ -93,9 +80,7 @@ func (w *work) list(t *task) *task {
 
 func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
 	t := w.list(&task{span: span, missing: 1, openedAt: d.now, fraction: w.analyst.fraction})
-	t.doublings = uint8(min(max(w.pagesRefused, w.doublings), math.MaxUint8))
 	w.byStart.put(span.Start, t)
-	t.takeInherited()
 	t.book(+1)
 	return t
 }
@@ -116,9 +101,6 @@ func (w *work) removeTask(t *task) {
 		w.sideSpans[t.span]--
 	default:
 		delete(w.sideSpans, t.span)
-	}
-	if t.search != nil && !t.pressing {
-		t.search.open--
 	}
 	t.leaveBacklog()
 	if w.hopeless == t {
@@ -173,7 +155,7 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		}
 	case !d.isHomeOf(b):
 		if t != nil {
-			d.dropUnlessCalled(t, b)
+			d.dropTask(t)
 		}
 	case t == nil && b.Screened() && !d.hasRoomToReopen(w) && !d.isContested(b):
 		w.backlog.add(ref.Span)

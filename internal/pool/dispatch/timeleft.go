@@ -10,7 +10,7 @@ import (
 //
 // A job's horizon is no such estimate. It supposes that the job has its analyst's whole share and uses all of
 // it, and that the shards to come cost what the first did. That errs on the side of haste, as a deadline
-// should. See journal/bugs/time-left-is-too-short.md.
+// should. See journal/bug-time-left-is-too-short.md.
 func (d *Dispatcher) TimeLeft(jobs ...uint64) (time.Duration, bool) {
 	asked := map[*work]bool{}
 	var last, timed *work
@@ -20,7 +20,7 @@ func (d *Dispatcher) TimeLeft(jobs ...uint64) (time.Duration, bool) {
 		case j == nil || !j.Running():
 			return 0, false
 		case w == nil || w.shardSeconds() == 0 && j.Order().Abreast:
-			unbegunShards += float64(j.Unsettled()) * d.shareOf(j)
+			unbegunShards += float64(j.Unsettled())
 		default:
 			if asked[w] = true; last == nil || compareWork(w, last) > 0 {
 				last = w
@@ -42,7 +42,7 @@ func (d *Dispatcher) TimeLeft(jobs ...uint64) (time.Duration, bool) {
 		left, shard := d.likelyWork(w)
 		seconds, used = seconds+left, used+w.usedShare()
 		if asked[w] {
-			tail = max(tail, d.lastRuns(w)*shard/timed.agentSet.census.medianSpeed)
+			tail = max(tail, d.lastRuns(w)*shard/timed.roster.census.medianSpeed)
 		}
 	}
 	// Half of the last shard's runs fall after the fleet has run out of other work.

@@ -22,11 +22,11 @@ const (
 	maxValueBytes = 64 << 20
 )
 
-// fleetTiming are what has been learnt of the fleet as a whole.
-type fleetTiming struct {
+// habits are what has been learnt of the fleet as a whole.
+type habits struct {
 	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
 	knownBias, unknownBias float64
-	usualPause             typicalWait
+	usualPause             usual
 }
 
 // clock learns from how long a lease took.
@@ -43,7 +43,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	switch {
 	case t.measured > 0:
 		d.learnSpeed(a, t.measured/seconds, knownGain, &d.knownBias)
-	case t.seconds() > 0 && w.costs.all.count >= float64(min(w.agentSet.census.slots, len(w.tasks))):
+	case t.seconds() > 0 && w.costs.all.count >= float64(min(w.roster.census.slots, len(w.tasks))):
 		// Sooner, the mean would be that of the cheapest shards, which come in first.
 		d.learnSpeed(a, t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain), &d.unknownBias)
 	}

@@ -40,8 +40,6 @@ type trouble struct {
 	excused []uint32
 	retries int
 	retryAt float64
-	// exhaustedCells is how many in a row had nobody left to try it, before it came here.
-	exhaustedCells int
 }
 
 func (t *task) troubled() *trouble {
@@ -69,7 +67,7 @@ func (t *trouble) bars(a *trust.Machine) bool {
 
 // isUnable reports whether the machine or its owner has tried the task so often that nobody need wait for its vote.
 func (t *task) isUnable(a *trust.Machine) bool {
-	if r := t.work.rests[a.ID()]; r.silent || r.releases >= unableAfter || t.SeeksRepeats() && t.trouble.abstainers() >= giveUpOwners {
+	if t.work.rests[a.ID()].releases >= unableAfter || t.SeeksRepeats() && t.trouble.abstainers() >= giveUpOwners {
 		return true
 	}
 	trouble := t.trouble
@@ -113,7 +111,7 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	trouble.excused = slices.DeleteFunc(trouble.excused, func(owner uint32) bool { return owner == a.Owner() })
 	if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner()), failure
-		trouble.fastOne = trouble.fastOne || a.SpeedNow() >= t.work.agentSet.census.medianSpeed
+		trouble.fastOne = trouble.fastOne || a.SpeedNow() >= t.work.roster.census.medianSpeed
 	}
 	if trouble.retries > 0 {
 		trouble.retryAt = d.now + min(firstPause*math.Pow(4, float64(trouble.retries-1)), longestPause)
@@ -137,11 +135,6 @@ func (d *Dispatcher) noteIfHopeless(t *task) {
 	}
 }
 
-// isHopeless reports that a task's shards are at fault, and not the machines that have tried them. One of three things shows that:
-//
-//   - Many owners have abstained, and not only with slow machines.
-//   - Only certain machines could settle the task, and all of those have used up their tries.
-//   - The pool is small: a full quorum of owners have had their say, and no cell has another to ask.
 func (d *Dispatcher) isHopeless(t *task) bool {
 	trouble := t.trouble
 	if len(trouble.abstained) >= giveUpOwners && trouble.fastOne {
@@ -150,23 +143,19 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 	if helps := t.OnlyHelpers(); helps != nil && trouble.retries >= retriesToFail && d.haveAllFailed(t, helps) {
 		return true
 	}
-	hasHadEnough := len(trouble.abstained) >= quorum.Full ||
-		trouble.retries >= retriesToFail && len(trouble.excused) == 0 && t.Heard()+len(trouble.abstained) >= quorum.Full
-	return hasHadEnough && !d.mayBeTriedElsewhere(t) && !d.hasUntried(t.work, trouble, t.HasHeard)
-}
-
-// hasUntried reports whether this cell has an owner who has neither voted nor abstained, and must be waited for.
-func (d *Dispatcher) hasUntried(w *work, trouble *trouble, hasHeard func(owner uint32) bool) bool {
-	return slices.ContainsFunc(d.agents, func(a *agent) bool {
-		switch {
-		case a == nil || !a.MayVote() || slices.Contains(trouble.abstained, a.Owner()) || hasHeard(a.Owner()):
-			return false
-		case len(trouble.abstained) >= quorum.Full:
-			return (a.Connected() || d.now-a.stoppedAt < ReconnectSeconds) && w.trust.Suits(&a.Machine)
-		}
-		// So few must not end a job while another owner, who is paused or away, may yet come.
-		return !d.referee.HasLeft(&a.Machine) && w.trust.CouldRun(&a.Machine)
-	})
+	untried := func(a *agent) bool {
+		return a != nil && a.MayVote() && !slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
+	}
+	if len(trouble.abstained) >= quorum.Full {
+		return !slices.ContainsFunc(d.agents, func(a *agent) bool {
+			return untried(a) && (a.Connected() || d.now-a.stoppedAt < ReconnectSeconds) && t.work.trust.Suits(&a.Machine)
+		})
+	}
+	// So few must not end a job while another owner, who is paused or away, may yet come.
+	return trouble.retries >= retriesToFail && len(trouble.excused) == 0 && t.Heard()+len(trouble.abstained) >= quorum.Full &&
+		!slices.ContainsFunc(d.agents, func(a *agent) bool {
+			return untried(a) && !d.referee.HasLeft(&a.Machine) && t.work.trust.CouldRun(&a.Machine)
+		})
 }
 
 // haveAllFailed reports whether the only machines that could help a task have abstained, and have no try left.

@@ -21,7 +21,7 @@ const (
 
 // canWait reports whether a job without a work needs none until its turn comes.
 func (d *Dispatcher) canWait(j *ledger.Job) bool {
-	return !j.SearchingIn(d.cell) && (j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID()))
+	return j.Sealed() || j.Blank() || j.Unsettled() > 0 && !j.HasOpenBlocks() && !d.Searching(j.ID()) && j.HeldSince(d.cell) == 0
 }
 
 // joinLine is for a job that has so many shards to cut.
@@ -60,7 +60,7 @@ func (d *Dispatcher) wake(job uint64) *work {
 		return w
 	case d.queue.has(job):
 		d.queue.leave(job)
-		if j := d.ledger.Job(job); d.needsRuns(j) {
+		if j := d.ledger.Job(job); needsRuns(j) {
 			return d.addWork(j)
 		}
 	}
@@ -131,7 +131,7 @@ func (d *Dispatcher) advanceTurn(w *work) {
 func (w *work) turnShards() float64 {
 	turn := float64(max(w.rank.lead, firstTurn))
 	if cost := w.shardSeconds(); cost > 0 {
-		turn = min(turn, turnSeconds*w.agentSet.census.capacity/cost)
+		turn = min(turn, turnSeconds*w.roster.census.capacity/cost)
 	}
 	return max(turn, 1)
 }

@@ -17,10 +17,10 @@ type work struct {
 	job       *ledger.Job
 	contract  *contract.Contract // the job drops its own when it is deleted, before its leases end
 	analyst   *analyst
-	agentSet  *agentSet // of the agents that may see it
+	roster    *roster // of the agents that may see it
 	trust     *trust.Job
-	crew      *crew // whose set of agents that is, if the job is heavy
-	usualLoad typicalWait
+	crew      *crew // whose roster that is, if the job is heavy
+	usualLoad usual
 	// faultyEngines are as of when it began.
 	faultyEngines quorum.EngineSet
 
@@ -66,11 +66,8 @@ type work struct {
 	rests      map[ledger.WorkerID]rest
 
 	known    reduce.Block // the last block accepted, for workers on probation
-	relapses relapses
+	relapses int          // their wrong answers since the job last had voters enough
 	searches []*faultSearch
-	// reportSearchesAt puts a report off while the last may be on its way.
-	reportSearchesAt float64
-
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
 	retired  bool
@@ -85,14 +82,14 @@ type work struct {
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
 const maxWaitingTasks = 1024
 
-func (d *Dispatcher) needsRuns(j *ledger.Job) bool {
+func needsRuns(j *ledger.Job) bool {
 	isLost := j.Dispute() != nil && j.DistrustsAnEngine() // to run all the rest again would tell nobody anything
-	return j.Running() && !j.Settings().Paused && j.AwaitedFiles() == nil || j.Sealed() && (j.Unsettled() > 0 || j.SearchingIn(d.cell)) && !isLost
+	return j.Running() && !j.Settings().Paused && j.AwaitedFiles() == nil || j.Sealed() && j.Unsettled() > 0 && !isLost
 }
 
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
-	w, wanted := d.workByID[j.ID()], d.needsRuns(j) && d.hasPartIn(j)
+	w, wanted := d.workByID[j.ID()], needsRuns(j) && d.hasPartIn(j)
 	if w == nil {
 		d.queue.leave(j.ID())
 	}
@@ -111,7 +108,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, agentSet: d.agentSetOf(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.faultyEngines = j.FaultyEngines()
 	d.readLedger(w)
@@ -119,7 +116,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
 	w.begin(d.now)
-	w.costs = costsOf(j, len(w.uncut.inRegion))
+	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.inRegion))}
 	d.work.schedule(w, d.now)
 	d.workByID[w.id] = w
 	d.enlist(w)
@@ -132,7 +129,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.count(w)
 	d.assess(w)
 	for _, c := range d.ledger.CatchesIn(j) {
-		d.owedSearch(c) // which must not begin yet: a worker that has just been caught is about to lose its leases
+		d.followCatch(c) // the log does not say how far its search had come
 	}
 	if d.started {
 		d.admitBacklog(w, drawsPerCall)
@@ -159,9 +156,7 @@ func (w *work) skipHoles() {
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
-	case w.job.Alarmed() && !w.job.Order().Vouched:
-		return quorum.Full + 1
-	case w.job.Strict() || d.ledger.QuorumRaised(w.job) && !w.job.Screening() || w.agentSet.census.trustedShare < 0.5:
+	case w.job.Strict() || d.ledger.QuorumRaised(w.job) && !w.job.Screening() || w.roster.census.trustedShare < 0.5:
 		return quorum.Full
 	case w.job.TakesOneVote():
 		return 1

@@ -21,10 +21,10 @@ func doubt(record float64) float64 { return math.Exp(-record / shardsToFault) }
 // Ran notes a run of some shards, by a worker with a record.
 func (f *Faults) Ran(shards, record uint64) { f.exposure += float64(shards) * doubt(float64(record)) }
 
-// Caught notes a fault in a pool, of whose runs it is told some share.
-func (f *Faults) Caught(share float64) {
-	f.catches += share
-	if f.catches >= rememberedCatches*share {
+// Caught notes a fault.
+func (f *Faults) Caught() {
+	f.catches++
+	if f.catches >= rememberedCatches {
 		f.catches, f.exposure = f.catches/2, f.exposure/2
 	}
 }

@@ -33,7 +33,7 @@ func TestFaultsAreExpectedOfShortRecordsOnceSomeHaveBeenSeen(t *testing.T) {
 		t.Errorf("%v faults are expected of a pool that has had none", got)
 	}
 	for range 4 { // as from 40 machines that are wrong on one shard in 100
-		f.Caught(1)
+		f.Caught()
 	}
 	for record, want := range map[uint64]float64{0: 12.6, 100: 4.65, 1000: 0} {
 		if got := f.Expected(record, shards, agents); math.Abs(got-want) > 0.1 {

@@ -12,13 +12,13 @@ import (
 
 // An accountBook has the analysts and operators, and the invitations that machines join with.
 type accountBook struct {
-	*commonState
+	*clerk
 	accounts    map[string]*schema.Account
 	tokens      map[contract.Hash]*schema.Account
 	invitations map[invitationID]*schema.Invitation
 }
 
-func newAccountBook(c *commonState) accountBook {
+func newAccountBook(c *clerk) accountBook {
 	return accountBook{c, map[string]*schema.Account{}, map[contract.Hash]*schema.Account{}, map[invitationID]*schema.Invitation{}}
 }
 

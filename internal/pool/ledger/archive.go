@@ -27,7 +27,7 @@ func (book *jobBook) forgetOldestSealed() {
 		freed := j.recheckBlocks
 		switch {
 		case j.archiving():
-		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || j.Searching() || book.Awaited(j)):
+		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || book.Awaited(j)):
 			freed = min(freed, spare)
 			spare -= freed
 		case book.RulesVersion() >= 4 && j.Dispute() == nil:

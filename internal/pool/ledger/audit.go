@@ -23,7 +23,7 @@ type AuditMark struct {
 }
 
 // LastAudit returns the newest entry since the ledger was loaded, or zero.
-func (c *commonState) LastAudit() AuditMark { return c.lastAudit }
+func (c *clerk) LastAudit() AuditMark { return c.lastAudit }
 
 // Key returns where the entry is stored.
 func (m AuditMark) Key() []byte { return auditKey(m.Index) }

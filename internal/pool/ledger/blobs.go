@@ -11,22 +11,22 @@ import (
 
 // A fileBook has what analysts have uploaded, and counts the references to every object.
 type fileBook struct {
-	*commonState
+	*clerk
 	*jobBook
-	blobs        map[contract.Hash]*schema.Blob
-	uploads      map[uint64]*schema.Upload
-	packs        []*schema.Pack         // by id
-	chunkIndexes map[string]*chunkIndex // by analyst
-	objects      map[ObjectName]int     // how many records refer to each
-	exempt       map[ObjectName]string
-	// unindexed has the few blobs that are [fileBook.isUnindexed].
-	unindexed map[contract.Hash]*schema.Blob
+	blobs   map[contract.Hash]*schema.Blob
+	uploads map[uint64]*schema.Upload
+	packs   []*schema.Pack     // by id
+	shelves map[string]*shelf  // by analyst
+	objects map[ObjectName]int // how many records refer to each
+	spared  map[ObjectName]string
+	// unshelved has the few blobs that are [fileBook.isUnshelved].
+	unshelved map[contract.Hash]*schema.Blob
 }
 
-func newFileBook(c *commonState, jobs *jobBook) fileBook {
+func newFileBook(c *clerk, jobs *jobBook) fileBook {
 	return fileBook{
-		commonState: c, jobBook: jobs, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, chunkIndexes: map[string]*chunkIndex{},
-		objects: map[ObjectName]int{}, exempt: map[ObjectName]string{}, unindexed: map[contract.Hash]*schema.Blob{},
+		clerk: c, jobBook: jobs, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, shelves: map[string]*shelf{},
+		objects: map[ObjectName]int{}, spared: map[ObjectName]string{}, unshelved: map[contract.Hash]*schema.Blob{},
 	}
 }
 
@@ -131,7 +131,7 @@ func (book *fileBook) sweep() {
 
 func (book *fileBook) dropBlob(blob *schema.Blob) {
 	delete(book.blobs, contract.Hash(blob.Hash))
-	delete(book.unindexed, contract.Hash(blob.Hash))
+	delete(book.unshelved, contract.Hash(blob.Hash))
 	book.save(nameKey(blobKind, blob.Hash), nil)
 	book.deleteChunks(blob.Upload)
 	for _, extent := range blob.Extents {

@@ -115,8 +115,8 @@ type Count struct {
 	RerunAt uint64
 	// Waived says that its recheck holds up no other job.
 	Waived bool
-	// FreshVotes counts the standing votes that were cast since it last lost a vouched one.
-	FreshVotes int
+	// Witnesses counts the standing votes that were cast since it last lost a vouched one.
+	Witnesses int
 	// Engine is the one that the block is being tried on, if any. The rest is then about its runs on that engine.
 	Engine quorum.Engine
 	// Voters leaves out those who may vote anew, and First is a place among them.
@@ -146,7 +146,7 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
 	c.RerunAt, c.Waived = b.record.Closing.GetRerunAt(), b.record.Closing.GetWaiver()
 	if b.job.record.Order.Vouched {
-		c.FreshVotes = counter.freshVotes(b.record)
+		c.Witnesses = counter.witnesses(b.record)
 	}
 	counted := c.Tally
 	for place, v := range b.record.Votes {

@@ -12,7 +12,7 @@ import (
 )
 
 // A cell is one dispatcher, with some of the workers and some of each job's pages. It gives out the first votes of
-// those pages. Each block then goes to its home, which draws its confirmer, and a second home draws any third voter. This file says where everything is.
+// those pages. Each block then goes to its home, which draws its confirmers. This file says where everything is.
 //
 // A worker's cell and a block's home both follow from the pool's secret, and a cell is home to as large a share of
 // the blocks as it has of the machines. So each machine has the chance in a draw that one dispatcher would give it.
@@ -26,13 +26,13 @@ const (
 )
 
 // These keep the secret numbers of one use apart from those of another, and from a shard's.
-const forHome, forChecks, forWorker, forSecondHome = 1 << 60, 2 << 60, 3 << 60, 1 << 59
+const forHome, forChecks, forWorker = 1 << 60, 2 << 60, 3 << 60
 
 // Cells returns how many the pool has. Until a table is logged, that is one.
-func (c *commonState) Cells() int { return max(len(c.pool.Cells.GetCells()), 1) }
+func (c *clerk) Cells() int { return max(len(c.pool.Cells.GetCells()), 1) }
 
 // Cell returns a cell's row of the table, or nil if it has none.
-func (c *commonState) Cell(cell int) *schema.Cell {
+func (c *clerk) Cell(cell int) *schema.Cell {
 	if cells := c.pool.Cells.GetCells(); cell < len(cells) {
 		return cells[cell]
 	}
@@ -40,14 +40,14 @@ func (c *commonState) Cell(cell int) *schema.Cell {
 }
 
 // ShareOfCell returns its part of the pool's machines.
-func (c *commonState) ShareOfCell(cell int) float64 {
+func (c *clerk) ShareOfCell(cell int) float64 {
 	if c.Cells() == 1 {
 		return 1
 	}
 	return float64(c.Cell(cell).Machines) / float64(c.machinesInCells())
 }
 
-func (c *commonState) machinesInCells() (total uint64) {
+func (c *clerk) machinesInCells() (total uint64) {
 	for _, cell := range c.pool.Cells.Cells {
 		total += uint64(cell.Machines)
 	}
@@ -55,7 +55,7 @@ func (c *commonState) machinesInCells() (total uint64) {
 }
 
 // cellAt turns evenly spread numbers into cells, in proportion to their machines.
-func (c *commonState) cellAt(number uint64) (cell int) {
+func (c *clerk) cellAt(number uint64) (cell int) {
 	machine, _ := bits.Mul64(number, c.machinesInCells())
 	for cells := c.pool.Cells.Cells; machine >= uint64(cells[cell].Machines); cell++ {
 		machine -= uint64(cells[cell].Machines)
@@ -68,17 +68,15 @@ func spreadsGroup(table *schema.Cells, group string) bool {
 }
 
 // KeepsGroupTogether reports whether all of a group's machines are in the first cell.
-func (c *commonState) KeepsGroupTogether(group string) bool {
-	return !spreadsGroup(c.pool.Cells, group)
-}
+func (c *clerk) KeepsGroupTogether(group string) bool { return !spreadsGroup(c.pool.Cells, group) }
 
 // Spreads reports whether the machines that may run a job are in several cells. Otherwise the first has all of the job.
-func (c *commonState) Spreads(j *Job) bool { return spreadsGroup(c.pool.Cells, j.Order().GetGroup()) }
+func (c *clerk) Spreads(j *Job) bool { return spreadsGroup(c.pool.Cells, j.Order().GetGroup()) }
 
 // CellOf returns the only cell that may give a worker leases.
-func (c *commonState) CellOf(w *Worker) int { return c.cellIn(c.pool.Cells, w) }
+func (c *clerk) CellOf(w *Worker) int { return c.cellIn(c.pool.Cells, w) }
 
-func (c *commonState) cellIn(table *schema.Cells, w *Worker) int {
+func (c *clerk) cellIn(table *schema.Cells, w *Worker) int {
 	if !spreadsGroup(table, w.Group()) || w.Vouched() {
 		return FirstCell
 	}
@@ -90,7 +88,7 @@ func (c *commonState) cellIn(table *schema.Cells, w *Worker) int {
 
 // CellOfPage returns the cell that cuts a shard's page into blocks. That needs no secrecy, so stripes of
 // pages are dealt in steps of the golden ratio, which gives each cell its share of any run of them.
-func (c *commonState) CellOfPage(j *Job, shard uint64) int {
+func (c *clerk) CellOfPage(j *Job, shard uint64) int {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	if !c.Spreads(j) {
 		return FirstCell
@@ -103,70 +101,19 @@ func (c *commonState) CellOfPage(j *Job, shard uint64) int {
 }
 
 // FirstHome returns a block's home, unless that has referred it to another.
-func (c *commonState) FirstHome(j *Job, span reduce.Block) int {
+func (c *clerk) FirstHome(j *Job, span reduce.Block) int {
 	if !c.Spreads(j) || j.Order().Vouched {
 		return FirstCell
 	}
 	return c.cellAt(c.secretNumber(j, forHome|span.Start))
 }
 
-// SecondHome returns the cell that draws a block's third voter. It is independent of the first home, and so may be the same.
-// If two machines were likelier to confirm together than two others, colluders would gamble with the others first.
-func (c *commonState) SecondHome(j *Job, span reduce.Block) int {
-	return c.FirstHome(j, reduce.Block{Start: forSecondHome | span.Start})
-}
-
-// Home returns the cell that answers for a block that exists. No other draws for it, unless [commonState.HasTwoHomes].
-func (book *workerBook) Home(b Block) int {
-	if b.Referred() && book.Spreads(b.job) {
-		return (int(b.record.ReferredTo) - 1) % book.Cells()
+// Home returns the only cell that may draw for a block that exists.
+func (c *clerk) Home(b Block) int {
+	if b.Referred() && c.Spreads(b.job) {
+		return (int(b.record.ReferredTo) - 1) % c.Cells()
 	}
-	first := book.FirstHome(b.job, b.Span())
-	if !book.Spreads(b.job) || b.Proven() && !b.AwaitsThirdVote() {
-		return first
-	}
-	if v := firstConfirmation(b.record); v != nil && book.CellOf(book.voter(*v)) == first {
-		return book.SecondHome(b.job, b.Span())
-	}
-	return first
-}
-
-// HasTwoHomes reports whether a block has yet to get a confirmer from each of two cells. The one that is last will be its home.
-func (c *commonState) HasTwoHomes(b Block) bool {
-	return c.Spreads(b.job) && !b.Referred() && !b.Proven() && firstConfirmation(b.record) == nil &&
-		c.FirstHome(b.job, b.Span()) != c.SecondHome(b.job, b.Span())
-}
-
-// firstConfirmation returns the earliest vote that was drawn after a block's first and agrees with it.
-// It returns nil if a dissent came sooner, since to move a quarrel would end the leases of all who were drawn for it.
-func firstConfirmation(b *block) *vote {
-	for i := 1; i < len(b.Votes) && b.Votes[i].Answer == b.Votes[0].Answer; i++ {
-		if v := &b.Votes[i]; v.Drawn >= b.Votes[0].Index {
-			return v
-		}
-	}
-	return nil
-}
-
-// unlessSecondOfItsCell has a vote confirm nothing if its cell was to give one confirmer, and has since done so.
-// A colluder could otherwise hold its ticket until its own cell had drawn another to rescue the block.
-func (book *workerBook) unlessSecondOfItsCell(j *Job, b *block, w *Worker, v *schema.Vote) *schema.Vote {
-	if b == nil || v.Drawn == 0 || book.pool.Cells == nil {
-		return v
-	}
-	own := voteBy(b, w)
-	isSentAgain := own != nil && own.Drawn == 0 && v.Drawn < own.Index // the block or the cells may have moved since
-	if isSentAgain || book.isSecondOfItsCell(j, b, w, v) {
-		v = v.CloneVT()
-		v.Drawn = 0
-	}
-	return v
-}
-
-func (book *workerBook) isSecondOfItsCell(j *Job, b *block, w *Worker, v *schema.Vote) bool {
-	earlier := firstConfirmation(b)
-	return earlier != nil && v.Drawn < earlier.Index && b.ReferredTo == 0 && placeOf(b, v) == int(earlier.Answer) &&
-		book.CellOf(w) == book.CellOf(book.voter(*earlier)) && book.FirstHome(j, spanOf(b)) != book.SecondHome(j, spanOf(b))
+	return c.FirstHome(b.job, b.Span())
 }
 
 // Referred reports whether the block has left its first home. It goes back once it is settled.
@@ -176,11 +123,21 @@ func (b Block) Referred() bool { return b.record.ReferredTo != 0 }
 func (b Block) Referrals() int { return int(b.record.Referrals) }
 
 // CellToCheck returns the cell whose idle machines check a page of a sealed job.
-func (c *commonState) CellToCheck(j *Job, page int) int {
+func (c *clerk) CellToCheck(j *Job, page int) int {
 	if !c.Spreads(j) {
 		return FirstCell
 	}
 	return c.cellAt(c.secretNumber(j, forChecks|uint64(page)))
+}
+
+// CellOfPromise returns the cell that most likely has the voter who holds a block's value.
+func (book *workerBook) CellOfPromise(b Block) int {
+	for _, v := range slices.Backward(b.record.Votes) {
+		if isRight(b.record, v) {
+			return book.CellOf(book.voter(v))
+		}
+	}
+	return FirstCell
 }
 
 // PlanCells returns a table of so many cells, all the leader's, with the weights that the workers at hand give them.

@@ -18,7 +18,7 @@ var (
 )
 
 // admitSender lets each command of a cell's present holder take effect once, and in order.
-func (c *commonState) admitSender(sender *schema.Sender) error {
+func (c *clerk) admitSender(sender *schema.Sender) error {
 	if sender == nil {
 		return nil
 	}
@@ -59,19 +59,21 @@ func (l *Ledger) setCells(table *schema.Cells) error {
 	return nil
 }
 
-// dealAnew follows a new layout.
+// dealAnew follows a new layout. Nothing says which cell has a held job's liar now, so all must search.
 func (l *Ledger) dealAnew() {
 	for _, j := range l.OpenJobs() {
-		if j.record.ReferredPages != nil {
-			j.record.ReferredPages = nil
+		if held := j.isHeld(); held || j.record.ReferredPages != nil {
+			j.record.ReferredPages, j.record.Holds = nil, nil
 			l.saveJob(j)
+			if held {
+				l.holdForAll(j)
+			}
 		}
 	}
-	l.dealSearchesAnew()
 }
 
 // raiseFloor keeps the pool's floor below the objects that any cell is still putting.
-func (c *commonState) raiseFloor(sender *schema.Sender, floor uint64) {
+func (c *clerk) raiseFloor(sender *schema.Sender, floor uint64) {
 	if sender != nil {
 		own := c.Cell(int(sender.Cell))
 		own.ObjectFloor = max(own.ObjectFloor, floor)
@@ -112,13 +114,49 @@ func (book *voteBook) refer(from int, referral *schema.Referral) error {
 }
 
 // followReferral is for a block that has just been counted.
-func (c *commonState) followReferral(j *Job, b *block) {
+func (c *clerk) followReferral(j *Job, b *block) {
 	if b.ReferredTo == 0 {
 		return
 	}
 	c.outcome.Referred = append(c.outcome.Referred, BlockRef{j, spanOf(b)})
 	if b.Settled {
 		b.ReferredTo, b.Referrals = 0, 0
+	}
+}
+
+// A fault search may void votes, so no job ends while any cell has one. The leader cannot see into other cells. So a catch
+// holds the job for the liar's cell, a search that widens holds it for all, and each logs when it has searched.
+
+// HeldSince returns the log index of the last event that a cell has yet to finish a search for, or zero.
+func (j *Job) HeldSince(cell int) uint64 {
+	if cell >= len(j.record.Holds) {
+		return 0
+	}
+	return j.record.Holds[cell]
+}
+
+func (j *Job) isHeld() bool { return j.record.Holds != nil }
+
+func (c *clerk) hold(j *Job, cell int) {
+	if r := j.record; c.Spreads(j) && j.Running() {
+		r.Holds = append(r.Holds, make([]uint64, c.Cells()-len(r.Holds))...)
+		r.Holds[cell] = c.index
+		c.saveJob(j)
+	}
+}
+
+func (c *clerk) holdForAll(j *Job) {
+	for cell := range c.Cells() {
+		c.hold(j, cell)
+	}
+}
+
+func (c *clerk) release(j *Job, cell int, searchedThrough uint64) {
+	if since, r := j.HeldSince(cell), j.record; since != 0 && since <= searchedThrough {
+		if r.Holds[cell] = 0; slices.Max(r.Holds) == 0 {
+			r.Holds = nil
+		}
+		c.saveJob(j)
 	}
 }
 
@@ -130,7 +168,10 @@ func (l *Ledger) carryOutForCell(command *schema.Command) error {
 	from := int(command.Sender.GetCell())
 	switch op := command.Op.(type) {
 	case *schema.Command_Widen:
-		return l.withVotesOf(op.Widen.Job, func(j *Job) { l.listSearch(j, op.Widen, from) })
+		return l.withJob(op.Widen.Job, func(j *Job) error {
+			l.holdForAll(j)
+			return nil
+		})
 	case *schema.Command_DecideRoom:
 		return l.withJob(op.DecideRoom.Job, func(j *Job) error {
 			j.record.WaitsForRoom = op.DecideRoom.Waits
@@ -138,7 +179,10 @@ func (l *Ledger) carryOutForCell(command *schema.Command) error {
 			return nil
 		})
 	case *schema.Command_Searched:
-		return l.withVotesOf(op.Searched.Job, func(j *Job) { l.endSearches(j, from, op.Searched.Through) })
+		return l.withJob(op.Searched.Job, func(j *Job) error {
+			l.release(j, from, op.Searched.Through)
+			return nil
+		})
 	}
 	return l.refer(from, command.GetRefer())
 }

@@ -51,9 +51,9 @@ type unsaved struct {
 	sets       []*Set
 }
 
-func (c *commonState) save(key []byte, r record) { c.unsaved.records[string(key)] = r }
+func (c *clerk) save(key []byte, r record) { c.unsaved.records[string(key)] = r }
 
-func (c *commonState) saveJob(j *Job) {
+func (c *clerk) saveJob(j *Job) {
 	c.touch(j)
 	if !j.changed {
 		c.onChange(j)
@@ -63,7 +63,7 @@ func (c *commonState) saveJob(j *Job) {
 	}
 }
 
-func (c *commonState) savePage(p *page) {
+func (c *clerk) savePage(p *page) {
 	if j := p.job; !j.changed && j.Sealed() { // a recheck may change nothing in its record
 		c.onChange(j)
 	}
@@ -248,7 +248,7 @@ func infallible[R any](add func(*R)) func([]byte, *R) error {
 	}
 }
 
-func (c *commonState) loadPool(_ []byte, r *schema.Pool) error {
+func (c *clerk) loadPool(_ []byte, r *schema.Pool) error {
 	if r.Rules > schema.Version {
 		return fmt.Errorf("the pool runs version %d of the rules, and this program knows up to %d: upgrade the program", r.Rules, schema.Version)
 	}

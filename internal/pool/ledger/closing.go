@@ -20,7 +20,6 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	if b != nil && request.Engine != 0 {
 		return book.closeTrial(j, span, request)
 	}
-	// The leader judged by the votes that it had seen. A later one may have changed who is left to ask.
 	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
 		return ErrStale
 	}

@@ -82,9 +82,9 @@ func (book *valueBook) keepCrate(j *Job, crate *schema.Crate) {
 	book.saveJob(j)
 }
 
-// CrateWorkHash is a keeper's statement that an object holds the files of some values. So a bit that flips in the leader misplaces none.
-func CrateWorkHash(terms contract.Hash, pieces []Piece, object *schema.Object) contract.Hash {
-	return WorkHash(InputsHash(terms, pieces), object.Hash, numberKey(crateKind, object.Size, object.Stamp))
+// CrateWord is a keeper's statement that an object holds the files of some values. So a bit that flips in the leader misplaces none.
+func CrateWord(terms contract.Hash, pieces []Piece, object *schema.Object) contract.Hash {
+	return Word(InputsHash(terms, pieces), object.Hash, numberKey(crateKind, object.Size, object.Stamp))
 }
 
 // addCrate takes the files of those of a crate's blocks that still lack them.
@@ -96,8 +96,8 @@ func (book *valueBook) addCrate(j *Job, add *schema.AddCrate) error {
 	for i, sent := range add.Blocks {
 		pieces[i] = subtreePiece(sent)
 	}
-	if CrateWorkHash(j.contractHash, pieces, add.Object) != hashFrom(add.WorkHash) {
-		return ErrUnattested
+	if CrateWord(j.contractHash, pieces, add.Object) != hashFrom(add.Word) {
+		return ErrUnwitnessed
 	}
 	crate, place := &schema.Crate{Id: book.index, Object: add.Object.CloneVT()}, uint32(0)
 	for _, sent := range add.Blocks {

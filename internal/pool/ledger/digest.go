@@ -71,7 +71,7 @@ func (l *Ledger) addStrides(d *digest) {
 // hashCount adds what came of one count of a block to a running hash in the pool's record,
 // which is in every digest. So one block that is counted differently shows in the next
 // digest, and in all later ones, though a sample would hardly ever meet that block.
-func (c *commonState) hashCount(b *block, t blockCount) {
+func (c *clerk) hashCount(b *block, t tally) {
 	if c.RulesVersion() < 2 {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // record. So once there is an index, a digest takes a run of neighbours of each kind, which is one scan.
 
 // countJob adds a new job to the census.
-func (c *commonState) countJob(j *Job) {
+func (c *clerk) countJob(j *Job) {
 	if c.census.Jobs%digestRecords == 0 {
 		c.census.RunStarts = append(c.census.RunStarts, j.Serial())
 	}
@@ -20,7 +20,7 @@ func (c *commonState) countJob(j *Job) {
 }
 
 // LastSerial returns that of the newest job, or zero.
-func (c *commonState) LastSerial() uint64 { return c.census.LastSerial }
+func (c *clerk) LastSerial() uint64 { return c.census.LastSerial }
 
 // RoundWith returns a round whose [Ledger.Digest] has a job's record.
 func (l *Ledger) RoundWith(j *Job) uint64 {
@@ -33,7 +33,7 @@ func (l *Ledger) RoundWith(j *Job) uint64 {
 
 func (l *Ledger) addRuns(d *digest) {
 	first := d.round % stride(l.workers.Len(), digestRecords) * digestRecords
-	addRun(l.commonState, d, workerKind, first+1, min(first+digestRecords, l.census.Workers), func(id uint64) *schema.Worker {
+	addRun(l.clerk, d, workerKind, first+1, min(first+digestRecords, l.census.Workers), func(id uint64) *schema.Worker {
 		if w := l.WorkerAtHand(WorkerID(id)); w != nil {
 			return w.record
 		}
@@ -41,7 +41,7 @@ func (l *Ledger) addRuns(d *digest) {
 	})
 	if owners := l.census.Owners; owners > 0 {
 		first = d.round % stride(int(owners), digestRecords) * digestRecords
-		addRun(l.commonState, d, ownerKind, first, min(first+digestRecords, owners)-1, func(id uint64) *schema.Owner { return l.ownersInUse.Held(uint32(id)) })
+		addRun(l.clerk, d, ownerKind, first, min(first+digestRecords, owners)-1, func(id uint64) *schema.Owner { return l.ownersInUse.Held(uint32(id)) })
 	}
 	l.addRunOfJobs(d)
 	l.addRunOfSets(d)
@@ -60,7 +60,7 @@ type storedPointer[R any] interface {
 }
 
 // addRun adds the records with each number from first to last. inMemory returns nil for one that is only in the store.
-func addRun[R any, P storedPointer[R]](c *commonState, d *digest, kind byte, first, last uint64, inMemory func(uint64) P) {
+func addRun[R any, P storedPointer[R]](c *clerk, d *digest, kind byte, first, last uint64, inMemory func(uint64) P) {
 	known := map[uint64]P{}
 	for number := first; number <= last; number++ {
 		if r := inMemory(number); r != nil {
@@ -74,7 +74,7 @@ func addRun[R any, P storedPointer[R]](c *commonState, d *digest, kind byte, fir
 }
 
 // readOthers adds to some records the stored ones that they lack, with numbers from first to last.
-func readOthers[R any, P storedPointer[R]](c *commonState, kind byte, first, last uint64, records map[uint64]P) {
+func readOthers[R any, P storedPointer[R]](c *clerk, kind byte, first, last uint64, records map[uint64]P) {
 	for rest, value := range c.scan([]byte{kind}, numberKey(kind, first)) {
 		number := binary.BigEndian.Uint64(rest)
 		if number > last {
@@ -115,7 +115,7 @@ func (l *Ledger) addRunOfJobs(d *digest) {
 			records[j.Serial()] = j.record
 		}
 	}
-	readOthers(l.commonState, jobKind, first, last, records)
+	readOthers(l.clerk, jobKind, first, last, records)
 	for serial := range records {
 		if j := l.jobsBySerial[serial]; j != nil { // what clients are told comes from there
 			records[serial] = j.record
@@ -137,6 +137,6 @@ func (l *Ledger) addRunOfSets(d *digest) {
 			}
 		}
 	}
-	readOthers(l.commonState, setKind, first, last, records)
+	readOthers(l.clerk, setKind, first, last, records)
 	addAll(d, records)
 }

@@ -57,7 +57,7 @@ func (counter *voteCounter) isOverruled(j *Job, b *block, standing []quorum.Vote
 		v, group := voteBy(b, w), j.record.Order.Group
 		return w.MayVote() && !w.Left() && (group == "" || group == w.Group()) && (v == nil || counter.lapsed(j, b, *v))
 	}
-	awaitsArbiter := (standing[len(standing)-1].ArbiterAtHand || counter.freshVotes(b) == 0) && slices.ContainsFunc(counter.vouched, couldVote)
+	awaitsArbiter := (standing[len(standing)-1].ArbiterAtHand || counter.witnesses(b) == 0) && slices.ContainsFunc(counter.vouched, couldVote)
 	return vouched[b.Winner-1] > vouched[answer] || vouched[answer] == 0 && awaitsArbiter
 }
 
@@ -73,8 +73,8 @@ func (book *voteBook) stopAwaiting(w *Worker) {
 	}
 }
 
-// freshVotes counts the standing votes that were cast since the block last lost a vouched one.
-func (book *workerBook) freshVotes(b *block) (count int) {
+// witnesses counts the standing votes that were cast since the block last lost a vouched one.
+func (book *workerBook) witnesses(b *block) (count int) {
 	var lostAt uint64
 	for _, v := range b.Votes {
 		if w := book.voter(v); (v.Vouched || w.Vouched()) && !book.stands(v) {

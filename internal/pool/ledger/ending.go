@@ -41,7 +41,7 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 		if !j.foldable[p.number] || p.version != fold.Version {
 			continue
 		}
-		if err := book.checkAttestation(j, fold.Attestation, p.piecesIn(p.span, values), fold.Hash); err != nil {
+		if err := book.checkWitness(j, fold.Witness, p.piecesIn(p.span, values), fold.Hash); err != nil {
 			refused = err
 			continue
 		}
@@ -55,7 +55,7 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 
 // complete reports whether every block has its votes, its sources' too, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && !j.recounting() && !j.Searching() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
+	return j.Running() && !j.recounting() && !j.isHeld() && j.settled == j.contract.Shards && j.folded == len(j.pages) &&
 		j.SourceInDoubt() == nil && j.UnsealedSource() == nil
 }
 
@@ -128,7 +128,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	if !j.Open() {
 		book.building = unlist(book.building, j)
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
-		j.record.ReferredPages = nil
+		j.record.ReferredPages, j.record.Holds = nil, nil
 		book.dropValues(j)
 	} else {
 		book.endedOpen = enlist(book.endedOpen, j)
@@ -204,7 +204,7 @@ func (book *jobBook) dropVotes(j *Job) {
 		p.unsaved = false // the checkpoint then passes over it
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
-	j.readBack, j.record.InheritedShards, j.record.Searches = nil, 0, nil
+	j.readBack, j.record.InheritedShards = nil, 0
 	book.forgetVoters(j)
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)

@@ -53,7 +53,7 @@ func (j *Job) SecondEngine() quorum.Engine {
 }
 
 // secretNumber returns one that no agent can know.
-func (c *commonState) secretNumber(j *Job, of uint64) uint64 {
+func (c *clerk) secretNumber(j *Job, of uint64) uint64 {
 	var text [16]byte
 	binary.BigEndian.PutUint64(text[:8], j.firstID())
 	binary.BigEndian.PutUint64(text[8:], of)
@@ -65,7 +65,7 @@ func (c *commonState) secretNumber(j *Job, of uint64) uint64 {
 const forEarlySample, forLateSample = 1 << 62, 2 << 62
 
 // IsInEarlySample reports whether a block should be checked on a second engine before the seal, if there is time.
-func (c *commonState) IsInEarlySample(j *Job, span reduce.Block) bool {
+func (c *clerk) IsInEarlySample(j *Job, span reduce.Block) bool {
 	if !j.Running() || c.pool.ChecksOff || j.contract.Shards < leastEarly || c.secretNumber(j, forEarlySample|span.Start)%earlyOneIn != 0 {
 		return false
 	}
@@ -95,7 +95,7 @@ func (book *jobBook) oweEngineChecks(j *Job) {
 }
 
 // inLateSample returns how many of a block's shards are in the windows of its sealed job's sample.
-func (c *commonState) inLateSample(j *Job, span reduce.Block) (shards uint64) {
+func (c *clerk) inLateSample(j *Job, span reduce.Block) (shards uint64) {
 	s := j.record.EngineSample
 	if s == nil || span.Start < s.From {
 		return 0
@@ -131,12 +131,12 @@ func (j *Job) Distrusts(e quorum.Engine) bool {
 }
 
 // EngineFaults returns those that were found in the month before a date, in Unix seconds, oldest first.
-func (c *commonState) EngineFaults(date int64) []*schema.EngineFault {
+func (c *clerk) EngineFaults(date int64) []*schema.EngineFault {
 	return slices.DeleteFunc(slices.Clone(c.pool.EngineFaults), func(f *schema.EngineFault) bool { return f.Time < date-faultSeconds })
 }
 
 // inheritFaults is for a job that has no votes yet.
-func (c *commonState) inheritFaults(j *Job) {
+func (c *clerk) inheritFaults(j *Job) {
 	for _, f := range c.EngineFaults(c.time) {
 		if bytes.Equal(f.Kernel, j.contract.Kernel[:]) {
 			j.record.FaultyEngines = uint32(j.FaultyEngines().With(quorum.Engine(f.Engine)))

@@ -6,7 +6,7 @@ import (
 
 // A sealed job's votes are read again only if one of its voters is caught. So once they are in the store, a
 // small job's pages are evicted from memory, and read back when they are asked for.
-// Coordinators thus differ in which jobs are evicted, and no rule may tell: it may ask only whether a job is [commonState.evictable].
+// Coordinators thus differ in which jobs are evicted, and no rule may tell: it may ask only whether a job is [clerk.evictable].
 //
 // Large jobs stay, since to read one back would stop the pool. A few hundred of them reach [Rules.RecheckBlocks].
 
@@ -16,7 +16,7 @@ const maxEvictedShards = 1 << 16
 // small is true of an archived job too, which has only the blocks that were recalled.
 func (j *Job) small() bool { return j.contract.Shards <= maxEvictedShards || j.record.Archived }
 
-func (c *commonState) evictable(j *Job) bool { return j.Sealed() && j.small() && c.RulesVersion() >= 3 }
+func (c *clerk) evictable(j *Job) bool { return j.Sealed() && j.small() && c.RulesVersion() >= 3 }
 
 // evictIdle follows a checkpoint. That may not be in the store yet, so it takes only jobs that were idle at the one before.
 func (l *Ledger) evictIdle() {
@@ -25,7 +25,7 @@ func (l *Ledger) evictIdle() {
 			return true
 		}
 		wasIdle := j.idle
-		j.idle = l.evictable(j) && !j.inDoubt() && !j.Searching()
+		j.idle = l.evictable(j) && !j.inDoubt()
 		if wasIdle && j.idle {
 			j.pages, j.foldable, j.readBack = nil, nil, l.readPagesBack
 			if l.indexed { // the checkpoint has listed its voters
@@ -37,17 +37,14 @@ func (l *Ledger) evictIdle() {
 }
 
 func (j *Job) readBackIfEvicted() {
-	if j.readBack != nil {
-		j.readBack(j)
+	if readBack := j.readBack; readBack != nil {
+		j.readBack = nil
+		readBack(j)
 	}
 }
 
 // readBack fills an evicted job's pages. Its totals have stayed right.
 func (l *Ledger) readBack(j *Job) {
-	if l.alone(); j.readBack == nil {
-		return // another thread has done so
-	}
-	j.readBack = nil
 	l.cache(j)
 	blocks, settled, folded, firstPages := j.blocks, j.settled, j.folded, j.firstPages
 	j.readingBack = true

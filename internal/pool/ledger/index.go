@@ -86,7 +86,7 @@ func numberIn(value []byte) uint64 {
 }
 
 // findNumber returns that of an entry which the store may lack.
-func (c *commonState) findNumber(key []byte) (number uint64, found bool) {
+func (c *clerk) findNumber(key []byte) (number uint64, found bool) {
 	value, found := c.find(key)
 	return numberIn(value), found
 }
@@ -217,14 +217,14 @@ func (l *Ledger) writeIndex(store Writer) {
 	w.writeTotals()
 }
 
-func (c *commonState) loadCensus(census *schema.Census) {
+func (c *clerk) loadCensus(census *schema.Census) {
 	if c.RulesVersion() >= indexRules {
 		c.census, c.indexed = census, true
 	}
 }
 
 // loadTotals comes before any job or set is read.
-func (c *commonState) loadTotals() {
+func (c *clerk) loadTotals() {
 	prefix := listKey(totalList)
 	for rest, value := range c.scan(prefix, prefix) {
 		amount, size := binary.Uvarint(value)

@@ -49,7 +49,7 @@ type Job struct {
 	readBack          func(*Job)
 	idle, readingBack bool
 
-	// rests is [commonState.mayRest] as of the last command. uncached says that only those who hold the job have it in memory.
+	// rests is [clerk.mayRest] as of the last command. uncached says that only those who hold the job have it in memory.
 	rests, uncached bool
 	// usedAt is the count of checkpoints when it was last changed, or came into the cache.
 	usedAt  uint64

@@ -14,18 +14,14 @@ import (
 //
 // Whoever holds a job that has left the cache still has the only object for it, and any change brings that back.
 
-func (c *commonState) mayRest(j *Job) bool {
-	return c.indexed && !j.Open() && !j.inDoubt() && !j.Searching() && j.Dispute() == nil && (j.record.VotesDropped || c.evictable(j))
+func (c *clerk) mayRest(j *Job) bool {
+	return c.indexed && !j.Open() && !j.inDoubt() && j.Dispute() == nil && (j.record.VotesDropped || c.evictable(j))
 }
 
 // jobAt returns the job with a serial, which must exist. It leaves the cache as it is.
 func (book *jobBook) jobAt(serial uint64) *Job {
 	if j := book.jobsBySerial[serial]; j != nil {
 		return j
-	}
-	book.alone()
-	if j := book.jobsBySerial[serial]; j != nil {
-		return j // another thread has just read it
 	}
 	if j := book.uncached.Held(serial); j != nil && !j.Deleted() && book.setsByID[j.record.Order.Set] != nil {
 		return j // its set holds it
@@ -117,7 +113,7 @@ func (book *jobBook) reviewChanged() {
 }
 
 // isStored reports whether what was last changed at so many checkpoints can be read back. The newest may not be in the store yet.
-func (c *commonState) isStored(usedAt uint64) bool { return usedAt+2 <= c.checkpoints }
+func (c *clerk) isStored(usedAt uint64) bool { return usedAt+2 <= c.checkpoints }
 
 // trimCache follows a checkpoint. It drops half of a full cache at once, since that takes a look at every job in memory.
 func (book *jobBook) trimCache() {

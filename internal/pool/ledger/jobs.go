@@ -13,7 +13,7 @@ import (
 
 // A jobBook has the jobs. Its lists and maps have only those that are in memory: see jobcache.go. The lists are in order of submission.
 type jobBook struct {
-	*commonState
+	*clerk
 	// jobs is in order only while nothing is read from the store.
 	jobs         []*Job
 	jobsBySerial map[uint64]*Job
@@ -54,9 +54,9 @@ type jobBook struct {
 	readPagesBack func(*Job)
 }
 
-func newJobBook(c *commonState) jobBook {
+func newJobBook(c *clerk) jobBook {
 	return jobBook{
-		commonState: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
+		clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
 		jobsBySerial: map[uint64]*Job{}, counts: JobCounts{InState: map[schema.State]int{}},
 		setsByID: map[uint64]*Set{}, setsByKey: map[setKey][]*Set{}, readersAtHand: map[uint64][]*Job{}, twinsAtHand: map[contract.Hash][]*Job{},
 	}

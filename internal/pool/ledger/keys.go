@@ -80,10 +80,12 @@ func (j *Job) KeptKey(page int) []byte { return numberKey(keptKind, j.record.Ser
 // RootKey names the value of the whole job.
 func (j *Job) RootKey() []byte { return numberKey(rootKind, j.record.Serial) }
 
-// NeighbourPrefix returns what the keys of all the values of its job's blocks begin with, or nil if the piece is no such value.
-func (p Piece) NeighbourPrefix() []byte {
-	if p.Key == nil || p.Key[0] != valueKind {
+// NeighbourPrefix returns what the keys of the values of 256 shards have in
+// common, if the piece is a block that starts so many before end. Otherwise it returns nil.
+func (p Piece) NeighbourPrefix(end uint64) []byte {
+	const shards = 1 << 8 // all that differ in the last byte of their start
+	if p.Key == nil || p.Key[0] != valueKind || p.Span.Start%shards != 0 || p.Span.Start+shards > end {
 		return nil
 	}
-	return p.Key[:1+8]
+	return p.Key[:1+8+7]
 }

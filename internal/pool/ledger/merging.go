@@ -92,7 +92,6 @@ func (m *merger) mayJoin(left, right group) bool {
 	return left.span.Level < reduce.KeptLevel(m.job.contract, max(right.span.End(), m.prefix))
 }
 
-// worthMerging is true of a whole page that has no sum yet, however few its pieces, since the result is made of those sums.
 func (m *merger) worthMerging(g group) bool {
 	return g.span == m.page.span && !m.page.folded || g.count >= worthPieces || g.count > 1 && (m.eager || g.bytes >= worthBytes)
 }

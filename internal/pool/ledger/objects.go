@@ -36,9 +36,9 @@ func (book *fileBook) Objects() iter.Seq[ObjectName] { return maps.Keys(book.obj
 // Holds reports whether the coordinators must keep an object.
 func (book *fileBook) Holds(name ObjectName) bool { return book.objects[name] > 0 }
 
-// Exempts reports whether one coordinator need not keep an object.
-func (book *fileBook) Exempts(coordinator string, name ObjectName) bool {
-	return coordinator != "" && book.exempt[name] == coordinator
+// Spares reports whether one coordinator need not keep an object.
+func (book *fileBook) Spares(coordinator string, name ObjectName) bool {
+	return coordinator != "" && book.spared[name] == coordinator
 }
 
 // admits reports whether an object that a command brings is certain to be still there.
@@ -52,10 +52,10 @@ func (book *fileBook) holdObject(object *schema.Object) {
 	book.objects[name]++
 	switch {
 	case book.objects[name] == 1 && object.Spared != "":
-		book.exempt[name] = object.Spared
+		book.spared[name] = object.Spared
 	case book.objects[name] == 1:
-	case book.exempt[name] != "" && book.exempt[name] != object.Spared:
-		delete(book.exempt, name)
+	case book.spared[name] != "" && book.spared[name] != object.Spared:
+		delete(book.spared, name)
 	default:
 		return
 	}
@@ -68,7 +68,7 @@ func (book *fileBook) releaseName(name ObjectName, references int) {
 	book.objects[name] -= references
 	if book.objects[name] == 0 {
 		delete(book.objects, name)
-		delete(book.exempt, name)
+		delete(book.spared, name)
 		book.outcome.Objects = append(book.outcome.Objects, name)
 	}
 }

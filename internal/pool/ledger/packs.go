@@ -78,15 +78,15 @@ func chargeFor(pack *schema.Pack) uint64 {
 	return max(pack.Object.Size, uint64(chunksIn(pack))*leastChunkCharge)
 }
 
-// A chunkIndex is one analyst's chunks. It is derived from the packs, and not stored.
-type chunkIndex struct {
+// A shelf is one analyst's chunks. It is derived from the packs, and not stored.
+type shelf struct {
 	places map[contract.Hash][]Place
 	bytes  uint64
 }
 
 // Chunk finds a chunk that an analyst has uploaded, in a pack that is not lost.
 func (book *fileBook) Chunk(analyst string, hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
-	if s := book.chunkIndexes[analyst]; s != nil {
+	if s := book.shelves[analyst]; s != nil {
 		for _, p := range s.places[hash] {
 			if !isLost(p.Object()) {
 				return p, true
@@ -98,7 +98,7 @@ func (book *fileBook) Chunk(analyst string, hash contract.Hash, isLost func(*sch
 
 // AnyChunk finds a chunk whoever uploaded it, for a caller that has checked who may have it.
 func (book *fileBook) AnyChunk(hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
-	for analyst := range book.chunkIndexes {
+	for analyst := range book.shelves {
 		if p, ok := book.Chunk(analyst, hash, isLost); ok {
 			return p, true
 		}
@@ -161,10 +161,10 @@ func (book *fileBook) addPack(analyst string, added *schema.Pack) error {
 }
 
 func (book *fileBook) indexPack(pack *schema.Pack) {
-	s := book.chunkIndexes[pack.Analyst]
+	s := book.shelves[pack.Analyst]
 	if s == nil {
-		s = &chunkIndex{places: map[contract.Hash][]Place{}}
-		book.chunkIndexes[pack.Analyst] = s
+		s = &shelf{places: map[contract.Hash][]Place{}}
+		book.shelves[pack.Analyst] = s
 	}
 	for p := range placesIn(pack) {
 		s.places[p.Hash()] = append(s.places[p.Hash()], p)
@@ -175,7 +175,7 @@ func (book *fileBook) indexPack(pack *schema.Pack) {
 }
 
 func (book *fileBook) dropPack(pack *schema.Pack) {
-	s := book.chunkIndexes[pack.Analyst]
+	s := book.shelves[pack.Analyst]
 	for p := range placesIn(pack) {
 		s.places[p.Hash()] = slices.DeleteFunc(s.places[p.Hash()], func(other Place) bool { return other == p })
 		if len(s.places[p.Hash()]) == 0 {
@@ -184,7 +184,7 @@ func (book *fileBook) dropPack(pack *schema.Pack) {
 	}
 	s.bytes -= chargeFor(pack)
 	if len(s.places) == 0 {
-		delete(book.chunkIndexes, pack.Analyst)
+		delete(book.shelves, pack.Analyst)
 	}
 	book.save(numberKey(packKind, pack.Id), nil)
 	book.releaseObject(pack.Object)

@@ -47,7 +47,7 @@ func (p *page) blocks() []*block {
 }
 
 // thaw makes the page's blocks ready to be changed, and saved at the next checkpoint.
-func (c *commonState) thaw(p *page) {
+func (c *clerk) thaw(p *page) {
 	if p.frozen != nil {
 		p.listed, p.frozen = listOf(p.blocks()), nil
 	}

@@ -26,7 +26,7 @@ func (p *page) key(patch uint64) []byte {
 	return numberKey(pageKind, p.job.record.Serial, uint64(p.number), patch)
 }
 
-func (c *commonState) saveBlock(p *page, b *block) {
+func (c *clerk) saveBlock(p *page, b *block) {
 	p.changed = append(p.changed, pack(spanOf(b)))
 	c.savePage(p)
 }

@@ -23,7 +23,7 @@ func (m *meter) Set(key, value []byte) {
 func TestAPageIsWrittenInProportionToItsChanges(t *testing.T) {
 	tier.Long(t)
 	const shards = 512
-	c, store := &commonState{}, &meter{Store: memstore.Store{}}
+	c, store := &clerk{}, &meter{Store: memstore.Store{}}
 	p := &page{job: &Job{record: &schema.Job{}}, span: reduce.Block{Level: 9}}
 	change := func(shard uint64) {
 		b, _ := p.search(reduce.Block{Start: shard})

@@ -22,7 +22,7 @@ func (book *jobBook) TwoVoteShards(j *Job) (shards uint64, known bool) {
 }
 
 // notePair follows each count of a block up to the seal. Any recheck after that includes a vote that was drawn later, as a check is.
-func (c *commonState) notePair(j *Job, b *block, t blockCount) {
+func (c *clerk) notePair(j *Job, b *block, t tally) {
 	onTwo := t.Reached() && t.Backers < quorum.Full && hasValue(b)
 	if onTwo == b.OnTwo || c.RulesVersion() < 5 {
 		return
@@ -36,7 +36,7 @@ func (c *commonState) notePair(j *Job, b *block, t blockCount) {
 }
 
 // oweThirdVotes is for a job that has just been sealed.
-func (c *commonState) oweThirdVotes(j *Job) {
+func (c *clerk) oweThirdVotes(j *Job) {
 	if c.RulesVersion() >= 5 {
 		j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: thirdVote, Shards: j.onTwo})
 		c.saveJob(j)
@@ -74,7 +74,7 @@ func (book *voteBook) findPairs(p *page) {
 }
 
 // offerChecks tells the leader of a job that has come to need checks in some other way than by its seal.
-func (c *commonState) offerChecks(j *Job) {
+func (c *clerk) offerChecks(j *Job) {
 	if j.NeedsChecks(thirdVote) {
 		c.outcome.ToCheck = append(c.outcome.ToCheck, j)
 	}

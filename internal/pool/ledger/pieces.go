@@ -8,8 +8,8 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A valueFinder says where the values of a job's blocks are.
-type valueFinder struct {
+// A finder says where the values of a job's blocks are.
+type finder struct {
 	*Job
 	batches batches
 	parent  *Job
@@ -17,12 +17,12 @@ type valueFinder struct {
 	inherited []Piece
 }
 
-func (book *valueBook) finderOf(j *Job) *valueFinder {
-	return &valueFinder{Job: j, batches: book.batches[j.ValueSerial()], parent: book.Job(cmp.Or(j.record.Order.Extends, j.record.Order.Mends))}
+func (book *valueBook) finderOf(j *Job) *finder {
+	return &finder{Job: j, batches: book.batches[j.ValueSerial()], parent: book.Job(cmp.Or(j.record.Order.Extends, j.record.Order.Mends))}
 }
 
 // pieceOf returns the value of a block that a value has won, and that is in no subtree.
-func (f *valueFinder) pieceOf(b *block) Piece {
+func (f *finder) pieceOf(b *block) Piece {
 	if b.Inherited {
 		if f.inherited == nil {
 			f.inherited = f.parent.KeptPieces()
@@ -49,7 +49,7 @@ func subtreePiece(s *subtree) Piece {
 }
 
 // pieces returns, in order, the subtrees in a span of the page, and the values of its other blocks that are done.
-func (p *page) pieces(span reduce.Block, values *valueFinder, done func(*block) bool) iter.Seq[Piece] {
+func (p *page) pieces(span reduce.Block, values *finder, done func(*block) bool) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
 		j, next := p.job, span.Start
 		// between passes on the blocks up to end. It reads none where subtrees touch, as most do.
@@ -76,6 +76,6 @@ func (p *page) pieces(span reduce.Block, values *valueFinder, done func(*block) 
 }
 
 // piecesIn returns what the value of a span that is decided is made of.
-func (p *page) piecesIn(span reduce.Block, values *valueFinder) []Piece {
+func (p *page) piecesIn(span reduce.Block, values *finder) []Piece {
 	return slices.AppendSeq(make([]Piece, 0, min(len(p.listed.spans), int(span.Size()))), p.pieces(span, values, hasValue))
 }

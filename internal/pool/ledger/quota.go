@@ -44,7 +44,7 @@ func (j *Job) charge() room.Charge {
 	return room.Charge{Use: room.Use{Stored: j.StoredBytes()}}
 }
 
-// touch is for any change to what a job stores. [commonState.saveJob] includes it.
+// touch is for any change to what a job stores. [clerk.saveJob] includes it.
 func (c *charges) touch(j *Job) {
 	if !j.touched {
 		j.touched, c.touched = true, append(c.touched, j)
@@ -97,11 +97,11 @@ func (book *fileBook) StoredBytes() map[string]uint64 {
 	for analyst, use := range book.totals.All() {
 		bytes[analyst] = use.Stored
 	}
-	for analyst, s := range book.chunkIndexes {
+	for analyst, s := range book.shelves {
 		bytes[analyst] += s.bytes
 	}
 	moved := map[uint64]uint64{} // by pack
-	for _, blob := range book.unindexed {
+	for _, blob := range book.unshelved {
 		for _, extent := range blob.Extents {
 			if pack := book.pack(extent.Pack); isHandedOn(blob, pack) {
 				charge := min(chargeFor(pack)*uint64(extent.Count)/uint64(chunksIn(pack)), chargeFor(pack)-moved[pack.Id])
@@ -124,16 +124,16 @@ func isHandedOn(blob *schema.Blob, pack *schema.Pack) bool {
 	return len(blob.Holders) > 0 && !slices.Contains(blob.Holders, pack.GetAnalyst())
 }
 
-// isUnindexed reports whether the indexes of chunks do not show who pays for a blob. One that came through the log is in no pack.
-func (book *fileBook) isUnindexed(blob *schema.Blob) bool {
+// isUnshelved reports whether the shelves do not show who pays for a blob. One that came through the log is in no pack.
+func (book *fileBook) isUnshelved(blob *schema.Blob) bool {
 	return len(blob.Extents) == 0 || slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return isHandedOn(blob, book.pack(extent.Pack)) })
 }
 
 func (book *fileBook) noteWhoPays(blob *schema.Blob) {
-	if book.isUnindexed(blob) {
-		book.unindexed[contract.Hash(blob.Hash)] = blob
+	if book.isUnshelved(blob) {
+		book.unshelved[contract.Hash(blob.Hash)] = blob
 	} else {
-		delete(book.unindexed, contract.Hash(blob.Hash))
+		delete(book.unshelved, contract.Hash(blob.Hash))
 	}
 }
 
@@ -165,8 +165,8 @@ func (book *fileBook) checkCharges() error {
 		return fmt.Errorf("the ledger counts the room %v, but has %v", book.totals, totals)
 	}
 	for hash, blob := range book.blobs {
-		if listed := book.unindexed[hash] == blob; listed != book.isUnindexed(blob) {
-			return fmt.Errorf("blob %v is marked unindexed=%v, against its holders", hash, listed)
+		if listed := book.unshelved[hash] == blob; listed != book.isUnshelved(blob) {
+			return fmt.Errorf("blob %v is marked unshelved=%v, against its holders", hash, listed)
 		}
 	}
 	return nil

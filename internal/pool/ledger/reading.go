@@ -50,10 +50,10 @@ func mustHaveRead(key []byte, err error) {
 }
 
 // consultsStore reports whether the store may have jobs and workers that are not in memory.
-func (c *commonState) consultsStore() bool { return c.indexed && c.stored != nil }
+func (c *clerk) consultsStore() bool { return c.indexed && c.stored != nil }
 
 // find returns the value of a key that the store may lack.
-func (c *commonState) find(key []byte) (value []byte, found bool) {
+func (c *clerk) find(key []byte) (value []byte, found bool) {
 	if !c.consultsStore() {
 		return nil, false
 	}
@@ -66,18 +66,18 @@ func (c *commonState) find(key []byte) (value []byte, found bool) {
 }
 
 // get returns the value of a key that the store must have.
-func (c *commonState) get(key []byte) []byte {
+func (c *clerk) get(key []byte) []byte {
 	value, err := c.stored.Get(key)
 	mustHaveRead(key, err)
 	return value
 }
 
-func (c *commonState) read(key []byte, r record) { mustHaveRead(key, r.UnmarshalVT(c.get(key))) }
+func (c *clerk) read(key []byte, r record) { mustHaveRead(key, r.UnmarshalVT(c.get(key))) }
 
 var errEnough = errors.New("the scan has gone far enough")
 
 // scan yields the rest of each key with a prefix, from the key first on, and its value. Both are good only until the next.
-func (c *commonState) scan(prefix, first []byte) iter.Seq2[[]byte, []byte] {
+func (c *clerk) scan(prefix, first []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(rest, value []byte) bool) {
 		if !c.consultsStore() {
 			return

@@ -28,7 +28,7 @@ var (
 
 // A requestBook has the requests that were answered lately.
 type requestBook struct {
-	*commonState
+	*clerk
 	requests      []*schema.Request // oldest first
 	requestsByKey map[string]*schema.Request
 }

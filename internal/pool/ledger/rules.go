@@ -12,9 +12,6 @@ type Rules struct {
 	Budget uint32
 	// AnyPairs lets two trusted workers of one class be a quorum in every job, as they are in those that began before version 4.
 	AnyPairs bool
-	// NoAlarms is for trials that multiply the colluders' share, and divide their wins. So many would set off far
-	// more alarms than a real conspiracy does, which would understate the risk. See journal/alarms.md.
-	NoAlarms bool
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
 	// ProbationShards is how many known answers in a row a caught worker must get

@@ -12,12 +12,8 @@ import (
 
 // Set returns the set with an id, or nil. It is good until the next checkpoint.
 func (book *jobBook) Set(id uint64) *Set {
-	if id == 0 {
-		return nil
-	}
-	book.alone()
 	s := book.setsByID[id]
-	if s == nil {
+	if s == nil && id != 0 {
 		s = book.readSet(id)
 	}
 	if s == nil || s.dropped {
@@ -89,7 +85,7 @@ func (book *jobBook) holdSet(r *schema.Set) *Set {
 	return s
 }
 
-func (c *commonState) saveSet(s *Set) {
+func (c *clerk) saveSet(s *Set) {
 	if s.usedAt = c.checkpoints; !s.unsaved {
 		s.unsaved, c.unsaved.sets = true, append(c.unsaved.sets, s)
 	}

@@ -68,7 +68,6 @@ func (book *jobBook) dependantsOf(j *Job) []*Job {
 	return dependants
 }
 
-// checkSources refuses an order that rests on a job without a sound result. A source that is not sealed will do if the order says what it has read of it.
 func (book *jobBook) checkSources(order *schema.Order) error {
 	for _, id := range order.RestsOn {
 		switch source := book.Job(id); {

@@ -113,11 +113,8 @@ func (book *jobBook) checkStop(j *Job, shards uint64) error {
 // The shorter job cannot run those shards, so it cannot find other machines with that bug. Two of those
 // may have agreed on one of its blocks, and so it gives up its risk budget: every block then needs three votes.
 func (l *Ledger) losesSearch(stopped *Job, searchedThrough uint64) bool {
-	if l.LogsSearches() {
-		return stopped.Searching()
-	}
 	return l.RulesVersion() >= 3 && slices.ContainsFunc(l.CatchesIn(stopped), func(c Catch) bool {
-		return c.Verdict.Index > searchedThrough && c.Worker.ConfirmedShards() > 0
+		return (c.Verdict.Index > searchedThrough || stopped.isHeld()) && c.Worker.ConfirmedShards() > 0
 	})
 }
 

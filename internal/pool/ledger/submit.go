@@ -10,7 +10,6 @@ import (
 
 func (l *Ledger) submit(submit *schema.Submit) error {
 	order, member, misplaced := l.Placed(submit)
-	// A key stands for one job, so a submission that is sent again finds its job, and makes no second.
 	if earlier := l.JobByKey(order.GetAnalyst(), order.GetKey()); earlier != nil {
 		if earlier.contract != nil && !fulfils(earlier.record.Order, order) {
 			return refuse("the key %q was used for job %s, which has another contract, group or assurance", order.Key, JobName(earlier.ID()))

@@ -92,7 +92,7 @@ func (book *valueBook) storeMerges(j *Job, merges *schema.Merges) (refused error
 		if !book.admits(s.GetObject()) || !j.mayMerge(subtreeSpan(s)) {
 			continue
 		}
-		if err := book.checkAttestation(j, merge.Attestation, j.pageOf(s.Start).piecesIn(subtreeSpan(s), values), s.Hash); err != nil {
+		if err := book.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), values), s.Hash); err != nil {
 			refused = err
 			continue
 		}

@@ -7,13 +7,13 @@ import (
 
 // A voteCounter works out what the votes on a block come to. It has no state of its own, and changes none.
 type voteCounter struct {
-	*commonState
+	*clerk
 	*jobBook
 	*workerBook
 }
 
-// A blockCount is the count of a block's votes, and what it means for the block's job.
-type blockCount struct {
+// A tally is the count of a block's votes, and what it means for the block's job.
+type tally struct {
 	quorum.Tally
 	// decided says that the leading answer meets the job's assurance, and settled that its value is safe too.
 	decided, settled bool
@@ -34,7 +34,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 			budget = 0 // or two of a recalled block's old backers could uphold it between them
 		}
 		votes = append(votes, quorum.Vote{
-			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v) || j.Distrusts(v.Engine), Trusted: v.Trusted, Doubted: v.Doubted || j.Alarmed(),
+			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v) || j.Distrusts(v.Engine), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: budget,
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0 && !v.SmallPool,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand, Owners: int(v.Owners),
@@ -73,11 +73,11 @@ func (counter *voteCounter) countVotesAlone(votes []quorum.Vote, j *Job, b *bloc
 	return t
 }
 
-func (counter *voteCounter) tally(j *Job, b *block) blockCount {
+func (counter *voteCounter) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
 	t := counter.countBlock(counter.appendVotes(space[:0], j, b), j, b)
 	decided := t.Reached() || counter.runsAlone(j, b, t)
-	return blockCount{t, decided, decided && j.safe(b, int(b.Votes[t.First].Answer))}
+	return tally{t, decided, decided && j.safe(b, int(b.Votes[t.First].Answer))}
 }
 
 // HasQuorum reports whether the votes that stand are enough for a vote's answer, whether or not its value is stored.

@@ -120,10 +120,7 @@ func (counter *voteCounter) countTrial(b Block, space []Voter) (c Count, onTrial
 // nobody: that is left to the quorum which then settles the block, and spares the votes of a faulty engine.
 func (book *voteBook) carryOutFinding(j *Job, b *block) {
 	f := book.findingOf(j, b)
-	if f.Objected && j.Sealed() && j.Dispute() == nil { // the trial's end needs a vouched machine, and this one may be away
-		book.noteObjections(j, b)
-	}
-	if !f.Decided {
+	if !f.Decided || f.Next != quorum.NoEngine {
 		return
 	}
 	for place, v := range b.Votes {
@@ -141,12 +138,11 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 }
 
 // judgeRuns is for a block that has a quorum. A run that differs is a lie, unless its engine is faulty or it was never tried.
-func (book *voteBook) judgeRuns(j *Job, b *block, vouched bool) {
+func (book *voteBook) judgeRuns(j *Job, b *block) {
 	for _, r := range b.Trial.GetRuns() {
 		switch w := book.Worker(WorkerID(r.Worker)); {
 		case r.Mark == winnerOf(b).mark():
 			book.acquitRun(w, j, spanOf(b), r)
-		case vouched && book.excuse(j, b, w, b.numberOf(r.Mark), r.Index):
 		case !book.runStands(j, r) || r.Index <= b.Trial.Dismissed:
 		case book.Noisy() || w.Vouched():
 			r.Slipped = true
@@ -156,7 +152,6 @@ func (book *voteBook) judgeRuns(j *Job, b *block, vouched bool) {
 	}
 }
 
-// acquitRun is for a run that gave the winning answer. It lifts its worker's catch on that block, unless another of its runs gave a different one.
 func (book *voteBook) acquitRun(w *Worker, j *Job, span reduce.Block, r *schema.TrialRun) {
 	at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start && v.Engine == r.Engine })
 	isRivalRun := func(other *schema.TrialRun) bool { return other.Worker == r.Worker && other.Mark != r.Mark }
@@ -181,7 +176,7 @@ func (book *voteBook) closeTrial(j *Job, span reduce.Block, request *schema.Clos
 	}
 	closing := &schema.TrialClosing{Engine: request.Engine, Index: book.index}
 	switch {
-	case request.Dismiss:
+	case request.Dismiss && !f.Decided: // what the interpreter has decided is never set aside
 		b.Trial.Dismissed = book.index
 		return nil
 	case f.Next != quorum.Interpreter:

@@ -57,8 +57,8 @@ func (w *Worker) voidThrough() uint64 {
 	return max(w.record.BannedAt, w.record.Verdicts[len(w.record.Verdicts)-1].Index)
 }
 
-// judge rewards and convicts the voters of a block that has a quorum. vouched says that such votes have settled it.
-func (book *voteBook) judge(j *Job, b *block, vouched bool) {
+// judge rewards and convicts the voters of a block that has a quorum.
+func (book *voteBook) judge(j *Job, b *block) {
 	span := spanOf(b)
 	book.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
 	for place, v := range b.Votes {
@@ -68,15 +68,11 @@ func (book *voteBook) judge(j *Job, b *block, vouched bool) {
 		case right && !v.Judged:
 			b.Votes[place].Judged = true
 			book.credit(w, span)
-		case right, vouched && book.excuse(j, b, w, v.Answer, v.Index):
-		default:
-			book.alarmIfConfirmed(j, b, v)
-			if v.Index > w.voidThrough() && !j.Distrusts(v.Engine) {
-				book.judgeWrong(j, b, place)
-			}
+		case !right && v.Index > w.voidThrough() && !j.Distrusts(v.Engine):
+			book.judgeWrong(j, b, place)
 		}
 	}
-	book.judgeRuns(j, b, vouched)
+	book.judgeRuns(j, b)
 }
 
 func isRight(b *block, v vote) bool { return v.Answer == b.Winner-1 }
@@ -109,9 +105,8 @@ func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block, e quorum.Eng
 	book.chargeOwner(w)
 	book.saveWorker(w)
 	book.reviewVotesOf(w)
-	catch := Catch{w, BlockRef{j, span}, verdict}
-	book.callForSearch(catch)
-	book.outcome.Caught = append(book.outcome.Caught, catch)
+	book.hold(j, book.CellOf(w))
+	book.outcome.Caught = append(book.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
 }
 
 func (book *workerBook) listConvict(w *Worker) {

@@ -25,7 +25,7 @@ import (
 
 // A valueBook knows where the values of open jobs are, and lets them go when their job ends.
 type valueBook struct {
-	*commonState
+	*clerk
 	*jobBook
 	*workerBook
 	*fileBook
@@ -44,7 +44,6 @@ func (j *Job) safe(b *block, answer int) bool {
 	return j.stored(b, answer) && (!b.Answers[answer].Uncrated || !j.Open())
 }
 
-// mayBringValue reports that a vote could count for an answer. No other vote's value is worth storing, since it can never be the block's.
 func (book *valueBook) mayBringValue(j *Job, v *schema.Vote) bool {
 	return j != nil && j.Open() && v.Failure == nil && !v.Probe && !v.Trial && book.Worker(WorkerID(v.Worker)).MayVote() && !j.Distrusts(quorum.Engine(v.Engine))
 }

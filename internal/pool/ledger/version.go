@@ -7,7 +7,7 @@ package ledger
 // and whenever it reads the entry. Whatever changes what Apply does, or what the log
 // may hold, must go under a new version. The old behaviour stays, since a stored log
 // may end with entries that no checkpoint covers.
-func (c *commonState) RulesVersion() uint32 { return c.pool.Rules }
+func (c *clerk) RulesVersion() uint32 { return c.pool.Rules }
 
 // raiseRules brings the records of each version into the shape that the next expects.
 func (l *Ledger) raiseRules(version uint32) {
@@ -31,7 +31,6 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.pool.Rules = 5
 		l.migrateSweeps()
 		l.migratePairs()
-		l.migrateSearches()
 	}
 }
 

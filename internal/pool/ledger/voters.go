@@ -32,7 +32,7 @@ func votedInKey(id WorkerID, serial uint64) []byte {
 func votersKey(serial uint64) []byte { return withNumbers(listKey(votersList), serial) }
 
 // forgetVoters is for a job whose votes are being dropped.
-func (c *commonState) forgetVoters(j *Job) {
+func (c *clerk) forgetVoters(j *Job) {
 	// Only a job that has been sealed has recheckBlocks.
 	if c.indexed && j.recheckBlocks > 0 && j.small() {
 		voters := encodeVoters(j.firstPages)
@@ -59,7 +59,7 @@ func encodeVoters(firstPages map[WorkerID]uint16) (encoded []byte) {
 }
 
 // writeVoters deletes first, since an archived job may have been recalled and voted on since.
-func (c *commonState) writeVoters(store Writer) {
+func (c *clerk) writeVoters(store Writer) {
 	for _, former := range c.unsaved.formerVoters {
 		for id, rest := WorkerID(0), former.encoded; len(rest) > 0; {
 			step, size := binary.Uvarint(rest)

@@ -12,7 +12,7 @@ import (
 
 // A voteBook puts votes in their blocks, and acts on each count: it settles blocks, and credits or catches their voters.
 type voteBook struct {
-	*commonState
+	*clerk
 	*jobBook
 	*workerBook
 	*valueBook
@@ -36,11 +36,6 @@ func (book *voteBook) countVotes(votes *schema.Votes) {
 		book.finishReviews()
 		if newRun && v.ValueLater {
 			book.notePromise(v)
-		}
-	}
-	for i, v := range votes.Votes {
-		if v.ValueLater && book.AwaitsValue(v) {
-			book.outcome.Holders = append(book.outcome.Holders, i)
 		}
 	}
 }
@@ -107,7 +102,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	}
 	book.noteBudget(j, v)
 	b, free := j.lookup(span)
-	v = book.unlessSecondOfItsCell(j, b, w, j.unlessHoarded(b, v))
+	v = j.unlessHoarded(b, v)
 	earlier := book.bindingVote(j, b, v)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
 	newRun = v.Awaited && (v.Probe || earlier == nil)
@@ -230,7 +225,7 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 		book.reportProgress(j, b, t)
 	}
 	if t.Reached() {
-		book.judge(j, b, t.Vouched)
+		book.judge(j, b)
 		return
 	}
 	if t.Contested() {
@@ -252,7 +247,7 @@ func (book *voteBook) changeWinner(p *page, b *block, answer uint32) {
 }
 
 // reportProgress counts each block once, so progress never falls, not even when a block is reopened.
-func (book *voteBook) reportProgress(j *Job, b *block, t blockCount) {
+func (book *voteBook) reportProgress(j *Job, b *block, t tally) {
 	wasProven := Block{j, b}.Proven()
 	if !b.Screened {
 		b.Screened = true
@@ -270,7 +265,7 @@ func (book *voteBook) reportProgress(j *Job, b *block, t blockCount) {
 }
 
 // countClasses notes an accepted block whose votes are all from one class.
-func (book *voteBook) countClasses(j *Job, b *block, t blockCount) {
+func (book *voteBook) countClasses(j *Job, b *block, t tally) {
 	if !t.OneClass || b.Votes[t.First].Class == 0 {
 		return
 	}

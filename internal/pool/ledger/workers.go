@@ -12,7 +12,7 @@ import (
 
 // A workerBook has the workers, their owners, and the track records of both.
 type workerBook struct {
-	*commonState
+	*clerk
 	// workers has a place for each id, and inMemory a queue of those that are there: see workercache.go.
 	workers  resident.Slots[Worker]
 	inMemory []*Worker
@@ -32,8 +32,8 @@ type workerBook struct {
 	vouched  []*Worker // in no order
 }
 
-func newWorkerBook(c *commonState) workerBook {
-	return workerBook{commonState: c, ownerIDs: map[string]uint32{}, workerIDs: map[string]WorkerID{}, keyedNumbers: map[uint32]WorkerID{}}
+func newWorkerBook(c *clerk) workerBook {
+	return workerBook{clerk: c, ownerIDs: map[string]uint32{}, workerIDs: map[string]WorkerID{}, keyedNumbers: map[uint32]WorkerID{}}
 }
 
 // A WorkerID numbers the workers from 1, in the order that they joined.
@@ -251,10 +251,6 @@ func (l *Ledger) vouch(vouch *schema.Vouch) error {
 	w := l.Worker(WorkerID(vouch.Worker))
 	if w == nil {
 		return refuse("there is no worker %d", vouch.Worker)
-	}
-	if len(w.record.Objections) > 0 { // the operator has dealt with them
-		w.record.Objections = nil
-		l.saveWorker(w)
 	}
 	if w.record.Vouched != vouch.Vouched {
 		l.stopAwaiting(w)

@@ -49,10 +49,6 @@ func (s EngineSet) With(e Engine) EngineSet { return s | 1<<e }
 // Repeats is how many newly drawn owners must give one answer on an engine, for it to be that engine's.
 const Repeats = 2
 
-// BlameLead is how many more owners than any other an engine's answer needs, before an engine can be found faulty. That slows a kernel for
-// a month, and the runs are of one block. Colluders who get a fifth of the draws have a chance of one in 4 to the power of this lead.
-const BlameLead = 12
-
 // A Trial finds out whether a difference between a block's answers is the fault of an engine, or of some machines.
 //
 // A miscompile makes honest machines agree on a wrong answer, and would have those caught who are right. So an
@@ -60,8 +56,7 @@ const BlameLead = 12
 //
 //  1. Newly drawn owners run the block on the dissenter's engine. If they give the leading answer, the dissent is an ordinary one.
 //  2. If not, the leading answer's engine is asked in the same way. If it sides with the dissent, its voters were wrong by themselves.
-//  3. If the engines seem to differ, both are asked on, until an answer has the [BlameLead] on each.
-//  4. If they still differ, a whole fresh quorum runs the block on the [Interpreter]. An engine that contradicts it is faulty.
+//  3. If the engines differ, a whole fresh quorum runs the block on the [Interpreter]. An engine that contradicts it is faulty.
 //
 // The runs of a trial back no answer, since only some machines can be drawn for them, and colluders can claim to be
 // those. A trial only takes votes away, and an ordinary quorum must then settle the block. So whoever wins a
@@ -83,9 +78,7 @@ type Finding struct {
 	Next  Engine
 	Heard []Vote
 	Tally Tally
-	// Objected says that both compilers contradict a vouched vote, while the trial waits for the interpreter.
-	Objected bool
-	// Decided says that all engines, or else the interpreter, have given Answer.
+	// Decided says that all engines, or else the interpreter, have given Answer. Faulty is complete once the trial is over.
 	Decided bool
 	Answer  uint32
 	Faulty  EngineSet
@@ -122,53 +115,14 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 		return Finding{Decided: true, Answer: rival}
 	}
 
-	answers := t.pollCompilers(&f)
-	unanimous := len(answers) > 1 && answers[Wasmtime] == answers[Wazero]
-	switch {
-	case f.Next != NoEngine:
-		return f
-	case unanimous && answers[Wasmtime] == leading:
-		return Finding{}
-	case unanimous && !t.Terms.Vouched:
-		return Finding{Decided: true, Answer: answers[Wasmtime]}
-	}
-
 	f.Heard = slices.DeleteFunc(slices.Clone(t.Runs), func(v Vote) bool { return v.Engine != Interpreter })
 	if f.Tally = Count(f.Heard, t.Terms); !f.Tally.Reached() {
-		f.Next, f.Objected = Interpreter, unanimous
+		f.Next = Interpreter
 		return f
 	}
 	f.Decided, f.Answer = true, f.Heard[f.Tally.First].Answer
-	for e, answer := range answers {
-		if answer != f.Answer && !unanimous { // two compilers are likelier to be right than one vouched machine
-			f.Faulty = f.Faulty.With(e)
-		}
-	}
+	_, f.Faulty = t.askDoubters(f.Answer, &f)
 	return f
-}
-
-// pollCompilers returns the answer of each compiler that has one. If more owners must be drawn, it says so in f.
-func (t *Trial) pollCompilers(f *Finding) map[Engine]uint32 {
-	answers := map[Engine]uint32{}
-	for _, e := range []Engine{Wasmtime, Wazero} {
-		opener := t.first(func(v Vote) bool { return v.Engine == e })
-		if opener == nil {
-			opener = t.first(func(Vote) bool { return true })
-		}
-		p := t.poll(e, opener, func(p *poll) bool { return p.lead() >= BlameLead })
-		switch {
-		case p.lead() >= BlameLead:
-		case t.Closed[e] <= opener.Index:
-			p.askMore(f, BlameLead-p.lead())
-			return nil
-		case opener.Engine == e:
-			p.count(opener.Answer)
-		}
-		if p.most >= Repeats && p.lead() > 0 {
-			answers[e] = p.leading
-		}
-	}
-	return answers
 }
 
 // askDoubters asks each engine on which somebody has given another answer. It returns those that give this one, and those that do not.
@@ -192,13 +146,9 @@ func (t *Trial) askDoubters(answer uint32, f *Finding) (agreed, differing Engine
 
 // firstAgainst returns a standing vote or run on a compiler, from after a log index, that differs from an answer. It may be nil.
 func (t *Trial) firstAgainst(answer uint32, e Engine, after uint64) *Vote {
-	return t.first(func(v Vote) bool { return v.Engine == e && e != Interpreter && v.Answer != answer && v.Index > after })
-}
-
-// first returns the earliest standing vote that matches, or else run. It may be nil.
-func (t *Trial) first(matches func(Vote) bool) *Vote {
+	differs := func(v Vote) bool { return !v.Void && v.Engine == e && v.Answer != answer && v.Index > after }
 	for _, list := range [][]Vote{t.Votes, t.Runs} {
-		if at := slices.IndexFunc(list, func(v Vote) bool { return !v.Void && matches(v) }); at >= 0 {
+		if at := slices.IndexFunc(list, differs); at >= 0 && e != Interpreter {
 			return &list[at]
 		}
 	}
@@ -214,56 +164,26 @@ func (t *Trial) isOrdinary(leading uint32, e Engine) bool {
 // ask returns the answer that newly drawn owners give on a suspect's engine. If more must be drawn, it says so in f.
 // Once nobody is left, one owner's word will do, if it repeats the suspect's answer.
 func (t *Trial) ask(suspect *Vote, f *Finding) (answer uint32, has bool) {
-	p := t.poll(suspect.Engine, suspect, func(p *poll) bool { return p.most == Repeats })
-	switch {
-	case p.most == Repeats:
-		return p.leading, true
-	case t.Closed[suspect.Engine] > suspect.Index:
-		return suspect.Answer, p.owners[suspect.Answer] > 0
-	}
-	p.askMore(f, Repeats-p.most)
-	return 0, false
-}
-
-// A poll counts what newly drawn owners have given on one engine.
-type poll struct {
-	engine Engine
-	// heard starts with the vote that opened it, which is not counted.
-	heard  []Vote
-	owners map[uint32]int
-	// The leading answer has most owners, and the next one has second.
-	leading      uint32
-	most, second int
-}
-
-// poll counts runs in the order of the log until they are enough, so that later ones change nothing.
-func (t *Trial) poll(e Engine, opener *Vote, enough func(*poll) bool) *poll {
-	p := &poll{engine: e, heard: []Vote{*opener}, owners: map[uint32]int{}}
+	heard, owners, most := []Vote{*suspect}, map[uint32]int{}, 0
 	for _, v := range t.Runs {
-		if v.Engine != e || v.Drawn == 0 || enough(p) {
+		if v.Engine != suspect.Engine || v.Drawn == 0 {
 			continue
 		}
-		hasSpoken := slices.ContainsFunc(p.heard[1:], func(earlier Vote) bool { return !earlier.Void && earlier.Owner == v.Owner })
-		if p.heard = append(p.heard, v); !v.Void && !hasSpoken {
-			p.count(v.Answer)
+		hasSpoken := slices.ContainsFunc(heard[1:], func(earlier Vote) bool { return !earlier.Void && earlier.Owner == v.Owner })
+		if heard = append(heard, v); v.Void || hasSpoken {
+			continue
+		}
+		owners[v.Answer]++
+		if most = max(most, owners[v.Answer]); most == Repeats {
+			return v.Answer, true
 		}
 	}
-	return p
-}
-
-func (p *poll) count(answer uint32) {
-	if p.owners[answer]++; p.owners[answer] > p.most {
-		p.leading, p.most = answer, p.owners[answer]
-	} else {
-		p.second = max(p.second, p.owners[answer])
+	if t.Closed[suspect.Engine] > suspect.Index {
+		return suspect.Answer, owners[suspect.Answer] > 0
 	}
-}
-
-func (p *poll) lead() int { return p.most - p.second }
-
-func (p *poll) askMore(f *Finding, owners int) {
-	f.Next, f.Heard = p.engine, p.heard
-	f.Tally = Tally{Backers: 1, Dissenters: 1, Missing: owners, MissingOwners: owners}
+	f.Next, f.Heard = suspect.Engine, heard
+	f.Tally = Tally{Backers: 1, Dissenters: 1, Missing: Repeats - most, MissingOwners: Repeats - most}
+	return 0, false
 }
 
 // RoleOf returns the role of the vote at a place in Heard.

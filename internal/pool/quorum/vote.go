@@ -13,7 +13,7 @@ type Vote struct {
 	Void bool
 	// Trusted says whether its worker was trusted when it voted.
 	Trusted bool
-	// Doubted matters for a first vote. Its worker may have gambled before, or its job has shown colluders, so it needs one backer more than a full quorum.
+	// Doubted matters for a first vote. Its worker may have gambled before, so it needs one backer more than a full quorum.
 	Doubted bool
 
 	// Index is where the vote is in the log.

@@ -46,14 +46,6 @@ func NeedOf(c *contract.Contract, order *schema.Order) Need {
 	return Need{Result: result + files, Rows: rows + files, Working: unpaired*value + passingCopies*(value+rows), Files: c.KeepsFiles()}
 }
 
-// DeclareAsSeen has an extension declare at least what the shards of its sealed base wrote, by the bytes that it stores.
-// It takes over those rows and files with no vote, so there is no later point at which they could be refused.
-func DeclareAsSeen(order *schema.Order, c *contract.Contract, stored, inFiles uint64) {
-	rows := less(stored, inFiles+reduce.MaxKeptBytes(c)) / keptCopies
-	order.ConcatBytes = max(order.ConcatBytes, float64(rows)/float64(c.Shards))
-	order.FileBytes = max(order.FileBytes, float64(inFiles)/float64(c.Shards))
-}
-
 // copies returns how many bytes of result, and of working room, a byte beyond Rows takes.
 func (n Need) copies() (kept, passing uint64) {
 	if n.Files {

@@ -1189,15 +1189,11 @@ func (x *Sender) GetNumber() uint64 {
 
 // Gives another cell some of the sender's work.
 type Referral struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Job    uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	To     uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Pages  []uint32               `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
-	Blocks []*Span                `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// For the other cell's dispatcher. The ledger keeps none of it.
-	Troubles []*Trouble `protobuf:"bytes,5,rep,name=troubles,proto3" json:"troubles,omitempty"`
-	// How often the wait for a first vote has been doubled.
-	Doublings     uint32 `protobuf:"varint,6,opt,name=doublings,proto3" json:"doublings,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Pages         []uint32               `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	Blocks        []*Span                `protobuf:"bytes,4,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,115 +1256,6 @@ func (x *Referral) GetBlocks() []*Span {
 	return nil
 }
 
-func (x *Referral) GetTroubles() []*Trouble {
-	if x != nil {
-		return x.Troubles
-	}
-	return nil
-}
-
-func (x *Referral) GetDoublings() uint32 {
-	if x != nil {
-		return x.Doublings
-	}
-	return 0
-}
-
-// Says which owners have run out of time on a shard, or died of it.
-type Trouble struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Failure   *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	Abstained []uint32               `protobuf:"varint,2,rep,packed,name=abstained,proto3" json:"abstained,omitempty"`
-	// Those of them who may try once more.
-	Excused        []uint32 `protobuf:"varint,3,rep,packed,name=excused,proto3" json:"excused,omitempty"`
-	FastOne        bool     `protobuf:"varint,4,opt,name=fast_one,json=fastOne,proto3" json:"fast_one,omitempty"`
-	Retries        uint32   `protobuf:"varint,5,opt,name=retries,proto3" json:"retries,omitempty"`
-	SecondsToRetry float32  `protobuf:"fixed32,6,opt,name=seconds_to_retry,json=secondsToRetry,proto3" json:"seconds_to_retry,omitempty"`
-	// How many cells in a row had nobody left to try.
-	ExhaustedCells uint32 `protobuf:"varint,7,opt,name=exhausted_cells,json=exhaustedCells,proto3" json:"exhausted_cells,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Trouble) Reset() {
-	*x = Trouble{}
-	mi := &file_command_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trouble) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trouble) ProtoMessage() {}
-
-func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
-func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Trouble) GetFailure() *Failure {
-	if x != nil {
-		return x.Failure
-	}
-	return nil
-}
-
-func (x *Trouble) GetAbstained() []uint32 {
-	if x != nil {
-		return x.Abstained
-	}
-	return nil
-}
-
-func (x *Trouble) GetExcused() []uint32 {
-	if x != nil {
-		return x.Excused
-	}
-	return nil
-}
-
-func (x *Trouble) GetFastOne() bool {
-	if x != nil {
-		return x.FastOne
-	}
-	return false
-}
-
-func (x *Trouble) GetRetries() uint32 {
-	if x != nil {
-		return x.Retries
-	}
-	return 0
-}
-
-func (x *Trouble) GetSecondsToRetry() float32 {
-	if x != nil {
-		return x.SecondsToRetry
-	}
-	return 0
-}
-
-func (x *Trouble) GetExhaustedCells() uint32 {
-	if x != nil {
-		return x.ExhaustedCells
-	}
-	return 0
-}
-
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1379,7 +1266,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1278,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1291,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Span) GetStart() uint64 {
@@ -1421,23 +1308,25 @@ func (x *Span) GetLevel() uint32 {
 	return 0
 }
 
-// Has all cells look for machines that share a caught worker's bug.
+// Has the other cells look for machines that share a caught worker's bug.
 type Widening struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The worker, and the log index of its verdict.
-	Worker  uint32      `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	Verdict uint64      `protobuf:"varint,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Range   *FaultRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
-	// Only the sender is to search, since the job was sealed before it had heard enough.
-	SenderOnly    bool `protobuf:"varint,8,opt,name=sender_only,json=senderOnly,proto3" json:"sender_only,omitempty"`
+	Worker  uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Verdict uint64 `protobuf:"varint,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The smallest range that is known to show the bug, and the wrong answer on it.
+	Span *Span  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	Lie  []byte `protobuf:"bytes,5,opt,name=lie,proto3" json:"lie,omitempty"`
+	// Another machine has given that answer, so all are to be asked.
+	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Widening) Reset() {
 	*x = Widening{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1338,7 @@ func (x *Widening) String() string {
 func (*Widening) ProtoMessage() {}
 
 func (x *Widening) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1351,7 @@ func (x *Widening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Widening.ProtoReflect.Descriptor instead.
 func (*Widening) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Widening) GetJob() uint64 {
@@ -1486,16 +1375,23 @@ func (x *Widening) GetVerdict() uint64 {
 	return 0
 }
 
-func (x *Widening) GetRange() *FaultRange {
+func (x *Widening) GetSpan() *Span {
 	if x != nil {
-		return x.Range
+		return x.Span
 	}
 	return nil
 }
 
-func (x *Widening) GetSenderOnly() bool {
+func (x *Widening) GetLie() []byte {
 	if x != nil {
-		return x.SenderOnly
+		return x.Lie
+	}
+	return nil
+}
+
+func (x *Widening) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -1511,7 +1407,7 @@ type Searched struct {
 
 func (x *Searched) Reset() {
 	*x = Searched{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1419,7 @@ func (x *Searched) String() string {
 func (*Searched) ProtoMessage() {}
 
 func (x *Searched) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1432,7 @@ func (x *Searched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Searched.ProtoReflect.Descriptor instead.
 func (*Searched) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Searched) GetJob() uint64 {
@@ -1564,7 +1460,7 @@ type RoomDecision struct {
 
 func (x *RoomDecision) Reset() {
 	*x = RoomDecision{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1472,7 @@ func (x *RoomDecision) String() string {
 func (*RoomDecision) ProtoMessage() {}
 
 func (x *RoomDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1485,7 @@ func (x *RoomDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDecision.ProtoReflect.Descriptor instead.
 func (*RoomDecision) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomDecision) GetJob() uint64 {
@@ -1623,7 +1519,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1531,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1544,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetHolder() string {
@@ -1708,7 +1604,7 @@ type CellNews struct {
 
 func (x *CellNews) Reset() {
 	*x = CellNews{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1616,7 @@ func (x *CellNews) String() string {
 func (*CellNews) ProtoMessage() {}
 
 func (x *CellNews) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1629,7 @@ func (x *CellNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellNews.ProtoReflect.Descriptor instead.
 func (*CellNews) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellNews) GetCell() uint32 {
@@ -1775,16 +1671,14 @@ type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Votes []*Vote                `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
 	// One entry for each lease that a worker gave back or abstained on.
-	DroppedBy []uint32 `protobuf:"varint,2,rep,packed,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
-	// Only the blocks' second homes read these. The ledger keeps nothing of them.
-	Calls         []*ThirdVoteCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
+	DroppedBy     []uint32 `protobuf:"varint,2,rep,packed,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1690,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1703,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -1824,109 +1718,6 @@ func (x *Votes) GetDroppedBy() []uint32 {
 		return x.DroppedBy
 	}
 	return nil
-}
-
-func (x *Votes) GetCalls() []*ThirdVoteCall {
-	if x != nil {
-		return x.Calls
-	}
-	return nil
-}
-
-// A block's first home has drawn a confirmer who will not be enough, and asks its second home for another.
-type ThirdVoteCall struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Start uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Level uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
-	// The second home.
-	Home uint32 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`
-	// The owner of the machine that the first home has drawn.
-	Owner uint32 `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
-	// As in a first vote.
-	Work          float32 `protobuf:"fixed32,6,opt,name=work,proto3" json:"work,omitempty"`
-	LongestShare  float32 `protobuf:"fixed32,7,opt,name=longest_share,json=longestShare,proto3" json:"longest_share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ThirdVoteCall) Reset() {
-	*x = ThirdVoteCall{}
-	mi := &file_command_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ThirdVoteCall) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ThirdVoteCall) ProtoMessage() {}
-
-func (x *ThirdVoteCall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ThirdVoteCall.ProtoReflect.Descriptor instead.
-func (*ThirdVoteCall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ThirdVoteCall) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetHome() uint32 {
-	if x != nil {
-		return x.Home
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetOwner() uint32 {
-	if x != nil {
-		return x.Owner
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetWork() float32 {
-	if x != nil {
-		return x.Work
-	}
-	return 0
-}
-
-func (x *ThirdVoteCall) GetLongestShare() float32 {
-	if x != nil {
-		return x.LongestShare
-	}
-	return 0
 }
 
 // An answer whose ticket the leader has checked.
@@ -1991,7 +1782,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +1794,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +1807,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -2246,7 +2037,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2049,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2062,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -2295,15 +2086,15 @@ type AddCrate struct {
 	Object *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	// In the object's order, each with the hash of the value that its files belong to.
 	Blocks []*Subtree `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The keeper's hash of all that. Package ledger defines it.
-	WorkHash      []byte `protobuf:"bytes,4,opt,name=work_hash,json=workHash,proto3" json:"work_hash,omitempty"`
+	// The keeper's word on all that. Package ledger defines it.
+	Word          []byte `protobuf:"bytes,4,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2106,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2119,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -2352,9 +2143,9 @@ func (x *AddCrate) GetBlocks() []*Subtree {
 	return nil
 }
 
-func (x *AddCrate) GetWorkHash() []byte {
+func (x *AddCrate) GetWord() []byte {
 	if x != nil {
-		return x.WorkHash
+		return x.Word
 	}
 	return nil
 }
@@ -2373,7 +2164,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2176,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2189,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -2433,7 +2224,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2236,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2249,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2487,7 +2278,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2290,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2303,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2554,7 +2345,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2357,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2370,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2602,15 +2393,15 @@ type Fold struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Value   *Tail                  `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The value's hash.
-	Hash          []byte       `protobuf:"bytes,50,opt,name=hash,proto3" json:"hash,omitempty"`
-	Attestation   *Attestation `protobuf:"bytes,51,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Hash          []byte   `protobuf:"bytes,50,opt,name=hash,proto3" json:"hash,omitempty"`
+	Witness       *Witness `protobuf:"bytes,51,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2413,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2426,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2666,37 +2457,37 @@ func (x *Fold) GetHash() []byte {
 	return nil
 }
 
-func (x *Fold) GetAttestation() *Attestation {
+func (x *Fold) GetWitness() *Witness {
 	if x != nil {
-		return x.Attestation
+		return x.Witness
 	}
 	return nil
 }
 
 // Shows that two keepers have made the same of the same inputs. Package ledger defines both hashes.
-type Attestation struct {
+type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inputs        []byte                 `protobuf:"bytes,1,opt,name=inputs,proto3" json:"inputs,omitempty"`
-	WorkHashes    [][]byte               `protobuf:"bytes,2,rep,name=work_hashes,json=workHashes,proto3" json:"work_hashes,omitempty"`
+	Words         [][]byte               `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Attestation) Reset() {
-	*x = Attestation{}
-	mi := &file_command_proto_msgTypes[21]
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Attestation) String() string {
+func (x *Witness) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Attestation) ProtoMessage() {}
+func (*Witness) ProtoMessage() {}
 
-func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,21 +2498,21 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
-func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Attestation) GetInputs() []byte {
+func (x *Witness) GetInputs() []byte {
 	if x != nil {
 		return x.Inputs
 	}
 	return nil
 }
 
-func (x *Attestation) GetWorkHashes() [][]byte {
+func (x *Witness) GetWords() [][]byte {
 	if x != nil {
-		return x.WorkHashes
+		return x.Words
 	}
 	return nil
 }
@@ -2739,7 +2530,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2542,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2555,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2792,15 +2583,15 @@ type Merge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subtree *Subtree               `protobuf:"bytes,1,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	// The size of those of its pieces that are in the coordinators' store.
-	LoggedBytes   uint64       `protobuf:"varint,2,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
-	Attestation   *Attestation `protobuf:"bytes,50,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	LoggedBytes   uint64   `protobuf:"varint,2,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	Witness       *Witness `protobuf:"bytes,50,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2603,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2616,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2842,9 +2633,9 @@ func (x *Merge) GetLoggedBytes() uint64 {
 	return 0
 }
 
-func (x *Merge) GetAttestation() *Attestation {
+func (x *Merge) GetWitness() *Witness {
 	if x != nil {
-		return x.Attestation
+		return x.Witness
 	}
 	return nil
 }
@@ -2859,7 +2650,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2662,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2675,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2906,10 +2697,10 @@ type Finish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The sum of the pages' versions that the root was folded from.
-	Version     uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Result      *Result      `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Root        *Tail        `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
-	Attestation *Attestation `protobuf:"bytes,50,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Version uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Result  *Result  `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Root    *Tail    `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Witness *Witness `protobuf:"bytes,50,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The public key that the seal names.
 	PoolKey       []byte `protobuf:"bytes,51,opt,name=pool_key,json=poolKey,proto3" json:"pool_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2918,7 +2709,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +2721,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +2734,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2974,9 +2765,9 @@ func (x *Finish) GetRoot() *Tail {
 	return nil
 }
 
-func (x *Finish) GetAttestation() *Attestation {
+func (x *Finish) GetWitness() *Witness {
 	if x != nil {
-		return x.Attestation
+		return x.Witness
 	}
 	return nil
 }
@@ -2999,7 +2790,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +2802,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +2815,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -3052,7 +2843,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +2855,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +2868,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -3115,7 +2906,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +2918,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +2931,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -3183,7 +2974,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +2986,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +2999,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -3241,7 +3032,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3044,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3057,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -3314,7 +3105,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3117,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3130,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -3402,7 +3193,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3205,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3218,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -3476,7 +3267,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3279,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3292,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3535,7 +3326,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3338,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3351,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3588,7 +3379,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3391,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3404,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3641,7 +3432,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3444,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3457,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3693,7 +3484,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3496,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3509,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3754,7 +3545,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3557,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3570,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3848,7 +3639,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3651,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3664,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3930,7 +3721,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +3733,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +3746,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -4021,7 +3812,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +3824,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +3837,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{41}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -4097,7 +3888,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +3900,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +3913,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{42}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -4160,7 +3951,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +3963,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +3976,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{43}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -4221,7 +4012,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[44]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4024,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[44]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4037,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{44}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -4283,7 +4074,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[45]
+	mi := &file_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4086,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[45]
+	mi := &file_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4099,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{45}
+	return file_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4410,32 +4201,22 @@ const file_command_proto_rawDesc = "" +
 	"\x06Sender\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc5\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"q\n" +
 	"\bReferral\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x14\n" +
 	"\x05pages\x18\x03 \x03(\rR\x05pages\x12-\n" +
-	"\x06blocks\x18\x04 \x03(\v2\x15.tidepool.schema.SpanR\x06blocks\x124\n" +
-	"\btroubles\x18\x05 \x03(\v2\x18.tidepool.schema.TroubleR\btroubles\x12\x1c\n" +
-	"\tdoublings\x18\x06 \x01(\rR\tdoublings\"\xfd\x01\n" +
-	"\aTrouble\x122\n" +
-	"\afailure\x18\x01 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1c\n" +
-	"\tabstained\x18\x02 \x03(\rR\tabstained\x12\x18\n" +
-	"\aexcused\x18\x03 \x03(\rR\aexcused\x12\x19\n" +
-	"\bfast_one\x18\x04 \x01(\bR\afastOne\x12\x18\n" +
-	"\aretries\x18\x05 \x01(\rR\aretries\x12(\n" +
-	"\x10seconds_to_retry\x18\x06 \x01(\x02R\x0esecondsToRetry\x12'\n" +
-	"\x0fexhausted_cells\x18\a \x01(\rR\x0eexhaustedCells\"2\n" +
+	"\x06blocks\x18\x04 \x03(\v2\x15.tidepool.schema.SpanR\x06blocks\"2\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xa2\x01\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xa7\x01\n" +
 	"\bWidening\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
-	"\averdict\x18\x03 \x01(\x04R\averdict\x121\n" +
-	"\x05range\x18\a \x01(\v2\x1b.tidepool.schema.FaultRangeR\x05range\x12\x1f\n" +
-	"\vsender_only\x18\b \x01(\bR\n" +
-	"senderOnly\"6\n" +
+	"\averdict\x18\x03 \x01(\x04R\averdict\x12)\n" +
+	"\x04span\x18\x04 \x01(\v2\x15.tidepool.schema.SpanR\x04span\x12\x10\n" +
+	"\x03lie\x18\x05 \x01(\fR\x03lie\x12\x1a\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\"6\n" +
 	"\bSearched\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"6\n" +
@@ -4454,20 +4235,11 @@ const file_command_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x04R\x05first\"\x89\x01\n" +
+	"\x05first\x18\x05 \x01(\x04R\x05first\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\x124\n" +
-	"\x05calls\x18\x03 \x03(\v2\x1e.tidepool.schema.ThirdVoteCallR\x05calls\"\xb0\x01\n" +
-	"\rThirdVoteCall\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\rR\x04home\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\rR\x05owner\x12\x12\n" +
-	"\x04work\x18\x06 \x01(\x02R\x04work\x12#\n" +
-	"\rlongest_share\x18\a \x01(\x02R\flongestShare\"\xe5\x06\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xe5\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -4507,12 +4279,12 @@ const file_command_proto_rawDesc = "" +
 	"\a_budget\"M\n" +
 	"\bAddBatch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
-	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\x9c\x01\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\x93\x01\n" +
 	"\bAddCrate\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x120\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x18.tidepool.schema.SubtreeR\x06blocks\x12\x1b\n" +
-	"\twork_hash\x18\x04 \x01(\fR\bworkHash\"M\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x18.tidepool.schema.SubtreeR\x06blocks\x12\x12\n" +
+	"\x04word\x18\x04 \x01(\fR\x04word\"M\n" +
 	"\n" +
 	"LoseCrates\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
@@ -4528,34 +4300,33 @@ const file_command_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"F\n" +
 	"\x05Folds\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12+\n" +
-	"\x05pages\x18\x02 \x03(\v2\x15.tidepool.schema.FoldR\x05pages\"\xb5\x01\n" +
+	"\x05pages\x18\x02 \x03(\v2\x15.tidepool.schema.FoldR\x05pages\"\xa9\x01\n" +
 	"\x04Fold\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
 	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\x12>\n" +
-	"\vattestation\x183 \x01(\v2\x1c.tidepool.schema.AttestationR\vattestation\"F\n" +
-	"\vAttestation\x12\x16\n" +
-	"\x06inputs\x18\x01 \x01(\fR\x06inputs\x12\x1f\n" +
-	"\vwork_hashes\x18\x02 \x03(\fR\n" +
-	"workHashes\"h\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\x122\n" +
+	"\awitness\x183 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\"7\n" +
+	"\aWitness\x12\x16\n" +
+	"\x06inputs\x18\x01 \x01(\fR\x06inputs\x12\x14\n" +
+	"\x05words\x18\x02 \x03(\fR\x05words\"h\n" +
 	"\x06Merges\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x1c\n" +
 	"\toverturns\x18\x02 \x01(\x04R\toverturns\x12.\n" +
-	"\x06merges\x18\x03 \x03(\v2\x16.tidepool.schema.MergeR\x06merges\"\x9e\x01\n" +
+	"\x06merges\x18\x03 \x03(\v2\x16.tidepool.schema.MergeR\x06merges\"\x92\x01\n" +
 	"\x05Merge\x122\n" +
 	"\asubtree\x18\x01 \x01(\v2\x18.tidepool.schema.SubtreeR\asubtree\x12!\n" +
-	"\flogged_bytes\x18\x02 \x01(\x04R\vloggedBytes\x12>\n" +
-	"\vattestation\x182 \x01(\v2\x1c.tidepool.schema.AttestationR\vattestation\"J\n" +
+	"\flogged_bytes\x18\x02 \x01(\x04R\vloggedBytes\x122\n" +
+	"\awitness\x182 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\"J\n" +
 	"\x04Lose\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x120\n" +
-	"\x06pieces\x18\x02 \x03(\v2\x18.tidepool.schema.SubtreeR\x06pieces\"\xeb\x01\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x18.tidepool.schema.SubtreeR\x06pieces\"\xdf\x01\n" +
 	"\x06Finish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.tidepool.schema.ResultR\x06result\x12)\n" +
-	"\x04root\x18\x04 \x01(\v2\x15.tidepool.schema.TailR\x04root\x12>\n" +
-	"\vattestation\x182 \x01(\v2\x1c.tidepool.schema.AttestationR\vattestation\x12\x19\n" +
+	"\x04root\x18\x04 \x01(\v2\x15.tidepool.schema.TailR\x04root\x122\n" +
+	"\awitness\x182 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\x12\x19\n" +
 	"\bpool_key\x183 \x01(\fR\apoolKey\"L\n" +
 	"\x04Fail\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x122\n" +
@@ -4667,153 +4438,147 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
 	(*Sender)(nil),        // 2: tidepool.schema.Sender
 	(*Referral)(nil),      // 3: tidepool.schema.Referral
-	(*Trouble)(nil),       // 4: tidepool.schema.Trouble
-	(*Span)(nil),          // 5: tidepool.schema.Span
-	(*Widening)(nil),      // 6: tidepool.schema.Widening
-	(*Searched)(nil),      // 7: tidepool.schema.Searched
-	(*RoomDecision)(nil),  // 8: tidepool.schema.RoomDecision
-	(*Relay)(nil),         // 9: tidepool.schema.Relay
-	(*CellNews)(nil),      // 10: tidepool.schema.CellNews
-	(*Votes)(nil),         // 11: tidepool.schema.Votes
-	(*ThirdVoteCall)(nil), // 12: tidepool.schema.ThirdVoteCall
-	(*Vote)(nil),          // 13: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 14: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 15: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 16: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 17: tidepool.schema.Tail
-	(*Part)(nil),          // 18: tidepool.schema.Part
-	(*Folds)(nil),         // 19: tidepool.schema.Folds
-	(*Fold)(nil),          // 20: tidepool.schema.Fold
-	(*Attestation)(nil),   // 21: tidepool.schema.Attestation
-	(*Merges)(nil),        // 22: tidepool.schema.Merges
-	(*Merge)(nil),         // 23: tidepool.schema.Merge
-	(*Lose)(nil),          // 24: tidepool.schema.Lose
-	(*Finish)(nil),        // 25: tidepool.schema.Finish
-	(*Fail)(nil),          // 26: tidepool.schema.Fail
-	(*Chunk)(nil),         // 27: tidepool.schema.Chunk
-	(*Submit)(nil),        // 28: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 29: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 30: tidepool.schema.StopSet
-	(*Configure)(nil),     // 31: tidepool.schema.Configure
-	(*Stop)(nil),          // 32: tidepool.schema.Stop
-	(*Enrol)(nil),         // 33: tidepool.schema.Enrol
-	(*Ban)(nil),           // 34: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 35: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 36: tidepool.schema.Leave
-	(*Vouch)(nil),         // 37: tidepool.schema.Vouch
-	(*Close)(nil),         // 38: tidepool.schema.Close
-	(*Recall)(nil),        // 39: tidepool.schema.Recall
-	(*Checked)(nil),       // 40: tidepool.schema.Checked
-	(*Dissent)(nil),       // 41: tidepool.schema.Dissent
-	(*Found)(nil),         // 42: tidepool.schema.Found
-	(*Trim)(nil),          // 43: tidepool.schema.Trim
-	(*Rescue)(nil),        // 44: tidepool.schema.Rescue
-	(*Fork)(nil),          // 45: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 46: tidepool.schema.KeeperFault
-	(*Cells)(nil),         // 47: tidepool.schema.Cells
-	(*Blob)(nil),          // 48: tidepool.schema.Blob
-	(*Pack)(nil),          // 49: tidepool.schema.Pack
-	(*Account)(nil),       // 50: tidepool.schema.Account
-	(*Invitation)(nil),    // 51: tidepool.schema.Invitation
-	(*Failure)(nil),       // 52: tidepool.schema.Failure
-	(*FaultRange)(nil),    // 53: tidepool.schema.FaultRange
-	(*Object)(nil),        // 54: tidepool.schema.Object
-	(*Subtree)(nil),       // 55: tidepool.schema.Subtree
-	(*Result)(nil),        // 56: tidepool.schema.Result
-	(*Order)(nil),         // 57: tidepool.schema.Order
-	(*Settings)(nil),      // 58: tidepool.schema.Settings
-	(*Set)(nil),           // 59: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 60: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 61: tidepool.schema.CheckKind
+	(*Span)(nil),          // 4: tidepool.schema.Span
+	(*Widening)(nil),      // 5: tidepool.schema.Widening
+	(*Searched)(nil),      // 6: tidepool.schema.Searched
+	(*RoomDecision)(nil),  // 7: tidepool.schema.RoomDecision
+	(*Relay)(nil),         // 8: tidepool.schema.Relay
+	(*CellNews)(nil),      // 9: tidepool.schema.CellNews
+	(*Votes)(nil),         // 10: tidepool.schema.Votes
+	(*Vote)(nil),          // 11: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 12: tidepool.schema.AddBatch
+	(*AddCrate)(nil),      // 13: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 14: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 15: tidepool.schema.Tail
+	(*Part)(nil),          // 16: tidepool.schema.Part
+	(*Folds)(nil),         // 17: tidepool.schema.Folds
+	(*Fold)(nil),          // 18: tidepool.schema.Fold
+	(*Witness)(nil),       // 19: tidepool.schema.Witness
+	(*Merges)(nil),        // 20: tidepool.schema.Merges
+	(*Merge)(nil),         // 21: tidepool.schema.Merge
+	(*Lose)(nil),          // 22: tidepool.schema.Lose
+	(*Finish)(nil),        // 23: tidepool.schema.Finish
+	(*Fail)(nil),          // 24: tidepool.schema.Fail
+	(*Chunk)(nil),         // 25: tidepool.schema.Chunk
+	(*Submit)(nil),        // 26: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 27: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 28: tidepool.schema.StopSet
+	(*Configure)(nil),     // 29: tidepool.schema.Configure
+	(*Stop)(nil),          // 30: tidepool.schema.Stop
+	(*Enrol)(nil),         // 31: tidepool.schema.Enrol
+	(*Ban)(nil),           // 32: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 33: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 34: tidepool.schema.Leave
+	(*Vouch)(nil),         // 35: tidepool.schema.Vouch
+	(*Close)(nil),         // 36: tidepool.schema.Close
+	(*Recall)(nil),        // 37: tidepool.schema.Recall
+	(*Checked)(nil),       // 38: tidepool.schema.Checked
+	(*Dissent)(nil),       // 39: tidepool.schema.Dissent
+	(*Found)(nil),         // 40: tidepool.schema.Found
+	(*Trim)(nil),          // 41: tidepool.schema.Trim
+	(*Rescue)(nil),        // 42: tidepool.schema.Rescue
+	(*Fork)(nil),          // 43: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 44: tidepool.schema.KeeperFault
+	(*Cells)(nil),         // 45: tidepool.schema.Cells
+	(*Blob)(nil),          // 46: tidepool.schema.Blob
+	(*Pack)(nil),          // 47: tidepool.schema.Pack
+	(*Account)(nil),       // 48: tidepool.schema.Account
+	(*Invitation)(nil),    // 49: tidepool.schema.Invitation
+	(*Failure)(nil),       // 50: tidepool.schema.Failure
+	(*Object)(nil),        // 51: tidepool.schema.Object
+	(*Subtree)(nil),       // 52: tidepool.schema.Subtree
+	(*Result)(nil),        // 53: tidepool.schema.Result
+	(*Order)(nil),         // 54: tidepool.schema.Order
+	(*Settings)(nil),      // 55: tidepool.schema.Settings
+	(*Set)(nil),           // 56: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 57: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 58: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	45, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	43, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
-	11, // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	18, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	19, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	25, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	26, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	38, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	22, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	24, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	46, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	14, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	15, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	16, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
-	47, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
+	10, // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	16, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	17, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	23, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	24, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	36, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	20, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	22, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	44, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	12, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	13, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	14, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	45, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
 	3,  // 16: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
-	6,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
-	7,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
-	8,  // 19: tidepool.schema.Command.decide_room:type_name -> tidepool.schema.RoomDecision
-	27, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	48, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	49, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	43, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	44, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	28, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	31, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	32, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	29, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	30, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	33, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	50, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	51, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	34, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	35, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	37, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	36, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	42, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	39, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	40, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	5,  // 40: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
-	4,  // 41: tidepool.schema.Referral.troubles:type_name -> tidepool.schema.Trouble
-	52, // 42: tidepool.schema.Trouble.failure:type_name -> tidepool.schema.Failure
-	53, // 43: tidepool.schema.Widening.range:type_name -> tidepool.schema.FaultRange
-	10, // 44: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	13, // 45: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	12, // 46: tidepool.schema.Votes.calls:type_name -> tidepool.schema.ThirdVoteCall
-	52, // 47: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	17, // 48: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	54, // 49: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	54, // 50: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	54, // 51: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	55, // 52: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	20, // 53: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	17, // 54: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	21, // 55: tidepool.schema.Fold.attestation:type_name -> tidepool.schema.Attestation
-	23, // 56: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	55, // 57: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	21, // 58: tidepool.schema.Merge.attestation:type_name -> tidepool.schema.Attestation
-	55, // 59: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	56, // 60: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	17, // 61: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	21, // 62: tidepool.schema.Finish.attestation:type_name -> tidepool.schema.Attestation
-	52, // 63: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	57, // 64: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	58, // 65: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	59, // 66: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	32, // 67: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	58, // 68: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	60, // 69: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	61, // 70: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	41, // 71: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	13, // 72: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	50, // 73: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	49, // 74: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	49, // 75: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	5,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
+	6,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
+	7,  // 19: tidepool.schema.Command.decide_room:type_name -> tidepool.schema.RoomDecision
+	25, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	46, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	47, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	41, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	42, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	26, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	29, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	30, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	27, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	28, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	31, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	48, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	49, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	32, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	33, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	35, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	34, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	40, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	37, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	38, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	4,  // 40: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
+	4,  // 41: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
+	9,  // 42: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
+	11, // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	50, // 44: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	15, // 45: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	51, // 46: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	51, // 47: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	51, // 48: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	52, // 49: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	18, // 50: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	15, // 51: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	19, // 52: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	21, // 53: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	52, // 54: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	19, // 55: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	52, // 56: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	53, // 57: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	15, // 58: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	19, // 59: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	50, // 60: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	54, // 61: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	55, // 62: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	56, // 63: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	30, // 64: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	55, // 65: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	57, // 66: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	58, // 67: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	39, // 68: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	11, // 69: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	48, // 70: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	47, // 71: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	47, // 72: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4881,14 +4646,14 @@ func file_command_proto_init() {
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 	}
-	file_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1478,8 +1478,6 @@ type Worker struct {
 	Left          bool  `protobuf:"varint,140,opt,name=left,proto3" json:"left,omitempty"`
 	FarewellNanos int64 `protobuf:"varint,141,opt,name=farewell_nanos,json=farewellNanos,proto3" json:"farewell_nanos,omitempty"`
 	Vouched       bool  `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// Sealed blocks on which volunteers have contradicted it since it was last vouched for.
-	Objections    []*Verdict `protobuf:"bytes,400,rep,name=objections,proto3" json:"objections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,13 +1671,6 @@ func (x *Worker) GetVouched() bool {
 		return x.Vouched
 	}
 	return false
-}
-
-func (x *Worker) GetObjections() []*Verdict {
-	if x != nil {
-		return x.Objections
-	}
-	return nil
 }
 
 // A worker slipped on a first vote of a job, which is named by its first id.
@@ -2085,7 +2076,7 @@ type Object struct {
 	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Stamp uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The one coordinator that is exempt from keeping it, since a majority do without. Keepers send this field by its name, with gob.
+	// One coordinator that need not keep it, since a majority do without.
 	Spared        string `protobuf:"bytes,50,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3088,16 +3079,14 @@ type Job struct {
 	EngineSample *EngineSample `protobuf:"bytes,232,opt,name=engine_sample,json=engineSample,proto3" json:"engine_sample,omitempty"`
 	// A bit for each engine that gets its kernel wrong, and whose votes are void.
 	FaultyEngines uint32 `protobuf:"varint,233,opt,name=faulty_engines,json=faultyEngines,proto3" json:"faulty_engines,omitempty"`
-	// A wrong answer of it was confirmed by another owner who had been drawn for that.
-	Alarmed bool `protobuf:"varint,400,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
 	RaisedAt uint64 `protobuf:"varint,221,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
 	// For each page of an open job, one more than the cell that it was referred to, or zero.
 	ReferredPages []byte `protobuf:"bytes,320,opt,name=referred_pages,json=referredPages,proto3" json:"referred_pages,omitempty"`
-	// The fault searches that are not over.
-	Searches []*Search `protobuf:"bytes,480,rep,name=searches,proto3" json:"searches,omitempty"`
+	// For each cell, the log index of the last event that it must search after before the job may end. It is empty if all are zero.
+	Holds []uint64 `protobuf:"varint,321,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// The first cell gives it no leases for lack of room, so the others must not.
 	WaitsForRoom bool `protobuf:"varint,322,opt,name=waits_for_room,json=waitsForRoom,proto3" json:"waits_for_room,omitempty"`
 	// The shards that had been accepted when it last had to start again, since its votes were gone.
@@ -3467,13 +3456,6 @@ func (x *Job) GetFaultyEngines() uint32 {
 	return 0
 }
 
-func (x *Job) GetAlarmed() bool {
-	if x != nil {
-		return x.Alarmed
-	}
-	return false
-}
-
 func (x *Job) GetChecks() []*Checks {
 	if x != nil {
 		return x.Checks
@@ -3495,9 +3477,9 @@ func (x *Job) GetReferredPages() []byte {
 	return nil
 }
 
-func (x *Job) GetSearches() []*Search {
+func (x *Job) GetHolds() []uint64 {
 	if x != nil {
-		return x.Searches
+		return x.Holds
 	}
 	return nil
 }
@@ -4899,156 +4881,6 @@ func (x *AuditEntry) GetAction() string {
 	return ""
 }
 
-// A fault search, which looks for machines that share a caught worker's bug.
-type Search struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The worker, and the log index of its verdict.
-	Worker  uint32 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Verdict uint64 `protobuf:"varint,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	// It is unset until the worker's cell has narrowed the fault.
-	Range *FaultRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	// A bit for each cell that has yet to search, after the log index in since.
-	Cells         uint64 `protobuf:"varint,4,opt,name=cells,proto3" json:"cells,omitempty"`
-	Since         uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Search) Reset() {
-	*x = Search{}
-	mi := &file_record_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Search) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Search) ProtoMessage() {}
-
-func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Search.ProtoReflect.Descriptor instead.
-func (*Search) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *Search) GetWorker() uint32 {
-	if x != nil {
-		return x.Worker
-	}
-	return 0
-}
-
-func (x *Search) GetVerdict() uint64 {
-	if x != nil {
-		return x.Verdict
-	}
-	return 0
-}
-
-func (x *Search) GetRange() *FaultRange {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *Search) GetCells() uint64 {
-	if x != nil {
-		return x.Cells
-	}
-	return 0
-}
-
-func (x *Search) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-// The smallest range that is known to show a bug, and the wrong answer on it.
-type FaultRange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Level uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
-	Lie   []byte                 `protobuf:"bytes,3,opt,name=lie,proto3" json:"lie,omitempty"`
-	// Another machine has given that answer, so all are to be asked.
-	Repeated      bool `protobuf:"varint,4,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FaultRange) Reset() {
-	*x = FaultRange{}
-	mi := &file_record_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FaultRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FaultRange) ProtoMessage() {}
-
-func (x *FaultRange) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FaultRange.ProtoReflect.Descriptor instead.
-func (*FaultRange) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *FaultRange) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *FaultRange) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
-func (x *FaultRange) GetLie() []byte {
-	if x != nil {
-		return x.Lie
-	}
-	return nil
-}
-
-func (x *FaultRange) GetRepeated() bool {
-	if x != nil {
-		return x.Repeated
-	}
-	return false
-}
-
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -5167,7 +4999,7 @@ const file_record_proto_rawDesc = "" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\x85\x06\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xca\x05\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -5194,10 +5026,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06number\x18n \x01(\rR\x06number\x12\x13\n" +
 	"\x04left\x18\x8c\x01 \x01(\bR\x04left\x12&\n" +
 	"\x0efarewell_nanos\x18\x8d\x01 \x01(\x03R\rfarewellNanos\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\x129\n" +
-	"\n" +
-	"objections\x18\x90\x03 \x03(\v2\x18.tidepool.schema.VerdictR\n" +
-	"objections\"/\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x04R\x05until\"\x8a\x01\n" +
@@ -5315,7 +5144,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x8f\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xd5\x0f\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5370,12 +5199,11 @@ const file_record_proto_rawDesc = "" +
 	"engineRuns\x12/\n" +
 	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +
 	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
-	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x12\x19\n" +
-	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmed\x120\n" +
+	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
-	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x124\n" +
-	"\bsearches\x18\xe0\x03 \x03(\v2\x17.tidepool.schema.SearchR\bsearches\x12%\n" +
+	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
+	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12%\n" +
 	"\x0ewaits_for_room\x18\xc2\x02 \x01(\bR\fwaitsForRoom\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShardsB\t\n" +
@@ -5498,19 +5326,7 @@ const file_record_proto_rawDesc = "" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06action\x18\x03 \x01(\tR\x06action\"\x99\x01\n" +
-	"\x06Search\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
-	"\averdict\x18\x02 \x01(\x04R\averdict\x121\n" +
-	"\x05range\x18\x03 \x01(\v2\x1b.tidepool.schema.FaultRangeR\x05range\x12\x14\n" +
-	"\x05cells\x18\x04 \x01(\x04R\x05cells\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x04R\x05since\"f\n" +
-	"\n" +
-	"FaultRange\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\x12\x10\n" +
-	"\x03lie\x18\x03 \x01(\fR\x03lie\x12\x1a\n" +
-	"\brepeated\x18\x04 \x01(\bR\brepeated*+\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action*+\n" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_ANALYST\x10\x00\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x01*h\n" +
@@ -5546,7 +5362,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -5597,8 +5413,6 @@ var file_record_proto_goTypes = []any{
 	(*PageAnswer)(nil),    // 46: tidepool.schema.PageAnswer
 	(*PageVote)(nil),      // 47: tidepool.schema.PageVote
 	(*AuditEntry)(nil),    // 48: tidepool.schema.AuditEntry
-	(*Search)(nil),        // 49: tidepool.schema.Search
-	(*FaultRange)(nil),    // 50: tidepool.schema.FaultRange
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5609,45 +5423,42 @@ var file_record_proto_depIdxs = []int32{
 	0,  // 5: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
 	18, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
 	17, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	18, // 8: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	21, // 9: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	22, // 10: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	22, // 11: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	22, // 12: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	22, // 13: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 14: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	28, // 15: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 16: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	30, // 17: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 18: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	31, // 19: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	27, // 20: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	30, // 21: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 22: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	38, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	39, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	18, // 25: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	34, // 26: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	33, // 27: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	35, // 28: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	49, // 29: tidepool.schema.Job.searches:type_name -> tidepool.schema.Search
-	4,  // 30: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	41, // 31: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	46, // 32: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	47, // 33: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	45, // 34: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	37, // 35: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	42, // 36: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	43, // 37: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	44, // 38: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	39, // 39: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	22, // 40: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	50, // 41: tidepool.schema.Search.range:type_name -> tidepool.schema.FaultRange
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	22, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	22, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	22, // 11: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	22, // 12: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 13: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	28, // 14: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 15: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	30, // 16: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 17: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	31, // 18: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	27, // 19: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	30, // 20: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 21: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	38, // 22: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	39, // 23: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	18, // 24: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	34, // 25: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	33, // 26: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	35, // 27: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 28: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	41, // 29: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	46, // 30: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	47, // 31: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	45, // 32: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	37, // 33: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	42, // 34: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	43, // 35: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	44, // 36: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	39, // 37: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	22, // 38: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -5663,7 +5474,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,5 +61,5 @@ var released = map[protoreflect.Name][]int32{
 	"Vote":          {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 21, 22, 25, 26, 27, 28, 29, 40, 41, 50, 51, 52},
 	"Votes":         {1, 2},
 	"Vouch":         {1, 2},
-	"Attestation":   {1, 2},
+	"Witness":       {1, 2},
 }

@@ -43,20 +43,11 @@ type Block struct {
 	waived       bool
 	// referred says that another cell has had it, and may have drawn for it.
 	referred bool
-	// twoHomes says that this cell and another are each to draw one confirmer. hadTwoHomes stays set.
-	twoHomes, hadTwoHomes bool
-	// soughtPair says that two votes might have done, when this cell drew for it.
-	soughtPair bool
-	// awayFromFirstHome says that another cell has had its budget.
-	awayFromFirstHome bool
-	// called says that the first home has asked this cell for a third voter, having drawn a machine of calledBeside.
-	called       bool
-	calledBeside uint32
 	// lacksThird says that a pair had settled it, in a job that has since been asked to seal.
 	lacksThird bool
 	// unproven says that the leading answer contradicts a seal, and has too few owners to dispute it.
-	unproven   bool
-	freshVotes int
+	unproven  bool
+	witnesses int
 	// reruns counts those that this leader has seen since it took the job on. The last is at rerunAt in the log.
 	reruns  uint8
 	rerunAt uint64
@@ -94,9 +85,8 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.engine = c.Engine
 	b.closable, b.closeAgainAt, b.soleBatch, b.firstBatch, b.voters = 0, 0, 0, 0, b.voters[:0]
-	b.waived, b.freshVotes, b.unproven = c.Waived, c.FreshVotes, c.Unproven > 0
+	b.waived, b.witnesses, b.unproven = c.Waived, c.Witnesses, c.Unproven > 0
 	b.lacksThird = counted.AwaitsThirdVote()
-	b.recountHomes(counted, c)
 	if c.RerunAt > b.rerunAt {
 		b.reruns, b.rerunAt = b.reruns+1, c.RerunAt
 	}

@@ -11,13 +11,12 @@ import (
 // A contested block goes to vouched machines until mostArbiters of them have voted.
 const mostArbiters = 3
 
-// A recheck that only a vouched machine could end gets leastFreshVotes new votes, and up to mostFreshVotes if any contradicts the seal.
-const leastFreshVotes, mostFreshVotes = 2, 2*quorum.DisputeLead + quorum.Trusted
+// A recheck that only a vouched machine could end gets leastWitnesses new votes, and up to mostWitnesses if any contradicts the seal.
+const leastWitnesses, mostWitnesses = 2, 2*quorum.DisputeLead + quorum.Trusted
 
 // The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
 // A paired job may spend them all on its second voter, so the third is then chosen among thirdVoteChoice: 6 times 2 chances are under the 15 pairs in 6.
-// Two homes choose one each among eachHomesChoice. That makes 16 pairs, where one home has 15, or 21 if its second draw needs a seventh.
-const fullQuorumChoice, thirdVoteChoice, eachHomesChoice = 6, 2, 4
+const fullQuorumChoice, thirdVoteChoice = 6, 2
 
 // A Request is the scheduler's side of one draw.
 type Request struct {
@@ -92,7 +91,7 @@ func (d *Draw) Search() iter.Seq[Grant] {
 		u := d.urn()
 		search(u)
 		if !found {
-			u.Agents, u.Eligible = d.block.job.machineSet.machines, func(m *Machine) bool { return d.isLastResort(m) && !d.vetoesFreely(m) }
+			u.Agents, u.Eligible = d.block.job.roster.machines, func(m *Machine) bool { return d.isLastResort(m) && !d.vetoesFreely(m) }
 			search(u)
 		}
 	}
@@ -115,10 +114,8 @@ func (b *Block) Affordable() bool {
 // risk grows with the square of the candidates. A job's budget bounds only those of a pair.
 func (b *Block) HasHadItsChoice() bool {
 	choice := fullQuorumChoice
-	if b.lacksThird || b.awayFromFirstHome && b.soughtPair && b.job.job.Paired() {
+	if b.lacksThird {
 		choice = thirdVoteChoice
-	} else if b.hadTwoHomes && !b.soughtPair && !b.contested {
-		choice = eachHomesChoice
 	}
 	return b.spent.Candidates() >= choice && (!b.SeeksPair() || b.job.job.Paired()) && !b.job.HasFewOwners()
 }
@@ -128,7 +125,7 @@ func (d *Draw) Among() []*Machine {
 	if d.arbiter {
 		return d.block.job.referee.arbiters
 	}
-	return d.block.job.machineSet.machines
+	return d.block.job.roster.machines
 }
 
 // Weight returns the chance that a sample which meets the machine goes on to consider it.
@@ -208,7 +205,7 @@ func (b *Block) lacksOnlyVouched() bool {
 func (b *Block) mayBeContradicted() bool {
 	j := b.job
 	return j.job.Sealed() && j.job.Dispute() == nil && b.engine == quorum.NoEngine &&
-		(b.Heard() < quorum.Full || b.freshVotes < leastFreshVotes || (b.contested || b.unproven) && b.freshVotes < mostFreshVotes) &&
+		(b.Heard() < quorum.Full || b.witnesses < leastWitnesses || (b.contested || b.unproven) && b.witnesses < mostWitnesses) &&
 		!slices.ContainsFunc(b.voters, func(v voter) bool { return v.vouched && v.hasSpoken() }) && !j.expectsArbiter(b)
 }
 
@@ -226,7 +223,7 @@ func (b *Block) OnlyHelpers() func(*Machine) bool {
 }
 
 func (d *Draw) expectsOwnerOf(m *Machine) bool {
-	return d.block.called && d.block.calledBeside == m.owner || slices.ContainsFunc(d.Expected, func(other *Machine) bool { return other.owner == m.owner })
+	return slices.ContainsFunc(d.Expected, func(other *Machine) bool { return other.owner == m.owner })
 }
 
 func (d *Draw) mayArbitrate(m *Machine) bool {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -28,7 +27,7 @@ func (r *Referee) inPool(job *ledger.Job, count int) int {
 // would fill far more full quorums there. This leaves them the share of that cell's draws that they have of the pool.
 func (j *Job) memberOf(m *Machine) draw.Member {
 	member, l := m.asMember(), j.referee.ledger
-	if m.hasGroup && l.Cells() > 1 && j.group == "" && !m.isArbiter && l.KeepsGroupTogether(m.Group()) {
+	if l.Cells() > 1 && j.group == "" && !m.isArbiter && l.KeepsGroupTogether(m.Group()) {
 		member.Discount = 1 - l.ShareOfCell(ledger.FirstCell)
 	}
 	return member
@@ -67,31 +66,3 @@ func (r *Referee) dissentsAwayFromHome(job *ledger.Job, v *schema.Vote) bool {
 	b := job.Block(ledger.SpanOf(v))
 	return b.Exists() && r.ledger.Home(b) != r.cell && !r.ledger.Leads(b, v)
 }
-
-// recountHomes works out this cell's part in the block's draws. Only the first home ever has a budget for a pair.
-func (b *Block) recountHomes(counted ledger.Block, c ledger.Count) {
-	r := b.job.referee
-	b.twoHomes = r.ledger.HasTwoHomes(counted) && c.First == 0 && !c.Contested() && c.Engine == quorum.NoEngine && c.MissingVouched == 0
-	b.awayFromFirstHome = !b.referred && r.ledger.FirstHome(b.job.job, b.span) != r.cell
-	b.hadTwoHomes = b.hadTwoHomes || b.twoHomes || b.awayFromFirstHome
-	b.soughtPair = b.soughtPair || b.SeeksPair()
-	if b.awayFromFirstHome {
-		b.spent.LoseCount()
-	}
-	if b.called = b.called && b.twoHomes; b.called {
-		b.budget, b.needsClass, b.oneMaker = 0, false, false // the first home sees to those
-	}
-}
-
-// HasTwoHomes reports whether this cell may draw only one of the block's confirmers.
-func (b *Block) HasTwoHomes() bool { return b.twoHomes }
-
-// MayCall reports whether the second home may draw before this cell's confirmer has voted. It may not
-// if small batches must be kept apart, since neither cell knows of all the tickets that the other gives out.
-func (b *Block) MayCall() bool { return b.twoHomes && !b.awayFromFirstHome && !b.hasNarrowAnswer() }
-
-// TakeCall says that the first home has drawn a machine of an owner, and wants a third voter from this cell. A recount must follow.
-func (b *Block) TakeCall(owner uint32) { b.called, b.calledBeside = true, owner }
-
-// IsCalled reports whether this cell draws a third voter for the block, though another is still its home.
-func (b *Block) IsCalled() bool { return b.called }

@@ -43,7 +43,7 @@ func (j *Job) DrawChecker(b *ledger.OwedBlock, tried quorum.Engine, dissenters [
 		}) && !slices.ContainsFunc(dissenters, func(id uint32) bool { return sharesOwner(m, id) })
 	}
 	urn := draw.Urn[*Machine]{
-		Agents: j.machineSet.machines, Random: r.random,
+		Agents: j.roster.machines, Random: r.random,
 		Weight: func(m *Machine) float64 { return odds.Weight(j.memberOf(m), draw.ForFullQuorum) },
 		Eligible: func(m *Machine) bool {
 			return j.Admits(m) && m.MayVote() && !m.Left() && (!onTrial || m.CanRun(tried)) && isOutsider(m) && able(m)

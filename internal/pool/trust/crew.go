@@ -20,7 +20,7 @@ const minOffice = 8
 //
 // A nil crew is that of a job which any machine may run.
 type crew struct {
-	MachineSet
+	Roster
 	key     uint64
 	members map[*Machine]bool
 }
@@ -45,7 +45,7 @@ func (c *crew) join(m *Machine) {
 }
 
 // ShareCrew gives a new job the crew of another of its group, in place of its own.
-func (j *Job) ShareCrew(other *Job) { j.crew, j.machineSet = other.crew, other.machineSet }
+func (j *Job) ShareCrew(other *Job) { j.crew, j.roster = other.crew, other.roster }
 
 // Recruit lets machines into the job's crew, and yields each with whether it has a cache. Those with a cache need
 // a rank below withCache. They may skip the line, since an office needs one download between them. Others must be below all too.

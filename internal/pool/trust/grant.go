@@ -134,13 +134,13 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 
 	v.Class, v.Maker = m.model.Class, m.model.Maker
 	if job.Runs() == 0 {
-		machineSet := r.Machines(job.Order().Group)
+		roster := r.Roster(job.Order().Group)
 		if c.Job == nil { // it is paused, and may count on all
-			for _, m := range machineSet.machines {
+			for _, m := range roster.machines {
 				c.Slots += m.slots
 			}
 		}
-		v.Budget = new(uint32(draw.Budget(job.Unsettled(), r.inPool(job, machineSet.Size()), r.inPool(job, c.Slots))))
+		v.Budget = new(uint32(draw.Budget(job.Unsettled(), r.inPool(job, roster.Size()), r.inPool(job, c.Slots))))
 	}
 	if job.Sealed() && r.ledger.RulesVersion() >= 5 {
 		v.Owners = uint32(min(r.inPool(job, r.ownersFor(job, c.Job)), math.MaxUint8))
@@ -183,6 +183,6 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	if left == 0 || j.PairShare() < LeastPairShare {
 		return 0
 	}
-	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), r.inPool(j.job, j.machineSet.Size()))
+	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), r.inPool(j.job, j.roster.Size()))
 	return draw.Stake(left, min(j.pairingOf(m.owner, m.batch, m.model).price, budget), expected)
 }

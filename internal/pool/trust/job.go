@@ -21,9 +21,9 @@ type Job struct {
 	job     *ledger.Job
 	needs
 
-	// fleet has the connected machines that may see it. Draws are from machineSet, which is the same unless it has a crew.
-	fleet, machineSet *MachineSet
-	crew              *crew
+	// fleet has the connected machines that may see it. Draws are from roster, which is the same unless it has a crew.
+	fleet, roster *Roster
+	crew          *crew
 
 	// since is how far the log had come when this leader took the job on, and wasScreening whether most blocks needed one vote until then.
 	since        uint64
@@ -39,17 +39,17 @@ func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 		needs: needs{group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded()},
 		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised != 0 && (r.raised == job.ID() || r.raised == job.Order().Set),
 	}
-	j.fleet = r.Machines(j.group)
-	j.machineSet = j.fleet
+	j.fleet = r.Roster(j.group)
+	j.roster = j.fleet
 	if withCrew {
 		j.crew = newCrew(r.ledger.Pool().Secret, job.ID())
-		j.machineSet = &j.crew.MachineSet
+		j.roster = &j.crew.Roster
 	}
 	return j
 }
 
-// Machines returns the machines that the job's draws are from.
-func (j *Job) Machines() *MachineSet { return j.machineSet }
+// Roster returns the machines that the job's draws are from.
+func (j *Job) Roster() *Roster { return j.roster }
 
 // shows reports whether a worker may see the job at all.
 func (j *Job) shows(w *ledger.Worker) bool { return j.group == "" || j.group == w.Group() }

@@ -49,9 +49,9 @@ type Machine struct {
 	slots    int
 	closedAt float64
 	labels   *labels
-	places   [2]int32 // in the set of all machines, and in its group's
+	places   [2]int32 // in the roster of all machines, and in its group's
 
-	connected, open, cached, isArbiter, hasGroup, listedInGroup bool
+	connected, open, cached, isArbiter, listedInGroup bool
 }
 
 // labels are the claims that only reports read. They lie apart, so that a machine takes few cache lines.
@@ -103,7 +103,7 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	}
 	if !m.connected {
 		m.connected = true
-		r.Machines("").add(m)
+		r.Roster("").add(m)
 	}
 	r.listInGroup(m)
 	m.cached, m.model = claims.Cached, draw.Model{Class: numberOf(claims.Platform)}
@@ -126,10 +126,10 @@ func numberOf(name string) uint32 {
 // Disconnect says that a connected machine's connection has ended.
 func (r *Referee) Disconnect(m *Machine) {
 	m.connected = false
-	r.Machines("").remove(m)
+	r.Roster("").remove(m)
 	if m.listedInGroup {
 		m.listedInGroup = false
-		r.Machines(m.Group()).remove(m)
+		r.Roster(m.Group()).remove(m)
 	}
 	r.Offer(m, m.capacity)
 }
@@ -158,53 +158,52 @@ func (r *Referee) offeredWithin(m *Machine, seconds float64) bool {
 	return m.open || m.slots > 0 && r.clock() < m.closedAt+seconds
 }
 
-// A MachineSet lists machines so that one can be picked at random.
-type MachineSet struct {
+// A Roster lists machines so that one can be picked at random.
+type Roster struct {
 	machines []*Machine
-	place    int // which of a machine's places is in this set
+	place    int // which of a machine's places is in this roster
 	changes  int
 }
 
-// Machines returns the connected machines of a group, or all of them if group is empty.
-func (r *Referee) Machines(group string) *MachineSet {
-	if r.machineSets[group] == nil {
-		r.machineSets[group] = &MachineSet{place: 1}
+// Roster returns the connected machines of a group, or all of them if group is empty.
+func (r *Referee) Roster(group string) *Roster {
+	if r.rosters[group] == nil {
+		r.rosters[group] = &Roster{place: 1}
 	}
-	return r.machineSets[group]
+	return r.rosters[group]
 }
 
-// Connected is like [Referee.Machines], but adds none, so that questions about unknown groups leave nothing behind.
+// Connected is like [Referee.Roster], but adds none, so that questions about unknown groups leave nothing behind.
 func (r *Referee) Connected(group string) []*Machine {
-	if machineSet := r.machineSets[group]; machineSet != nil {
-		return machineSet.machines
+	if roster := r.rosters[group]; roster != nil {
+		return roster.machines
 	}
 	return nil
 }
 
 // listInGroup is also for a machine that joins a group while it is connected. None ever leaves its group.
 func (r *Referee) listInGroup(m *Machine) {
-	m.hasGroup = m.Group() != ""
-	if m.connected && !m.listedInGroup && m.hasGroup {
+	if m.connected && !m.listedInGroup && m.Group() != "" {
 		m.listedInGroup = true
-		r.Machines(m.Group()).add(m)
+		r.Roster(m.Group()).add(m)
 	}
 }
 
 // Machines returns the list, for reading.
-func (r *MachineSet) Machines() []*Machine { return r.machines }
+func (r *Roster) Machines() []*Machine { return r.machines }
 
 // Size returns how many machines it has.
-func (r *MachineSet) Size() int { return len(r.machines) }
+func (r *Roster) Size() int { return len(r.machines) }
 
 // Changes returns how many have come or gone since it was made.
-func (r *MachineSet) Changes() int { return r.changes }
+func (r *Roster) Changes() int { return r.changes }
 
-func (r *MachineSet) add(m *Machine) {
+func (r *Roster) add(m *Machine) {
 	m.places[r.place] = int32(len(r.machines))
 	r.machines, r.changes = append(r.machines, m), r.changes+1
 }
 
-func (r *MachineSet) remove(m *Machine) {
+func (r *Roster) remove(m *Machine) {
 	last := r.machines[len(r.machines)-1]
 	last.places[r.place] = m.places[r.place]
 	r.machines[m.places[r.place]] = last

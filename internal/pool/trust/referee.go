@@ -18,11 +18,11 @@ type Referee struct {
 	// startedAt is when the leader began to give out work.
 	startedAt float64
 
-	machines    []*Machine             // by worker id, and nil for those that this leader has not met
-	machineSets map[string]*MachineSet // of the connected, by group; "" has them all
-	arbiters    []*Machine             // those that are vouched for
-	batches     map[string]uint32      // numbered from 1
-	owned       []int32                // how many machines each owner has had connected, by its number
+	machines []*Machine         // by worker id, and nil for those that this leader has not met
+	rosters  map[string]*Roster // of the connected, by group; "" has them all
+	arbiters []*Machine         // those that are vouched for
+	batches  map[string]uint32  // numbered from 1
+	owned    []int32            // how many machines each owner has had connected, by its number
 	// forgotten says when each machine that was let go of last offered a slot. lastForgotten is the latest of those times.
 	forgotten     map[ledger.WorkerID]float64
 	lastForgotten float64
@@ -43,7 +43,7 @@ type Referee struct {
 
 // New returns the referee of a cell that begins anew. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, cell int, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, cell: cell, random: random, clock: clock, machineSets: map[string]*MachineSet{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}}
+	return &Referee{ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}}
 }
 
 // Start says that most machines have had time to connect.
@@ -59,7 +59,7 @@ func (r *Referee) Observe(command *schema.Command, outcome ledger.Outcome) {
 }
 
 // NoteFault says that a machine which had been right has turned out wrong. While that is frequent, stakes are small.
-func (r *Referee) NoteFault() { r.faults.Caught(r.ledger.ShareOfCell(r.cell)) }
+func (r *Referee) NoteFault() { r.faults.Caught() }
 
 // Samples returns how many machines its draws have sampled.
 func (r *Referee) Samples() uint64 { return r.samples }

@@ -39,26 +39,26 @@ type needs struct {
 
 // A surveyKey is the machines that were met, and all of a job that [Job.Suits] reads.
 type surveyKey struct {
-	machineSet *MachineSet
+	roster *Roster
 	needs
 	faultyEngines quorum.EngineSet
 }
 
 func (r *Referee) isCurrent(s *survey) bool {
 	drift := float64(r.offerChanges - s.offerChanges)
-	return s.odds != nil && r.clock() < s.takenAt+surveyLife && drift <= surveyDrift*float64(r.Machines("").Size())
+	return s.odds != nil && r.clock() < s.takenAt+surveyLife && drift <= surveyDrift*float64(r.Roster("").Size())
 }
 
 func (j *Job) odds() *draw.Odds {
 	if j.referee.isCurrent(&j.survey) {
 		return j.survey.odds
 	}
-	j.survey = j.sharedSurvey(j.machineSet)
+	j.survey = j.sharedSurvey(j.roster)
 	return j.survey.odds
 }
 
-func (j *Job) sharedSurvey(machineSet *MachineSet) survey {
-	r, key := j.referee, surveyKey{machineSet, j.needs, j.job.FaultyEngines()}
+func (j *Job) sharedSurvey(roster *Roster) survey {
+	r, key := j.referee, surveyKey{roster, j.needs, j.job.FaultyEngines()}
 	if r.clock() >= r.pruneSurveysAt {
 		maps.DeleteFunc(r.surveys, func(_ surveyKey, s survey) bool { return !r.isCurrent(&s) })
 		r.pruneSurveysAt = r.clock() + surveyLife
@@ -67,14 +67,14 @@ func (j *Job) sharedSurvey(machineSet *MachineSet) survey {
 	if r.isCurrent(&s) {
 		return s
 	}
-	if s = j.takeSurvey(machineSet.machines); machineSet != j.fleet {
+	if s = j.takeSurvey(roster.machines); roster != j.fleet {
 		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
 		fleet := j.sharedSurvey(j.fleet)
 		s.odds.TakeDominant(fleet.odds)
 		s.engines = fleet.engines
 	}
 	// Among few owners one catch or ban changes the rules, so a new job must look for itself.
-	if s.odds.Owners > 2*draw.FewOwners || machineSet.Size() >= manyMachines {
+	if s.odds.Owners > 2*draw.FewOwners || roster.Size() >= manyMachines {
 		r.surveys[key] = s
 	}
 	return s

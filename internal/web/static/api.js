@@ -14,15 +14,14 @@
  * @typedef {{name: string, rows: number, length: number, columns?: string[], cells: string[][], low: number[], high: number[], file_bytes?: number}} Preview
  * @typedef {{
  *   enrolled: number, connected: number, owners: number, slots: number, busy: number,
- *   standings: Record<string, number>, versions: Record<string, number>, platforms: Record<string, number>,
- *   cells: {coordinator: string, silent?: boolean, connected: number, load: number, overloaded?: boolean}[],
+ *   standings: Record<string, number>, versions: Record<string, number>, platforms: Record<string, number>
  * }} Fleet
  * @typedef {{name: string, address: string, role: string, reachable: boolean}} Coordinator
  * @typedef {{severity: string, subject: string, message: string}} Finding
  * @typedef {{id: number, name: string, owner: string, why: string, verdicts?: {job: string, time: string}[]}} Worker
  * @typedef {{
  *   owners: {name: string, workers: number, connected: number, slots: number, caught: number}[],
- *   samples: {time: string, connected: number, busy_share: number, shards_per_second: number, running_jobs: number, wait_seconds: number, stored_bytes: number}[]
+ *   samples: {time: string, shards_per_second: number, stored_bytes: number}[]
  * }} Activity
  */
 

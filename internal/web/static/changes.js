@@ -46,17 +46,6 @@ let tell = () => {};
 /** @type {(listener: typeof tell) => void} */
 export const onDoubtEnded = (listener) => void (tell = listener);
 
-// Any tab may learn what became of a change, and the one that made it still shows the doubt.
-const tabs = new BroadcastChannel(undecidedKey);
-let madeHere = "";
-tabs.onmessage = ({ data }) => data.id === madeHere && tell(data.text);
-
-/** @type {(change: Change, text: string) => void} */
-function tellOutcome({ id }, text) {
-  tell(text);
-  tabs.postMessage({ id, text });
-}
-
 /**
  * Learns whether a change that got no answer has taken effect, and lets no copy of it do so later.
  * @param {Change} change
@@ -64,10 +53,10 @@ function tellOutcome({ id }, text) {
 async function withdraw(change) {
   try {
     await send(change, { "Tidepool-Withdraw": "yes" });
-    tellOutcome(change, `${change.deed} was done after all.`);
+    tell(`${change.deed} was done after all.`);
   } catch (error) {
     if (!decides(error)) throw new NotSent(`${change.deed} still has no answer, and may or may not have been done`);
-    if (/** @type {Refusal} */ (error).status !== 401) tellOutcome(change, `${change.deed} was not done. Try it again.`);
+    if (/** @type {Refusal} */ (error).status !== 401) tell(`${change.deed} was not done. Try it again.`);
   }
 }
 
@@ -93,7 +82,6 @@ export function change(deed, method, path, body) {
     if (earlier) await withdraw(earlier);
     if (earlier?.deed === deed && earlier.body === next.body) tell(""); // this click tries it again
     localStorage.setItem(undecidedKey, JSON.stringify(next));
-    madeHere = next.id;
     return send(next);
   });
 }

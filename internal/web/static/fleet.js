@@ -1,6 +1,6 @@
 // The fleet in figures.
 
-import { badge, bar, card, count, element, foreign, percent, table, tile } from "./dom.js";
+import { bar, card, count, element, foreign, percent, tile } from "./dom.js";
 
 /** @typedef {import("./api.js").Fleet} Fleet */
 
@@ -30,10 +30,3 @@ function kinds(title, counts, whole) {
 /** @type {(fleet: Fleet) => HTMLElement} */
 export const fleetMakeUp = (fleet) =>
   element("div.tiles.fleet", kinds("Agent versions", fleet.versions, fleet.connected), kinds("Platforms", fleet.platforms, fleet.connected));
-
-/** @type {(fleet: Fleet) => HTMLElement[]} */
-export const cellCards = ({ cells }) => (cells.length < 2 ? [] : [card("Cells", table(["State", "Cell ", "Coordinator", "Connected ", "Load "],
-  cells.map((cell, number) => [
-    badge(cell.silent || cell.overloaded ? "warning" : "ok"), String(number), cell.coordinator,
-    cell.silent ? "no answer" : count(cell.connected), !cell.silent && percent(cell.load, 1),
-  ])))]);

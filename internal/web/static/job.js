@@ -2,7 +2,7 @@
 
 import { call, prefix } from "./api.js";
 import { controls } from "./controls.js";
-import { card, chart, count, element, foreign, form, link, table, tile, when } from "./dom.js";
+import { card, chart, count, element, foreign, link, table, tile, when } from "./dom.js";
 import { jobCount, jobTable, lastList, noun, outlook, percentDone, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
 import { keptCard } from "./kept.js";
 
@@ -70,17 +70,14 @@ function notices(job, previews) {
   ];
 }
 
-/** @type {(value: string) => HTMLElement} */
-const hash = (value) => element("div.controls", element("code", value), form({ action: "copy", value }, ["Copy"]));
-
 /** @type {(job: Job) => HTMLElement} */
 function facts(job) {
   /** @type {[string, import("./dom.js").Child][]} */
   const all = [
     [job.members ? "Id" : "Job", element("code", job.job)],
     ["Part of", job.set && jobLink(job.set)],
-    ["Contract hash", job.contract_hash && hash(job.contract_hash)],
-    ["Result hash", job.result_hash && hash(job.result_hash)],
+    ["Contract hash", job.contract_hash && element("code", job.contract_hash)],
+    ["Result hash", job.result_hash && element("code", job.result_hash)],
     ["Extends", job.extends && jobLink(job.extends)],
     ["Submitted", `${when(job.submitted)} by ${job.analyst}`],
     ["Ended", job.ended && when(job.ended)],

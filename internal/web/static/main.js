@@ -3,7 +3,7 @@
 import { call, Refusal } from "./api.js";
 import { endDoubt, forgetUndecided, NotSent, onDoubtEnded } from "./changes.js";
 import { act } from "./controls.js";
-import { cellCards, fleetFigures, fleetMakeUp } from "./fleet.js";
+import { fleetFigures, fleetMakeUp } from "./fleet.js";
 import { jobView } from "./job.js";
 import { jobList, listAddress } from "./jobs.js";
 import { operatorCards } from "./operator.js";
@@ -34,7 +34,7 @@ async function build(account) {
     call("/fleet"),
     account.role === "operator" ? operatorCards(address) : jobList(address, account.name),
   ]);
-  return [fleetFigures(fleet), ...middle, ...cellCards(fleet), fleetMakeUp(fleet)];
+  return [fleetFigures(fleet), ...middle, fleetMakeUp(fleet)];
 }
 
 /**
@@ -146,10 +146,6 @@ function startAfresh() {
 byId("view").addEventListener("click", (event) => {
   if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button")) event.preventDefault();
 });
-// The next page of a table is read from its top.
-byId("view").addEventListener("click", (event) => {
-  /** @type {Element} */ (event.target).closest("a.turn")?.closest(".card")?.scrollIntoView();
-});
 // A state's link also searches for what has been typed beside it.
 byId("view").addEventListener("click", (event) => {
   const chip = /** @type {HTMLAnchorElement | null} */ (/** @type {Element} */ (event.target).closest("a.chip"));
@@ -162,11 +158,6 @@ byId("view").addEventListener("submit", async (event) => {
   const { action = "", job: id = "", noun = "job", name, value = String(new FormData(form).get("value") ?? "").trim() } = form.dataset;
   if (action === "search") {
     location.hash = listAddress(currentAddress(), { search: value });
-    return;
-  }
-  if (action === "copy") {
-    const copied = await navigator.clipboard.writeText(value).then(() => true, () => false);
-    form.querySelector("button")?.replaceChildren(copied ? "Copied" : "The browser refused"); // until the next refresh
     return;
   }
   // By the time of the answer, the analyst may have tried something else, or left the job.

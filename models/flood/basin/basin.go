@@ -166,7 +166,7 @@ func (r reach) Level(share float64) string {
 	return fmt.Sprintf("%.2f", r.Toe+float64(share*r.Height))
 }
 
-func (t Town) study(layout string) ([]byte, error) {
+func (t Town) study() ([]byte, error) {
 	var reaches []reach
 	for i, along := range []float64{0.42, 0.62} {
 		x, _ := t.centre(along*t.length(), 0)
@@ -177,7 +177,7 @@ func (t Town) study(layout string) ([]byte, error) {
 	source, _ := t.river(t.CellSize / 2)
 	verge, _ := t.river(road * t.length())
 	bankfull := 2 * t.halfWidth() * portable.Pow(channelDepth, 5.0/3) * math.Sqrt(t.Fall/t.length()) / channelRoughness
-	parsed, err := template.New(StudyFile).Funcs(template.FuncMap{"whole": func(v float64) string { return fmt.Sprintf("%.0f", v) }}).Parse(layout)
+	parsed, err := template.New(StudyFile).Funcs(template.FuncMap{"whole": func(v float64) string { return fmt.Sprintf("%.0f", v) }}).Parse(studyTemplate)
 	if err != nil {
 		return nil, err
 	}
@@ -191,16 +191,12 @@ func (t Town) study(layout string) ([]byte, error) {
 }
 
 // Write makes the study and its data in dir. If any of the files is there already, it writes nothing.
-func (t Town) Write(dir string) error {
-	return t.write(dir, studyTemplate, map[string][]byte{"series.csv": series()})
-}
-
-func (t Town) write(dir, layout string, files map[string][]byte) (err error) {
-	files["buildings.csv"], files["curves.csv"] = t.inventory(), curves()
+func (t Town) Write(dir string) (err error) {
+	files := map[string][]byte{"buildings.csv": t.inventory(), "curves.csv": curves(), "series.csv": series()}
 	if files["terrain.asc"], err = t.terrain(); err != nil {
 		return err
 	}
-	if files[StudyFile], err = t.study(layout); err != nil {
+	if files[StudyFile], err = t.study(); err != nil {
 		return err
 	}
 	for name := range files {

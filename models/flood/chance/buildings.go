@@ -51,16 +51,3 @@ func Normals(x vec.F) vec.F {
 	above := vec.Of(5.9708928).Add(vec.Of(64.476194).Mul(r)).Add(square.Mul(vec.Of(11.056694).Mul(r).Sub(vec.Of(43.598825))))
 	return x.Mul(above).Div(vec.Of(1).Add(vec.Of(18.494443).Mul(r)).Add(vec.Of(10.758302).Mul(square)))
 }
-
-// OfNormals undoes [Normals], by formula 7.1.28 of Abramowitz and Stegun, which needs no exponential.
-func OfNormals(z vec.F) vec.F {
-	x, sum := vec.Smaller(vec.Magnitude(z), vec.Of(FarthestNormal)).Mul(vec.Of(0.70710678)), vec.Of(0.0000430638)
-	for _, term := range [...]float32{0.0002765672, 0.0001520143, 0.0092705272, 0.0422820123, 0.0705230784, 1} {
-		sum = sum.Mul(x).Add(vec.Of(term))
-	}
-	for range 4 {
-		sum = sum.Mul(sum)
-	}
-	draw := vec.Smaller(vec.Of(1).Sub(vec.Of(1).Div(sum)), vec.Of(1-0x1p-16))
-	return vec.Select(z.Greater(vec.Of(0)), draw, vec.Of(0).Sub(draw))
-}

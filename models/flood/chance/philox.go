@@ -14,13 +14,12 @@ type Variable uint8
 const (
 	PeakFlow Variable = iota
 	FlowFactor
-	Building   // a building's part of its draws
-	Buildings  // a year's part of every building's draws
-	Record     // the peaks of a record that might have been
-	Sobol      // the scrambles of solved years' points
-	Rounding   // of a weighted amount
-	OwnFlood   // which of a year's floods is the one that came
-	Occurrence // when a catalogue's storm comes, and how strong its levees are
+	Building  // a building's part of its draws
+	Buildings // a year's part of every building's draws
+	Record    // the peaks of a record that might have been
+	Sobol     // the scrambles of solved years' points
+	Rounding  // of a weighted amount
+	OwnFlood  // which of a year's floods is the one that came
 )
 
 // IDBits is the width of a building's number. The low 32 bits are the counter's

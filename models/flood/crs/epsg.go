@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 )
 
 // epsg is from version 13.102 of the EPSG Geodetic Parameter Dataset, which IOGP owns
@@ -32,44 +31,27 @@ func Lookup(code int) (*System, error) {
 	if code == webMercatorOfESRI {
 		code = webMercator
 	}
-	wkt, err := definitionOf(code)
+	text, err := gzip.NewReader(bytes.NewReader(epsg))
 	if err != nil {
 		return nil, err
 	}
-	if successor, err := strconv.Atoi(wkt); err == nil {
-		s, err := Lookup(successor)
-		if err == nil && slices.Contains(strings.Fields(movedCodes), strconv.Itoa(code)) {
-			s.Withdrawn = code
-		}
-		return s, err
-	}
-	s, err := Parse(wkt)
-	if err == nil && !strings.HasPrefix(wkt, "COMPD_CS") {
-		s.Code = code
-	}
-	return s, err
-}
-
-// definitions has the texts that were found, by code. A search takes milliseconds, and each of a catalogue's thousands of grids names its system.
-var definitions sync.Map
-
-// definitionOf returns a code's WKT, or the code of its successor.
-func definitionOf(code int) (string, error) {
-	if known, found := definitions.Load(code); found {
-		return known.(string), nil
-	}
-	text, err := gzip.NewReader(bytes.NewReader(epsg))
-	if err != nil {
-		return "", err
-	}
-	start := fmt.Appendf(nil, "%d\t", code)
 	for lines := bufio.NewScanner(text); lines.Scan(); {
-		if definition, ok := bytes.CutPrefix(lines.Bytes(), start); ok {
-			definitions.Store(code, string(definition))
-			return string(definition), nil
+		if wkt, ok := bytes.CutPrefix(lines.Bytes(), fmt.Appendf(nil, "%d\t", code)); ok {
+			if successor, err := strconv.Atoi(string(wkt)); err == nil {
+				s, err := Lookup(successor)
+				if err == nil && slices.Contains(strings.Fields(movedCodes), strconv.Itoa(code)) {
+					s.Withdrawn = code
+				}
+				return s, err
+			}
+			s, err := Parse(string(wkt))
+			if err == nil && !bytes.HasPrefix(wkt, []byte("COMPD_CS")) {
+				s.Code = code
+			}
+			return s, err
 		}
 	}
-	return "", fmt.Errorf("EPSG:%d is not a coordinate system that Tidepool knows", code)
+	return nil, fmt.Errorf("EPSG:%d is not a coordinate system that Tidepool knows", code)
 }
 
 // epsgName matches EPSG:2965, EPSG:2965+5703 with a system for heights, and OGC's URNs.

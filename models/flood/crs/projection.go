@@ -54,8 +54,7 @@ func (e ellipsoid) area(latitude float64) float64 {
 // A projection's values are comparable, and equal ones project alike.
 type projection interface {
 	forward(longitude, latitude float64) (x, y float64)
-	// near is where the search for a point begins.
-	near(x, y float64) (longitude, latitude float64)
+	middle() (longitude, latitude float64)
 }
 
 // parameters are those that any of our projections may have.
@@ -67,7 +66,7 @@ type parameters struct {
 	easting, northing    float64 // of the origin
 }
 
-func (p parameters) near(_, _ float64) (longitude, latitude float64) { return p.longitude, p.parallel1 }
+func (p parameters) middle() (longitude, latitude float64) { return p.longitude, p.parallel1 }
 
 // fromMeridian returns a longitude's difference from the origin's, the short way round.
 func (p parameters) fromMeridian(longitude float64) float64 {
@@ -86,8 +85,6 @@ type transverseMercator struct {
 	parameters
 	size, equator float64
 	terms         [4]float64
-	// These are of the series that undo those, and that turn a conformal latitude into a true one.
-	back, toLatitude [4]float64
 }
 
 func newTransverseMercator(p parameters) projection {
@@ -101,8 +98,6 @@ func newTransverseMercator(p parameters) projection {
 	t := transverseMercator{parameters: p, size: p.scale * p.radius / (1 + n) * (1 + series(1./64, 0, 1./4, 0)), terms: [4]float64{
 		series(41./180, 5./16, -2./3, 1./2), series(557./1440, -3./5, 13./48, 0), series(-103./140, 61./240, 0, 0), series(49561./161280, 0, 0, 0),
 	}}
-	t.back = [...]float64{series(-1./360, 37./96, -2./3, 1./2), series(-437./1440, 1./15, 1./48, 0), series(-37./840, 17./480, 0, 0), series(4397./161280, 0, 0, 0)}
-	t.toLatitude = [...]float64{series(116./45, -2, -2./3, 2), series(-227./45, -8./5, 7./3, 0), series(-136./35, 56./15, 0, 0), series(4279./630, 0, 0, 0)}
 	_, y := t.forward(p.longitude, p.latitude)
 	t.equator = p.northing - y
 	return t
@@ -119,38 +114,14 @@ func (t transverseMercator) forward(longitude, latitude float64) (x, y float64) 
 		return math.NaN(), math.NaN()
 	}
 	sinh, cosh := hyperbolic(t.isometric(latitude))
-	x, y = krueger(&t.terms, 1, portable.Atanh(sin/cosh), portable.Atan(sinh/cos))
+	north, east := portable.Atan(sinh/cos), portable.Atanh(sin/cosh)
+	x, y = east, north
+	for i, term := range t.terms {
+		sin, cos := portable.Sincos(float64(2*i+2) * north)
+		sinh, cosh := hyperbolic(float64(2*i+2) * east)
+		x, y = x+float64(term*cos*sinh), y+float64(term*sin*cosh)
+	}
 	return t.easting + float64(t.size*x), t.equator + float64(t.size*y)
-}
-
-// krueger adds to north + i·east the sines of its even multiples, times some terms and a sign, by Clenshaw's recurrence.
-func krueger(terms *[4]float64, sign, east, north float64) (x, y float64) {
-	type number struct{ real, imaginary float64 }
-	times := func(a, b number) number {
-		return number{float64(a.real*b.real) - float64(a.imaginary*b.imaginary), float64(a.real*b.imaginary) + float64(a.imaginary*b.real)}
-	}
-	sin, cos := portable.Sincos(north + north)
-	sinh, cosh := hyperbolic(east + east)
-	var sum, last number
-	for i := len(terms) - 1; i >= 0; i-- {
-		next := times(number{2 * cos * cosh, -2 * sin * sinh}, sum)
-		sum, last = number{next.real - last.real + float64(sign*terms[i]), next.imaginary - last.imaginary}, sum
-	}
-	sum = times(number{sin * cosh, cos * sinh}, sum)
-	return east + sum.imaginary, north + sum.real
-}
-
-// near returns a point's longitude and latitude to about a hundredth of a millimetre, unless it is far from the meridian.
-func (t transverseMercator) near(x, y float64) (longitude, latitude float64) {
-	east, north := (x-t.easting)/t.size, (y-t.equator)/t.size
-	if !(math.Abs(east) < 0.5 && math.Abs(north) < 1.5) {
-		return t.parameters.near(x, y)
-	}
-	east, north = krueger(&t.back, -1, east, north)
-	sin, cos := portable.Sincos(north)
-	sinh, _ := hyperbolic(east)
-	_, latitude = krueger(&t.toLatitude, 1, 0, portable.Atan(sin/hypot(sinh, cos)))
-	return t.longitude + portable.Atan(sinh/cos), latitude
 }
 
 // conic is Lambert's conformal projection, or Albers's equal-area one.
@@ -205,10 +176,10 @@ func slopesAt(p projection, longitude, latitude float64) slopes {
 }
 
 // invert finds a point's longitude and latitude by Newton's method, so that no
-// projection needs an exact second formula. It gives NaN if there is no such point.
+// projection needs a second formula. It gives NaN if there is no such point.
 func invert(p projection, x, y float64) (longitude, latitude float64) {
-	const mostSteps, longestStep, closeMetres = 60, 0.3, 1e-5
-	longitude, latitude = p.near(x, y)
+	const mostSteps, longestStep, closeMetres = 60, 0.3, 1e-6
+	longitude, latitude = p.middle()
 	for range mostSteps {
 		atX, atY := p.forward(longitude, latitude)
 		dx, dy := x-atX, y-atY

@@ -7,10 +7,6 @@ import "github.com/tidepool-compute/tidepool/models/flood/chance"
 type Portfolio struct {
 	Occupancies []Occupancy
 	Buildings   []Building
-	// Correlation is that of the normal scores with which two buildings read their curves in one flood.
-	Correlation float64
-	// Groups is how many its losses are divided among, or zero: see [Parts].
-	Groups int
 }
 
 // Occupancy is a kind of building.
@@ -27,8 +23,6 @@ type Building struct {
 	Floor               float64 // height of the first floor above the ground
 	Onset               float64 // depth above that floor at which damage begins
 	Structure, Contents float64 // values in cents
-	Group               int
-	Terms
 }
 
 // Curve gives the share of a value that is lost, by depth above the first floor. A

@@ -13,7 +13,7 @@ func certain(v float64) chance.Triangle { return chance.Triangle{Min: v, Mode: v
 
 // lossOf prices one building in one year, in whole cents.
 func lossOf(p *Portfolio, year uint64, b *Building, water float64) int64 {
-	pricer := NewPricer(&Portfolio{Occupancies: p.Occupancies, Buildings: []Building{*b}, Correlation: p.Correlation}, chance.Source{})
+	pricer := NewPricer(&Portfolio{p.Occupancies, []Building{*b}}, chance.Source{})
 	pricer.SetYears([]uint64{year})
 	cents := append(make([]float32, 0, vec.Lanes), float32(water))
 	pricer.Price(0, cents)
@@ -66,7 +66,7 @@ func TestYearsTogetherLoseWhatEachDoesAloneAndPlainly(t *testing.T) {
 	for id := range uint64(300) {
 		kind := Occupancy{Structure: curve(), Contents: curve(), FloorSD: 0.15, Value: chance.Triangle{Min: 0.7, Mode: 1, Max: 1.4}}
 		b := Building{ID: id, Floor: 0.5, Onset: -2 * random.Float64(), Structure: 2e9, Contents: 1e9}
-		p, years := &Portfolio{Occupancies: []Occupancy{kind}, Buildings: []Building{b}}, make([]uint64, 1+random.IntN(50))
+		p, years := &Portfolio{[]Occupancy{kind}, []Building{b}}, make([]uint64, 1+random.IntN(50))
 		water, cents := make([]float32, len(years)), make([]float32, len(years), len(years)+vec.Lanes)
 		for i := range years {
 			years[i], water[i] = random.Uint64(), 6*float32(i)/float32(len(years))-0.5
@@ -148,13 +148,4 @@ func TestEachUncertaintyHasItsStatedSpread(t *testing.T) {
 			t.Errorf("%s: mean %.4f and deviation %.4f, want %.4f and %.4f", name, mean, sd, c.mean, c.sd)
 		}
 	}
-}
-
-func FuzzReadParts(f *testing.F) {
-	f.Add([]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 0})
-	f.Fuzz(func(t *testing.T, file []byte) {
-		if length := ReadParts(file, func(int, *Part) {}); length > len(file) || length > 0 && ReadParts(file[:length-1], func(int, *Part) {}) != 0 {
-			t.Errorf("a row of %d bytes, in %d, is whole without its last", length, len(file))
-		}
-	})
 }

@@ -16,17 +16,11 @@ const batch = 8
 // Pricer prices one building at a time through a list of years. It is quickest
 // if neighbours in the list have much the same water.
 type Pricer struct {
-	// Parts, unless it is nil, is given all that is priced.
-	Parts *Parts
-
 	portfolio *Portfolio
 	source    chance.Source
 	kinds     []*kind // each made when a building of it first gets wet
 	years     []chance.YearWords
 	work      work
-
-	shared     []float32 // for each year, if the portfolio has a Correlation
-	fixedScore *float64  // in place of those
 }
 
 type kind struct {
@@ -42,11 +36,7 @@ func NewPricer(portfolio *Portfolio, source chance.Source) *Pricer {
 }
 
 // SetYears replaces the list of years.
-func (p *Pricer) SetYears(years []uint64) {
-	if p.years = p.source.YearWords(years); p.portfolio.Correlation > 0 {
-		p.shared = p.drawShared(years)
-	}
-}
+func (p *Pricer) SetYears(years []uint64) { p.years = p.source.YearWords(years) }
 
 func (p *Pricer) kind(index int) *kind {
 	if p.kinds[index] == nil {
@@ -76,30 +66,11 @@ func (p *Pricer) Price(building int, water []float32) {
 		count, here := min(batch, vectors-first), plane.From(first*vec.Lanes)
 		shallowest, deepest := w.draw(p.years[first:first+count], here)
 		if deepest > 0 {
-			if p.shared != nil {
-				p.correlate(first, count)
-			}
 			k.structure.read(w.structure[:count], shallowest, deepest)
 			k.contents.read(w.contents[:count], shallowest, deepest)
 		}
-		if p.Parts == nil {
-			w.total(count, &k.value, here)
-		} else {
-			p.totalInParts(building, first*vec.Lanes, water[first*vec.Lanes:min((first+count)*vec.Lanes, len(water))])
-		}
+		w.total(count, &k.value, here)
 	}
-}
-
-// totalInParts is total for a batch of the years from some place on, and adds it to the Parts.
-func (p *Pricer) totalInParts(building, place int, water []float32) {
-	var depths, contents [batch * vec.Lanes]float32
-	b, w, count := &p.portfolio.Buildings[building], &p.work, (len(water)+vec.Lanes-1)/vec.Lanes
-	copy(depths[:], water)
-	for i := range count {
-		vec.Over(contents[:]).Store(i*vec.Lanes, vec.Of(w.contentsValue).Mul(w.contents[i].share))
-	}
-	w.total(count, &p.kind(b.Occupancy).value, vec.Over(water[:count*vec.Lanes]))
-	p.Parts.add(building, b, place, depths[:len(water)], water, contents[:])
 }
 
 // work is one building's batch of years.

@@ -24,7 +24,7 @@ type Raster struct {
 	Heights []crs.Heights
 	Holds   string // such as Depths; empty if the file does not say
 
-	place geoTransform
+	place placing
 	// inDegrees makes Sample take a longitude and those whole turns from it for one.
 	inDegrees bool
 	// Cells are stored in blocks, which are numbered row by row.
@@ -71,7 +71,7 @@ func (e *ConvertError) Error() string { return e.Problem }
 func (g *Grid) Raster() *Raster {
 	return &Raster{
 		Columns: g.Columns, Rows: g.Rows, Bounds: g.Bounds(), whole: g,
-		place: geoTransform{x: g.West, xByColumn: g.CellSize, y: g.North(), yByRow: -g.CellSize}, blockColumns: g.Columns, blockRows: 1,
+		place: placing{x: g.West, xByColumn: g.CellSize, y: g.North(), yByRow: -g.CellSize}, blockColumns: g.Columns, blockRows: 1,
 		readBlock: func(row int, visit rowVisitor) error {
 			visit(0, func(column int) float64 { return g.Values[row*g.Columns+column] })
 			return nil

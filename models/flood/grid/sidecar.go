@@ -95,7 +95,7 @@ func (r *Raster) differenceFrom(s sidecar) string {
 
 // liesAt takes GDAL's six numbers, which are those of a placing.
 func (r *Raster) liesAt(transform string) bool {
-	var p geoTransform
+	var p placing
 	_, err := fmt.Sscan(strings.ReplaceAll(transform, ",", " "), &p.x, &p.xByColumn, &p.xByRow, &p.y, &p.yByColumn, &p.yByRow)
 	xs, ys := p.corners(r.Columns, r.Rows)
 	ownXs, ownYs := r.place.corners(r.Columns, r.Rows)

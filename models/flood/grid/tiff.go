@@ -72,11 +72,11 @@ func (d directory) place(r *Raster, keys geoKeys) error {
 	p := &r.place
 	switch {
 	case len(matrix) == 16:
-		*p = geoTransform{matrix[3], matrix[0], matrix[1], matrix[7], matrix[4], matrix[5]}
+		*p = placing{matrix[3], matrix[0], matrix[1], matrix[7], matrix[4], matrix[5]}
 	case len(scale) >= 2 && min(scale[0], scale[1]) < 0:
 		return &ConvertError{"its cells have a negative size, which programs read in two ways", warp}
 	case len(scale) >= 2 && len(tie) == 6:
-		*p = geoTransform{x: tie[3] - float64(tie[0]*scale[0]), xByColumn: scale[0], y: tie[4] + float64(tie[1]*scale[1]), yByRow: -scale[1]}
+		*p = placing{x: tie[3] - float64(tie[0]*scale[0]), xByColumn: scale[0], y: tie[4] + float64(tie[1]*scale[1]), yByRow: -scale[1]}
 	case len(tie) > 6:
 		return &ConvertError{"it is placed by control points", warp}
 	default:

@@ -12,7 +12,6 @@ type Culvert struct {
 	Barrels              float64
 	Length, Manning      float64
 	Flap                 bool // lets no water back
-	Pump                 Pump // if it has a Capacity, only that moves any
 }
 
 // entranceLoss is in velocity heads. One more is lost at the exit.
@@ -32,10 +31,6 @@ const drowningIntensity = 3.5
 
 // drive shares the culvert among its links by their depths, since it may be wider than its stream.
 func (c *Culvert) drive(s *solver, links []link) {
-	if c.Pump.Capacity > 0 {
-		c.Pump.drive(s, links)
-		return
-	}
 	depthIn := func(l *link) float64 {
 		depth := higher(s.level(l.from), s.level(l.to)) - higher(l.from.bed, l.to.bed)
 		return float64(depth * lower(l.from.awash(links[0].from), l.to.awash(links[0].to)))
@@ -103,12 +98,8 @@ func (c *Culvert) rate(high, low float64, forward bool) (flow, area float64) {
 // section returns a barrel's wet area and hydraulic radius.
 func (c *Culvert) section(depth float64) (area, radius float64) {
 	if c.Width == 0 {
-		angle, sine := 2*math.Pi, 0.0
-		if depth < c.Height {
-			angle = 2 * math.Acos(1-2*depth/c.Height)
-			sine = math.Sin(angle)
-		}
-		area = c.Height * c.Height / 8 * (angle - sine)
+		angle := 2 * math.Acos(1-2*depth/c.Height)
+		area = c.Height * c.Height / 8 * (angle - math.Sin(angle))
 		return area, area / (angle * c.Height / 2)
 	}
 	area, perimeter := c.Width*depth, c.Width+2*depth

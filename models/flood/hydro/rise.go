@@ -28,13 +28,9 @@ func (f *Flood) readGauges() (gauges []gauge) {
 			gauges = append(gauges, gauge{cell: (top+bottom)/2*t.Columns + (left+right)/2})
 		}
 	}
-	across, tile, tileEnds := (t.Columns+width-1)/width, 0, 0
+	across := (t.Columns + width - 1) / width
 	for cell, depth := range f.Wet {
-		if cell >= tileEnds { // dividing is a call in WebAssembly
-			row, column := cell/t.Columns, cell%t.Columns/width
-			tile, tileEnds = row/height*across+column, row*t.Columns+min((column+1)*width, t.Columns)
-		}
-		gauges[tile].depth += depth
+		gauges[cell/t.Columns/height*across+cell%t.Columns/width].depth += depth
 	}
 	for i := range gauges {
 		gauges[i].depth /= float64(width * height)

@@ -18,11 +18,11 @@ func main() {
 	case len(args) == 2 && args[0] == sim.Flows:
 		solveRung(number(args[1]))
 	case len(args) == 1 && args[0] == sim.Probe:
-		kernel.WriteFile(sim.WaterOutput, solvePilot().Keep(false))
-	case len(args) == 2 && args[0] == sim.Split:
-		solveSplit(number(args[1]))
+		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
+	case len(args) == 1 && args[0] == sim.Split:
+		solveSplit()
 	case len(args) == 1 && args[0] == sim.Observed:
-		kernel.WriteFile(sim.WaterOutput, read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput)).Keep(false))
+		kernel.WriteF64(sim.DepthsOutput, read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput)).Depths()...)
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -31,18 +31,10 @@ func main() {
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
 		fastYears(number(args[1]))
-	case (len(args) == 4 || len(args) == 5 && args[4] == sim.OnlyFailures) && args[0] == sim.Solve:
-		solveYears(number(args[1]), int(number(args[2])), number(args[3]), len(args) == 5)
-	case len(args) == 5 && args[0] == sim.Price:
-		priceYears(int(number(args[2])), number(args[4]))
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
-	case len(args) == 1 && args[0] == sim.SolveStorms:
-		solveStorm()
-	case len(args) == 1 && args[0] == sim.PriceStorms:
-		priceStorms()
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split FIRST, observed, grid, maps MODE FIRST, record, storms, occurrences, fast YEARS, solve YEARS COUNTERS FIRST [failures], price YEARS REACHES FIRST FILES, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 
@@ -55,23 +47,23 @@ func solveRung(first uint64) {
 	flood := read[sim.Site](sim.SiteInput).Solve(ladder.Size(int(first + kernel.Shard())))
 	writeRung(flood, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
 	kernel.WriteI64(sim.WetOutput, flood.Extent()...)
-	kernel.WriteFile(sim.WaterOutput, flood.Keep(true))
+	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
 }
 
 // writeRung writes what a study checks a flood by.
 func writeRung(flood sim.Flood, chance float64) {
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
+	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteF64(sim.ChanceOutput, chance)
 	kernel.WriteI64(sim.ReachedOutput, flood.Reached()...)
 	kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 }
 
-func solveSplit(first uint64) {
-	site, reference := read[sim.Site](sim.SiteInput), sim.Reference{Period: sim.SplitPeriods[first+kernel.Shard()]}
-	flood := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
-	kernel.WriteFile(sim.WaterOutput, flood.Keep(false))
-	kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
-	kernel.WriteF64(sim.ChanceOutput, 1/reference.Period)
+func solveSplit() {
+	site, reference := read[sim.Site](sim.SiteInput), sim.Reference{Period: sim.SplitPeriods[kernel.Shard()]}
+	depths, tiles := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
+	kernel.WriteF64(sim.DepthsOutput, depths...)
+	kernel.WriteF64(sim.TilesOutput, tiles...)
 }
 
 func solveEvent() {
@@ -90,7 +82,6 @@ func solveReference(mode string, first uint64) {
 	flood := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference)
 	kernel.WriteI64(sim.MapOutput, flood.Map()...)
 	writeRung(flood, 1/reference.Period)
-	kernel.WriteFile(sim.WaterOutput, flood.Keep(false))
 }
 
 func doubtRecord() {
@@ -103,16 +94,13 @@ func fastYears(count uint64) {
 	peaks, portfolio, depths := read[sim.Peaks](sim.PeaksInput), read[damage.Portfolio](sim.BuildingsInput), kernel.Input(sim.DepthsInput)
 	simulate := func(water sim.Water, bandYears []int64) {
 		source := chance.NewSource(kernel.JobSeed())
-		tally := sim.Simulate(source, kernel.Shard()*count, count, peaks, portfolio, water)
-		writeTally(tally)
+		writeTally(sim.Simulate(source, kernel.Shard()*count, count, peaks, portfolio, water))
 		kernel.WriteI64(sim.BandYearsOutput, bandYears...)
 		var rare []float64
-		var shared sim.Shared
 		if kernel.Shard() == 0 {
-			rare, shared = sim.InterpolateRare(source, peaks, portfolio, water), sim.InterpolateShared(source, peaks, portfolio, water)
+			rare = sim.InterpolateRare(source, peaks, portfolio, water)
 		}
 		kernel.WriteF64(sim.RareOutput, rare...)
-		writeParts(portfolio, tally.Parts, shared)
 	}
 	if peaks.Mapped {
 		water, err := sim.NewMapped(depths, len(portfolio.Buildings))
@@ -123,6 +111,28 @@ func fastYears(count uint64) {
 	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))
 	check(sim.DepthsInput, err)
 	simulate(water, water.BandYears)
+}
+
+func fullYears(count uint64, countersPerWord int, first uint64) {
+	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
+	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
+	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
+	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, countersPerWord)
+	years.Simulate(first+kernel.Shard()*count, count)
+	kernel.WriteI64(sim.BuildingLossOutput, years.BuildingLoss...)
+	kernel.WriteF64(sim.SquaresOutput, years.Squares)
+	kernel.WriteF64(sim.WorstYearsOutput, years.WorstYears...)
+	kernel.WriteF64(sim.WeightedYearsOutput, years.YearRows...)
+	kernel.WriteF64(sim.WeightedFloodsOutput, years.FloodRows...)
+	kernel.WriteI64(sim.WeightOutput, years.Weight)
+	kernel.WriteI64(sim.BuildingWeightOutput, years.BuildingWeight...)
+	kernel.WriteI64(sim.ReachWeightOutput, years.ReachWeight...)
+	kernel.WriteI64(sim.DepthWeightOutput, years.DepthWeight.Words...)
+	kernel.WriteI64(sim.SampleWeightOutput, years.SampleWeight.Words...)
+	kernel.WriteI64(sim.ReachLossOutput, years.ReachLoss...)
+	kernel.WriteI64(sim.FloodsOutput, years.Floods)
+	kernel.WriteF64(sim.UnrestOutput, years.Unrest.Row()...)
+	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
 }
 
 func writeTally(tally *sim.Tally) {

@@ -88,42 +88,20 @@ func SamplingOf(uncertainty bool) Sampling {
 	return MeanDamage
 }
 
-// Aggregate is the place, in a Summary's Exceedance, of the losses of a year's total.
-const Aggregate = 2
-
-// NewSummary takes a curve of each year's largest event (OEP) and one of each year's total (AEP). Those reach as far as the longest period.
-func NewSummary(m Moments, largest, total Curve, longest float64) Summary {
-	s := Summary{Moments: m}
-	for i, measure := range []func(float64) float64{largest.Loss, largest.TailMean, total.Loss, total.TailMean} {
-		s.Exceedance[i] = map[int]float64{}
-		for _, period := range ReturnPeriods {
-			if float64(period) <= longest {
-				s.Exceedance[i][period] = measure(float64(period))
-			}
-		}
-	}
-	return s
-}
-
 // WritePALT writes the period average loss table.
-func WritePALT(w io.Writer, sampling Sampling, summaries ...Summary) error {
-	text := []byte("SummaryId,SampleType,MeanLoss,SDLoss\n")
-	for i, s := range summaries {
-		text = fmt.Appendf(text, "%d,%d,%.6f,%.6f\n", i+1, sampling, s.Mean, s.SD)
-	}
-	_, err := w.Write(text)
+func WritePALT(w io.Writer, sampling Sampling, m Moments) error {
+	_, err := fmt.Fprintf(w, "SummaryId,SampleType,MeanLoss,SDLoss\n1,%d,%.6f,%.6f\n", sampling, m.Mean, m.SD)
 	return err
 }
 
-// WriteEPT writes the exceedance probability table.
-func WriteEPT(w io.Writer, sampling Sampling, summaries ...Summary) error {
+// WriteEPT writes the exceedance probability table, from a ranking of each
+// year's largest event (OEP) and one of each year's total (AEP). Those reach as far as the longest period.
+func WriteEPT(w io.Writer, sampling Sampling, largest, total Curve, longest float64) error {
 	text := []byte("SummaryId,EPCalc,EPType,ReturnPeriod,Loss\n")
-	for i, s := range summaries {
-		for kind, losses := range s.Exceedance {
-			for _, period := range ReturnPeriods {
-				if loss, reached := losses[period]; reached {
-					text = fmt.Appendf(text, "%d,%d,%d,%d.000000,%.6f\n", i+1, sampling, kind+1, period, loss)
-				}
+	for i, measure := range []func(float64) float64{largest.Loss, largest.TailMean, total.Loss, total.TailMean} {
+		for _, period := range ReturnPeriods {
+			if float64(period) <= longest {
+				text = fmt.Appendf(text, "1,%d,%d,%d.000000,%.6f\n", sampling, i+1, period, measure(float64(period)))
 			}
 		}
 	}

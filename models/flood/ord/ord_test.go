@@ -2,12 +2,9 @@ package ord_test
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
 	"math"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
@@ -58,41 +55,26 @@ func TestTablesEqualThoseOfOasis(t *testing.T) {
 		}
 		return text
 	}
-	for sampling, sample := range map[ord.Sampling]float64{ord.MeanDamage: -1, ord.FullUncertainty: 1} {
-		var occurrences []ord.Occurrence
-		for _, row := range rows(t, golden("splt"), "SampleId", "Period", "EventId", "Loss", "ImpactedExposure") {
-			if row[0] == sample {
-				occurrences = append(occurrences, ord.Occurrence{Period: int(row[1]), Event: int(row[2]), Weight: 0.001, Losses: []ord.Loss{{Loss: row[3], Impacted: row[4]}}})
-			}
+	largest, total := make([]float64, 1000), make([]float64, 1000)
+	for _, event := range rows(t, golden("splt"), "SampleId", "Period", "Loss") {
+		if year := int(event[1]) - 1; event[0] == 1 {
+			largest[year], total[year] = max(largest[year], event[2]), total[year]+event[2]
 		}
-		record := ord.Record{Occurrences: slices.Values(occurrences), Summaries: 1, Years: 1000, Sampling: sampling}
-		var splt, palt, ept bytes.Buffer
-		if err := cmp.Or(record.WriteSPLT(&splt), ord.WritePALT(&palt, sampling, record.Summarise(1000)...), ord.WriteEPT(&ept, sampling, record.Summarise(1000)...)); err != nil {
-			t.Fatal(err)
-		}
-		compare := func(got, want []byte, key string, value float64) {
-			header, _, _ := strings.Cut(string(want), "\n")
-			columns := append([]string{key}, strings.Split(header, ",")...)
-			sampled := slices.DeleteFunc(rows(t, want, columns...), func(row []float64) bool { return row[0] != value })
-			if len(sampled) == 0 || !bytes.HasPrefix(got, []byte(header+"\n")) || !slices.EqualFunc(rows(t, got, columns...), sampled, func(a, b []float64) bool {
-				return slices.EqualFunc(a, b, func(a, b float64) bool { return math.Abs(a-b) <= 1e-6*math.Abs(b) })
-			}) {
-				t.Errorf("got\n%.2000s\nwant %.2000v", got, fmt.Sprint(sampled))
-			}
-		}
-		compare(splt.Bytes(), golden("splt"), "SampleId", sample)
-		compare(palt.Bytes(), golden("palt"), "SampleType", float64(sampling))
-		compare(ept.Bytes(), golden("ept"), "EPCalc", float64(sampling))
 	}
-}
-
-func TestAnEventsMomentsCountTheSamplesThatLoseNothing(t *testing.T) {
-	samples := [][]ord.Loss{{{1, 100, 500, 900}}, nil, {{0, 0, 0, 50}, {1, 300.01, 700, 900}}, {{1, 0, 0, 900}}}
-	var melt strings.Builder
-	err := ord.Record{Summaries: 2, Sampling: ord.FullUncertainty}.WriteMELT(&melt, slices.Values([]ord.Event{{7, 0.0000002, slices.Values(samples)}}))
-	if _, got, _ := strings.Cut(melt.String(), "\n"); err != nil || got != "7,2,2,0.0000002,0.5,100.00,141.43,300.01,900.00,300.00,700.00\n" {
-		t.Errorf("got %q, %v", got, err)
+	var palt, ept bytes.Buffer
+	if ord.WritePALT(&palt, ord.FullUncertainty, ord.MomentsOf(total)) != nil || ord.WriteEPT(&ept, ord.FullUncertainty, ord.Rank(largest), ord.Rank(total), float64(len(total))) != nil {
+		t.Fatal("cannot write")
 	}
+	compare := func(got, want []byte, columns ...string) {
+		sampled := slices.DeleteFunc(rows(t, want, columns...), func(row []float64) bool { return row[0] != 2 })
+		if len(sampled) == 0 || !slices.EqualFunc(rows(t, got, columns...), sampled, func(a, b []float64) bool {
+			return slices.EqualFunc(a, b, func(a, b float64) bool { return math.Abs(a-b) <= 1e-6*b })
+		}) {
+			t.Errorf("got\n%s\nwant %v", got, sampled)
+		}
+	}
+	compare(palt.Bytes(), golden("palt"), "SampleType", "SummaryId", "MeanLoss", "SDLoss")
+	compare(ept.Bytes(), golden("ept"), "EPCalc", "SummaryId", "EPType", "ReturnPeriod", "Loss")
 }
 
 func TestWeightedOutcomesGiveTheirCurve(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // onTheHost is the packages whose results reach a study's contracts or figures without passing through the sandbox.
-var onTheHost = []string{"", "/crs", "/curvefile", "/grid", "/hydro", "/layer", "/ord", "/portable", "/report", "/study", "/subgrid", "/table"}
+var onTheHost = []string{"", "/crs", "/grid", "/hydro", "/layer", "/ord", "/portable", "/report", "/study", "/subgrid", "/table"}
 
 var (
 	fused = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+FN?M(?:ADD|SUB)[DS]\b`)

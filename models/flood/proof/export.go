@@ -3,7 +3,6 @@ package proof
 import (
 	"archive/zip"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -11,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
@@ -58,12 +55,12 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	if err := jobs.download(ctx, e.Jobs, fetch); err != nil {
 		return Exported{}, err
 	}
-	if err := jobs.readSeals(e.Jobs); err != nil {
+	if err := jobs.openAll(e.Jobs); err != nil {
 		return Exported{}, err
 	}
 	e.ManyKeys = jobs.checkOneKey(e.Jobs) != nil
 
-	if method, ok := frozenMethodOf(saved.Method, jobs.seals[e.Jobs[0].Label].Submitted); ok {
+	if method, ok := frozenMethodOf(saved.Method, jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
 		name, locate := study.Files(studyPath)
 		verdict, err := method.Export(ctx, w, name, locate, resultsDir, dir)
 		if verdict.Link != "" {
@@ -73,23 +70,12 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 		return e, err
 	}
 	name, locate := study.Files(studyPath)
-	if err := jobs.copyWater(resultsDir, e.Jobs); err != nil {
-		return Exported{}, err
-	}
 	raw := watchedFiles{}
-	loaded, err := loadSubject(name, func(name string) string { return raw.watch(locate(name)) }, saved.YearsOverride)
+	loaded, err := study.LoadFrom(name, func(name string) string { return raw.watch(locate(name)) }, study.WithYears(saved.YearsOverride))
 	if err != nil {
 		return Exported{}, err
 	}
-	p := &packer{Writer: zip.NewWriter(w)}
-	var unwritten error
-	results, err := jobs.rebuild(ctx, loaded, func(town figures) error {
-		unwritten = p.addFigures(town)
-		return unwritten
-	})
-	if unwritten != nil {
-		return Exported{}, unwritten
-	}
+	results, err := jobs.rebuild(ctx, loaded)
 	if err == nil {
 		err = compareFigures(report.ResultsFile, report.Files(results)[report.ResultsFile], bytes.NewReader(savedText))
 	}
@@ -97,7 +83,7 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 		return Exported{}, changed(err)
 	}
 	e.RawFiles = len(loaded.Sources)
-	if err := p.pack(results, jobs); err != nil {
+	if err := pack(w, results, jobs); err != nil {
 		return Exported{}, err
 	}
 	return e, raw.checkUnchanged()
@@ -171,9 +157,7 @@ func (s *sealedJobs) download(ctx context.Context, jobs []flood.JobRecord, fetch
 			if err == nil {
 				err = errors.Join(fetch(ctx, job.ID, file), file.Close())
 			}
-			if refused, ok := errors.AsType[*client.Error](err); ok && refused.Status == http.StatusNotFound {
-				return fmt.Errorf("%s: %w. If it was deleted, as with an earlier study whose floods this one took, run this study again", job.Label, err)
-			} else if err != nil {
+			if err != nil {
 				return fmt.Errorf("%s: %w", job.Label, err)
 			}
 			return nil
@@ -188,8 +172,8 @@ type packer struct {
 	compressed int64
 }
 
-func (p *packer) pack(results *flood.Results, jobs *sealedJobs) (err error) {
-	m := manifest{Method: flood.Method, Years: results.YearsOverride}
+func pack(w io.Writer, results *flood.Results, jobs *sealedJobs) (err error) {
+	p, m := packer{Writer: zip.NewWriter(w)}, manifest{Method: flood.Method, Years: results.YearsOverride}
 	for _, source := range results.Study.Sources {
 		file := rawFile{Name: source.Name, Part: m.partFor(source.Name)}
 		hash := sha256.New()
@@ -200,7 +184,7 @@ func (p *packer) pack(results *flood.Results, jobs *sealedJobs) (err error) {
 		m.Files = append(m.Files, file)
 	}
 	for _, job := range results.Jobs() {
-		if err := cmp.Or(p.addFile(jobPart(job.Label), jobs.path(job.Label), io.Discard), p.addWater(job.Label, jobs)); err != nil {
+		if err := p.addFile(jobPart(job.Label), jobs.path(job.Label), io.Discard); err != nil {
 			return err
 		}
 	}
@@ -210,19 +194,12 @@ func (p *packer) pack(results *flood.Results, jobs *sealedJobs) (err error) {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(m)
 	}
-	if err := p.addFigures(texts); err != nil {
-		return err
-	}
-	return p.Close()
-}
-
-func (p *packer) addFigures(files figures) error {
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if err := p.add(name, zip.Deflate, files[name]); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(texts)) {
+		if err := p.add(name, zip.Deflate, texts[name]); err != nil {
 			return err
 		}
 	}
-	return nil
+	return p.Close()
 }
 
 func (p *packer) add(name string, method uint16, write func(io.Writer) error) error {

@@ -3,7 +3,6 @@ package proof
 import (
 	"archive/zip"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -24,7 +23,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // maxManifestBytes lists thousands of raw files.
@@ -45,10 +44,8 @@ type Study struct {
 	jobs *sealedJobs
 }
 
-// OpenJob opens the export of one of Results.Jobs, which the caller must close. A region's would not all fit in memory.
-func (s *Study) OpenJob(label string) (*bundle.Export, error) {
-	return bundle.Open(s.jobs.path(label), s.jobs.seals[label].PoolKey)
-}
+// Job returns the export of one of Results.Jobs.
+func (s *Study) Job(label string) *bundle.Export { return s.jobs.opened[label] }
 
 // Close deletes what Open unpacked.
 func (s *Study) Close() error {
@@ -66,7 +63,7 @@ func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, er
 func OpenAcrossKeys(ctx context.Context, path string, vouch func(bundle.Seal) error) (*Study, error) {
 	return open(ctx, path, nil, func(s *Study) error {
 		for _, job := range s.Results.Jobs() {
-			if err := vouch(s.jobs.seals[job.Label]); err != nil {
+			if err := vouch(s.Job(job.Label).Seal); err != nil {
 				return &LinkError{"job " + job.Label, err}
 			}
 		}
@@ -120,7 +117,7 @@ func (s *Study) rebuildByFrozenMethod(ctx context.Context, path string) error {
 		return err
 	}
 	s.jobs.dir = verdict.Jobs // so that the shards which are run again are of the very files that it checked
-	return s.jobs.readSeals(s.Results.Jobs())
+	return s.jobs.openAll(s.Results.Jobs())
 }
 
 func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest) error {
@@ -132,61 +129,56 @@ func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest)
 	var labels []string
 	for _, name := range slices.Sorted(maps.Keys(a.unused)) {
 		if label := strings.TrimSuffix(path.Base(name), ".zip"); name == jobPart(label) && filepath.IsLocal(label) && !strings.ContainsAny(label, `\:`) {
-			if err := cmp.Or(a.unpack(name, s.jobs.path(label), io.Discard), a.unpackWater(label, s.jobs)); err != nil {
+			if err := a.unpack(name, s.jobs.path(label), io.Discard); err != nil {
 				return &LinkError{"job " + label, err}
 			}
 			labels = append(labels, label)
 		}
 	}
-	if s.Results, err = s.jobs.rebuild(ctx, loaded, func(town figures) error { return s.checkFigures(a, town) }); err != nil {
+	if s.Results, err = s.jobs.rebuild(ctx, loaded); err != nil {
 		return err
 	}
 	for _, label := range labels {
-		if _, used := s.jobs.seals[label]; !used {
+		if s.Job(label) == nil {
 			return broken("job "+label, "the study has no such job")
 		}
 	}
 	if s.ResultsJSON, err = json.Marshal(s.Results); err != nil {
 		return err
 	}
-	if err := s.checkFigures(a, report.Files(s.Results)); err != nil {
-		return err
-	}
-	for name := range a.unused {
-		return broken(strconv.Quote(name), "it is no part of a study's export, so nothing vouches for it")
-	}
-	return nil
+	return s.checkFigures(a)
 }
 
 // load reads the study from the export's raw files, and from no others.
-func (s *Study) load(a *archive, m manifest) (subject, error) {
+func (s *Study) load(a *archive, m manifest) (*study.Study, error) {
 	paths := map[string]string{}
 	for i, file := range m.Files {
 		hash := sha256.New()
 		paths[file.Name] = filepath.Join(s.dir, "raw-"+strconv.Itoa(i))
 		if err := a.unpack(file.Part, paths[file.Name], hash); err != nil {
-			return subject{}, &LinkError{"raw file " + file.Name, err}
+			return nil, &LinkError{"raw file " + file.Name, err}
 		}
 		if contract.Hash(hash.Sum(nil)) != file.Hash {
-			return subject{}, broken("raw file "+file.Name, "it was changed: its hash is not the one in %s", manifestPart)
+			return nil, broken("raw file "+file.Name, "it was changed: its hash is not the one in %s", manifestPart)
 		}
 	}
-	loaded, err := loadSubject(m.Files[0].Name, func(name string) string { return paths[name] }, m.Years)
+	loaded, err := study.LoadFrom(m.Files[0].Name, func(name string) string { return paths[name] }, study.WithYears(m.Years))
 	if err != nil {
-		return subject{}, &LinkError{"raw files", err}
+		return nil, &LinkError{"raw files", err}
 	}
 	if len(loaded.Sources) != len(m.Files) {
-		return subject{}, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
+		return nil, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
 	}
-	if !slices.EqualFunc(loaded.Sources, m.Files, func(read rawfile.Source, listed rawFile) bool { return read.Name == listed.Name }) {
-		return subject{}, broken(manifestPart, "it lists the raw files in another order than the study reads them")
+	if !slices.EqualFunc(loaded.Sources, m.Files, func(read study.Source, listed rawFile) bool { return read.Name == listed.Name }) {
+		return nil, broken(manifestPart, "it lists the raw files in another order than the study reads them")
 	}
 	return loaded, nil
 }
 
-func (s *Study) checkFigures(a *archive, files figures) error {
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		s.Figures = append(s.Figures, name)
+func (s *Study) checkFigures(a *archive) error {
+	files := report.Files(s.Results)
+	s.Figures = slices.Sorted(maps.Keys(files))
+	for _, name := range s.Figures {
 		part, err := a.take(name)
 		if err != nil {
 			return &LinkError{"figures in " + name, err}
@@ -195,6 +187,9 @@ func (s *Study) checkFigures(a *archive, files figures) error {
 		if _ = part.Close(); err != nil {
 			return err
 		}
+	}
+	for name := range a.unused {
+		return broken(strconv.Quote(name), "it is no part of a study's export, so nothing vouches for it")
 	}
 	return nil
 }

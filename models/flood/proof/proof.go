@@ -25,6 +25,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // A LinkError says which link of the chain is broken.
@@ -48,12 +49,11 @@ type sealedJobs struct {
 
 	mu     sync.Mutex
 	opened map[string]*bundle.Export
-	seals  map[string]bundle.Seal // of all that have been open
 	failed map[string]error
 }
 
 func newSealedJobs(dir string, pinned bundle.PublicKey) *sealedJobs {
-	return &sealedJobs{dir: dir, pinned: pinned, opened: map[string]*bundle.Export{}, seals: map[string]bundle.Seal{}, failed: map[string]error{}}
+	return &sealedJobs{dir: dir, pinned: pinned, opened: map[string]*bundle.Export{}, failed: map[string]error{}}
 }
 
 func (s *sealedJobs) path(label string) string { return filepath.Join(s.dir, label+".zip") }
@@ -62,27 +62,17 @@ func (s *sealedJobs) close() {
 	for _, export := range s.opened {
 		_ = export.Close() // it was only read
 	}
-	clear(s.opened)
 }
 
-// rebuild runs the study on the sealed outputs. It lends the figures of each of a region's towns to use, and holds one town's jobs open at a time.
-func (s *sealedJobs) rebuild(ctx context.Context, loaded subject, use func(figures) error) (results *flood.Results, err error) {
-	defer s.close()
+// rebuild runs the study on the sealed outputs.
+func (s *sealedJobs) rebuild(ctx context.Context, loaded *study.Study) (results *flood.Results, err error) {
 	// The figures rely on what the kernel's outputs are like, and no shard has yet shown these to be the kernel's.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = broken("the jobs' outputs", "the flood kernel writes none like them (%v)", cause)
 		}
 	}()
-	var unusable error
-	results, err = loaded.run(ctx, filepath.Join(s.dir, "rebuilt"), s, func(town figures) error {
-		defer s.close()
-		unusable = use(town)
-		return unusable
-	})
-	if unusable != nil {
-		return nil, unusable
-	}
+	results, err = flood.Run(ctx, loaded, filepath.Join(s.dir, "rebuilt"), s)
 	if len(s.failed) > 0 { // jobs run side by side, and an export must always give the same message
 		return nil, s.failed[slices.Min(slices.Collect(maps.Keys(s.failed)))]
 	} else if err != nil {
@@ -105,25 +95,23 @@ func (s *sealedJobs) open(label string) (*bundle.Export, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.opened[label], s.seals[label] = export, export.Seal
+	s.opened[label] = export
 	return export, nil
 }
 
-// readSeals checks that each job's export is whole.
-func (s *sealedJobs) readSeals(jobs []flood.JobRecord) error {
+func (s *sealedJobs) openAll(jobs []flood.JobRecord) error {
 	for _, job := range jobs {
 		if _, err := s.open(job.Label); err != nil {
 			return err
 		}
-		s.close()
 	}
 	return nil
 }
 
-// checkOneKey takes jobs that have been open.
+// checkOneKey takes jobs that are open.
 func (s *sealedJobs) checkOneKey(jobs []flood.JobRecord) error {
 	for _, job := range jobs {
-		if first := jobs[0].Label; !bytes.Equal(s.seals[job.Label].PoolKey, s.seals[first].PoolKey) {
+		if first := jobs[0].Label; !bytes.Equal(s.opened[job.Label].Seal.PoolKey, s.opened[first].Seal.PoolKey) {
 			return broken("job "+job.Label, "another key signed it than signed %s; if the pool replaced its keys in between, give its keys.toml with --pool-keys", first)
 		}
 	}
@@ -153,9 +141,6 @@ func (s *sealedJobs) find(job *flood.Job) error {
 	job.File.Contract = export.Contract // which differs at most in its kernel
 	job.Result = client.Computed(export.Seal.Name, export.Contract, export.Root)
 	job.Result.ID = export.Seal.Job
-	if err := s.findWater(job); err != nil {
-		return err
-	}
 	if err := job.CheckRows(); err != nil {
 		return broken("outputs of job "+job.Label, "%v", err)
 	}
@@ -185,9 +170,7 @@ func compare(job *flood.Job, export *bundle.Export) error {
 
 func originOf(input string) string {
 	if origin, ok := map[string]string{
-		"site":      "the study file and the terrain",
-		"plots":     "the terrain and the buildings' places",
-		"floods":    "the floods job's outputs",
+		"site":      "the study file, the terrain and the buildings' places",
 		"buildings": "the tables of buildings, curves and occupancy",
 		"depths":    "the floods' outputs, or the flood maps,",
 		"ladder":    "the study's flows and the floods before it",

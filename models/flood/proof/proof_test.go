@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -33,7 +32,7 @@ import (
 // notary stands in for a pool: it computes each job here, and signs it under its label.
 type notary struct {
 	t         *testing.T
-	jobs      sync.Map // of exporttest.Job, by label, by id and by the hash of its contract
+	jobs      sync.Map // of exporttest.Job
 	liesAbout string   // a job whose shards it runs with another seed
 }
 
@@ -48,40 +47,15 @@ func (n *notary) Run(ctx context.Context, job *flood.Job) error {
 		return err
 	}
 	defer runner.Close()
-	kept := n.t.TempDir()
-	runner.Keep = compute.KeepIn(kept)
 	values, root, err := runner.Kept(ctx)
 	if err != nil {
 		return err
 	}
-	sealed := exporttest.Job{Contract: f.Contract, Submitted: f.Submitted, Admitted: f.Admitted, Inputs: map[string][]byte{}, Values: values}
-	for i, input := range f.Contract.Inputs {
-		if input.Kind != contract.Kept {
-			sealed.Inputs[input.Name], err = os.ReadFile(f.InputPaths[input.Name])
-		} else {
-			source, _ := n.jobs.Load(input.Source.Contract)
-			files := exporttest.Kept{By: source.(exporttest.Job)}
-			files.Digests, err = f.Local.Set().Digests(ctx, i, 0, input.Source.Shards)
-			sealed.Kept = map[string]exporttest.Kept{input.Name: files}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	n.jobs.Store(job.Label, sealed)
-	n.jobs.Store(f.Contract.Hash(), sealed)
+	inputs, err := f.Inputs()
+	n.jobs.Store(job.Label, exporttest.Job{Contract: f.Contract, Submitted: f.Submitted, Admitted: f.Admitted, Inputs: inputs, Values: values})
 	job.Result = client.Computed(f.Name, f.Contract, root)
-	job.Result.ID = idOf(job.Label)
-	n.jobs.Store(job.Result.ID, sealed)
-	return job.KeptIn(kept)
-}
-
-// idOf returns a label as it is, unless a later job file has to name that job.
-func idOf(label string) string {
-	if strings.Contains(label, "floods") {
-		return contract.HashOf([]byte(label)).String()[:16]
-	}
-	return label
+	job.Result.ID = job.Label
+	return err
 }
 
 func (n *notary) job(label string) exporttest.Job {
@@ -91,7 +65,7 @@ func (n *notary) job(label string) exporttest.Job {
 
 func (n *notary) sign(label string, job exporttest.Job, key ed25519.PrivateKey) []byte {
 	seal, source := job.Seal(n.t), job.Source(n.t, key)
-	seal.Job = idOf(label)
+	seal.Job = label
 	source.Signed = bundle.Sign(key, seal)
 	var file bytes.Buffer
 	if err := bundle.Write(&file, source); err != nil {
@@ -163,16 +137,11 @@ func verify(t *testing.T, file []byte, replayed bool) (*flood.Results, error) {
 		if !replayed {
 			break
 		}
-		export, err := opened.OpenJob(job.Label)
+		runner, err := replay.Load(opened.Job(job.Label), sandbox.DefaultEngine)
 		if err != nil {
 			return nil, err
 		}
-		defer export.Close()
-		runner, err := replay.Load(export, sandbox.DefaultEngine)
-		if err != nil {
-			return nil, err
-		}
-		err = replay.Check(t.Context(), runner, export.Subtrees, nil)
+		err = replay.Check(t.Context(), runner, opened.Job(job.Label).Subtrees, nil)
 		if runner.Close(); err != nil {
 			return nil, err
 		}
@@ -207,9 +176,6 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 		link := "figures in " + part.Name
 		if name, ok := strings.CutPrefix(part.Name, filesFolder); ok {
 			link = "raw file " + name
-		} else if name, ok := strings.CutSuffix(part.Name, ".water"); ok {
-			link = "floods of job " + strings.TrimPrefix(name, jobsFolder)
-			expect(link, parts.Without(part.Name))
 		} else if name, ok := strings.CutPrefix(part.Name, jobsFolder); ok {
 			link = "job " + strings.TrimSuffix(name, ".zip")
 		} else if part.Name == manifestPart {

@@ -40,9 +40,8 @@ func TestThePageFitsAPhoneAndAPrintedPage(t *testing.T) {
 	t.Parallel()
 	site := brook.Mapped("depth").Replace("buildings.csv", "100000.25", "900000000").Replace("buildings.csv", "101000.25", "900000000")
 	for i := range 12 {
-		site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'all_floors_raised_by_%d_cm'\nraise_floors = %v\ncost = 1234567\n", i+1, float64(i+1)/100))
+		site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'all_floors_raised_by_%d_cm'\nraise_floors = %v\n", i+1, float64(i+1)/100))
 	}
-	site.Append("study.toml", "[economics]\ndiscount_rate = 0.03\nperiod = 50\n")
 	results := run(t, site)
 	ctx, stop := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)

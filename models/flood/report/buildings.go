@@ -1,15 +1,12 @@
 package report
 
 import (
-	"bufio"
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"io"
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/models/flood"
@@ -27,20 +24,11 @@ type buildingLoss struct {
 	// Change is nil if it rests on a levee whose benefit the study cannot tell.
 	Change  *float64 `json:"change_from_baseline"`
 	LeftOut bool     `json:"left_out"`
-	// Only a study with tables has these parts of the Loss, and only one with terms the last.
-	Structure *float64 `json:"structure_loss,omitempty"`
-	Contents  *float64 `json:"contents_loss,omitempty"`
-	Insured   *float64 `json:"insured_loss,omitempty"`
 }
 
 func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
 	toCents := func(amount float64) float64 { return math.Round(100*amount)/100 + 0 } // never -0
 	b, loss := results.Study.Buildings[i], scenario.BuildingLoss[i]
-	for at := range results.Study.Scenarios {
-		if own := &results.Study.Scenarios[at]; own.Values != nil && own.Name == scenario.Name {
-			b.Value = own.Values[i]
-		}
-	}
 	leftOut := false
 	if results.LeftOut != nil {
 		_, leftOut = slices.BinarySearch(results.LeftOut.Rows, i)
@@ -49,14 +37,7 @@ func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLos
 	if holdsAgainstBaseline(results, scenario) {
 		change = new(toCents(loss - results.Scenarios[0].BuildingLoss[i]))
 	}
-	found := buildingLoss{ID: b.ID, Occupancy: b.Occupancy, Value: toCents(b.Value), Loss: toCents(loss), Chance: scenario.BuildingChance[i], Change: change, LeftOut: leftOut}
-	if sets := scenario.Summaries; sets != nil {
-		found.Contents = new(min(toCents(scenario.BuildingContents[i]), found.Loss))
-		if found.Structure = new(toCents(found.Loss - *found.Contents)); sets[len(sets)-1].Insured {
-			found.Insured = new(min(toCents(scenario.BuildingInsured[i]), found.Loss))
-		}
-	}
-	return found
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], change, leftOut}
 }
 
 // holdsAgainstBaseline reports whether every comparison from a scenario back to the baseline has given a difference.
@@ -70,11 +51,10 @@ func holdsAgainstBaseline(results *flood.Results, scenario *flood.Scenario) bool
 
 func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
 	unit := results.Study.Length.Name
-	out, row := csv.NewWriter(w), []string(nil)
-	header := []string{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline", "left_out", "structure_loss", "contents_loss", "insured_loss"}
+	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline", "left_out"}}
 	for i, b := range results.Study.Buildings {
 		loss := lossOf(results, scenario, i)
-		row = append(row[:0], client.TextCell(loss.ID), client.TextCell(loss.Occupancy))
+		row := []string{client.TextCell(loss.ID), client.TextCell(loss.Occupancy)}
 		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance} {
 			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
 		}
@@ -82,19 +62,9 @@ func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scen
 		if loss.Change != nil {
 			change = strconv.FormatFloat(*loss.Change, 'f', -1, 64)
 		}
-		row = append(row, change, strconv.FormatBool(loss.LeftOut))
-		for _, part := range []*float64{loss.Structure, loss.Contents, loss.Insured} {
-			if part != nil {
-				row = append(row, strconv.FormatFloat(*part, 'f', -1, 64))
-			}
-		}
-		if i == 0 {
-			_ = out.Write(header[:len(row)])
-		}
-		_ = out.Write(row) // Error has any
+		rows = append(rows, append(row, change, strconv.FormatBool(loss.LeftOut)))
 	}
-	out.Flush()
-	return out.Error()
+	return csv.NewWriter(w).WriteAll(rows)
 }
 
 // writeBuildingsGeoJSON uses WGS 84 if every building's place in it is known.
@@ -112,31 +82,26 @@ func writeBuildingsGeoJSON(w io.Writer, results *flood.Results, scenario *flood.
 	}
 	s := results.Study
 	projected := slices.ContainsFunc(s.Buildings, func(b study.Building) bool { return math.IsNaN(b.Longitude + b.Latitude) })
+	features := make([]feature, len(s.Buildings))
+	for i, b := range s.Buildings {
+		at := [2]float64{b.Longitude, b.Latitude}
+		if projected {
+			at = [2]float64{b.X, b.Y}
+		}
+		features[i] = feature{"Feature", point{"Point", at}, lossOf(results, scenario, i)}
+	}
 	collection := struct {
-		Type string `json:"type"`
-		CRS  any    `json:"crs,omitempty"`
-	}{Type: "FeatureCollection"}
+		Type     string    `json:"type"`
+		CRS      any       `json:"crs,omitempty"`
+		Features []feature `json:"features"`
+	}{Type: "FeatureCollection", Features: features}
 	if projected {
 		collection.CRS = json.RawMessage("null") // which says that no system may be assumed
 		if name := nameOf(s.BuildingsSystem); name != "" {
 			collection.CRS = map[string]any{"type": "name", "properties": map[string]string{"name": name}}
 		}
 	}
-	head, err := json.Marshal(collection)
-	out, before := bufio.NewWriter(w), strings.TrimSuffix(string(head), "}")+`,"features":[`
-	for i := 0; i < len(s.Buildings) && err == nil; i++ { // one at a time, since all would take several times the file's size
-		b := &s.Buildings[i]
-		at := [2]float64{b.Longitude, b.Latitude}
-		if projected {
-			at = [2]float64{b.X, b.Y}
-		}
-		var text []byte
-		text, err = json.Marshal(feature{"Feature", point{"Point", at}, lossOf(results, scenario, i)})
-		_, _ = out.Write(append(append(out.AvailableBuffer(), before...), text...)) // Flush has any error
-		before = ","
-	}
-	_, _ = out.WriteString("]}\n")
-	return cmp.Or(err, out.Flush())
+	return json.NewEncoder(w).Encode(collection)
 }
 
 // nameOf returns a system's code, or else its definition, which GDAL takes as a name too.

@@ -14,7 +14,7 @@ func DescribeCells(results *flood.Results) (facts []Fact) {
 		return nil
 	}
 	if share := results.Cells.SplitError; share != nil {
-		facts = append(facts, Fact{"Cell size", fmt.Sprintf("Solving the same ground in far smaller cells could move the baseline's average by up to about %.0f%%. That is estimated from a few floods that were solved again in cells of half the size.", math.Ceil(100**share))})
+		facts = append(facts, Fact{"Cell size", fmt.Sprintf("By a few floods on cells of half the size, solving the same ground in far smaller cells could move the baseline's average by up to about %.0f%%.", math.Ceil(100**share))})
 	} else {
 		facts = append(facts, Fact{"Cell size", "No flood was solved on smaller cells than the terrain's, so the error of those is not known."})
 	}

@@ -35,7 +35,7 @@ type tick struct {
 type curve struct{ Name, Line string }
 
 func newChart(results *flood.Results) chart {
-	last := max(min(results.WellMetPeriod(), longestPeriod), 2)
+	last := max(min(flood.WellMetPeriod(results.Study), longestPeriod), 2)
 	drawn := results.Scenarios[:min(len(results.Scenarios), drawnScenarios)]
 	ranged := rangedLosses(&drawn[0], last)
 

@@ -41,15 +41,9 @@ func Describe(s *study.Study) []Fact {
 	facts := []Fact{
 		{"Years", fmt.Sprintf("%s, %s, in shards of %s, from the seed %s.", years, drawn, count(s.YearsPerShard), s.Seed)},
 	}
-	switch solved := s.Scenarios[0].Maps == nil; {
-	case s.Mode == study.CatalogueMode && solved:
-		facts = append(describeCatalogue(s), Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
-		facts = append(facts, describeDraws(s)...)
-	case s.Mode == study.CatalogueMode:
-		facts = describeCatalogue(s)
-	case !solved:
+	if s.Scenarios[0].Maps != nil {
 		facts = append(facts, describeMaps(s)...)
-	default:
+	} else {
 		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
 		facts = append(facts, describeDraws(s)...)
 		if drowned := s.Scenarios[0].InTheSea(); drowned > 0 {
@@ -57,9 +51,9 @@ func Describe(s *study.Study) []Fact {
 		}
 	}
 	facts = append(facts,
-		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(s.StandingBuildings()), Money(s.Currency).Exact(value))},
+		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
 		Fact{"Uncertainty", uncertainty})
-	facts = append(facts, slices.Concat(describeOffTerrain(s.OffTerrain, s.Currency), describeEvidence(s), describeUnread(s.Unread))...)
+	facts = append(facts, slices.Concat(describeEvidence(s), describeUnread(s.Unread))...)
 	for _, scenario := range s.Scenarios {
 		if len(scenario.Changes) > 0 {
 			facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
@@ -82,7 +76,7 @@ func describeMaps(s *study.Study) (facts []Fact) {
 
 // describeFloods sums up each scenario's water balances, and names the floods that were still rising.
 func describeFloods(results *flood.Results) (facts []Fact) {
-	facts = append(describeRarest(results), describeStormBalances(results)...)
+	facts = describeRarest(results)
 	worst, solved := 0.0, false
 	var told []float64
 	for _, s := range results.Scenarios {
@@ -111,13 +105,9 @@ func describeFloods(results *flood.Results) (facts []Fact) {
 		}
 	}
 	if solved {
-		facts = slices.Insert(facts, 0, describeBalance(worst))
+		facts = slices.Insert(facts, 0, Fact{"Water balance", fmt.Sprintf("No flood gained or lost more than %.2g parts in a million of its water.", 1e6*worst)})
 	}
 	return facts
-}
-
-func describeBalance(worst float64) Fact {
-	return Fact{"Water balance", fmt.Sprintf("No flood gained or lost more than %.2g parts in a million of its water.", 1e6*worst)}
 }
 
 func describeTerrain(s *study.Study) string {
@@ -166,23 +156,16 @@ func describeWater(s *study.Study) string {
 	if cells := len(river.Sea.Cells); cells > 0 {
 		also += fmt.Sprintf(", %d that follow the sea", cells)
 	}
-	if len(river.Rain) > 0 && baseline.Catalogue == nil && !slices.Contains(s.Origins, study.Rain) {
+	if len(river.Rain) > 0 && !slices.Contains(s.Origins, study.Rain) {
 		also += ", the same rain in every flood"
 	}
-	if pumps := river.Pumps(); pumps > 0 {
-		also += ", " + english.Plural(pumps, "pump", "")
-	}
-	if culverts := len(river.Culverts) - river.Pumps(); culverts > 0 {
+	if culverts := len(river.Culverts); culverts > 0 {
 		also += fmt.Sprintf(", %s", english.Plural(culverts, "culvert", ""))
 	}
 	if !river.Steady {
 		read = "read at its highest in"
 	}
-	text := fmt.Sprintf("Local-inertial solver, %s, %d inflow and %d outflow cells%s", roughness, inlets, len(river.Outlets), also)
-	if baseline.Catalogue != nil {
-		return text + ". Each storm is read at its highest."
-	}
-	text += fmt.Sprintf(", %s %.4g hours", read, river.Seconds/3600)
+	text := fmt.Sprintf("Local-inertial solver, %s, %d inflow and %d outflow cells%s, %s %.4g hours", roughness, inlets, len(river.Outlets), also, read, river.Seconds/3600)
 	if river.MostSeconds > river.Seconds {
 		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.MostSeconds/3600)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // describeDraws tells what a year draws beside its leading peak.
@@ -15,7 +14,7 @@ func describeDraws(s *study.Study) (facts []Fact) {
 	for i, companion := range site.Draws.Companions {
 		origin, fit, unit := s.Origins[1+i], companion.Gauge.Fitted(), s.Height
 		if origin == study.Rain {
-			unit = units.Unit{Name: "mm", SI: 0.001}
+			unit = study.Unit{Name: "mm", SI: 0.001}
 		}
 		facts = append(facts, Fact{"With it, the " + string(origin), fmt.Sprintf("GEV (location %.6g, scale %.6g, shape %.4f), with a correlation of %.3g. Its 100-year peak is %s %s.",
 			fit.Location, fit.Scale, fit.Shape, companion.Weights[0], peak(fit.Flow(100)*companion.Gauge.Unit/unit.SI), unit.Name)})

@@ -18,7 +18,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 )
 
 // filesAtOnce hides the waits for the disk.
@@ -30,7 +29,7 @@ func Write(dir string, results *flood.Results) error {
 		return err
 	}
 	files := Files(results)
-	if err := errors.Join(removeEarlier(dir, files), removeEarlierTowns(dir, results.Region)); err != nil {
+	if err := removeEarlier(dir, files); err != nil {
 		return fmt.Errorf("an earlier run's results cannot be deleted: %w", err)
 	}
 	var group errgroup.Group
@@ -50,8 +49,8 @@ func CheckFolder(dir string, s *study.Study) error {
 		if !isRun && !flood.HasRun(dir, folder.Name()) {
 			continue
 		}
-		for _, name := range resultNames(dir, folder.Name()) {
-			if err := rawfile.CheckNotReplaced(s.Sources, filepath.Join(dir, ScenariosFolder, folder.Name(), name)); err != nil {
+		for _, name := range resultNames() {
+			if err := study.CheckNotReplaced(s.Sources, filepath.Join(dir, ScenariosFolder, folder.Name(), name)); err != nil {
 				return err
 			}
 		}
@@ -59,17 +58,11 @@ func CheckFolder(dir string, s *study.Study) error {
 	return nil
 }
 
-// resultNames returns the name of every file that a run may write for a scenario. Of its tables, it has those that are there.
-func resultNames(dir, scenario string) []string {
-	names := []string{"palt.csv", "ept.csv", "towns.csv", "storms.csv", "buildings.csv", "buildings.geojson", "flood_probability.asc", "flood_probability.tif", "flood_probability.prj"}
+// resultNames returns the name of every file that a run may write for a scenario.
+func resultNames() []string {
+	names := []string{"palt.csv", "ept.csv", "buildings.csv", "buildings.geojson", "flood_probability.asc", "flood_probability.tif", "flood_probability.prj"}
 	for _, period := range sim.MapPeriods {
 		names = append(names, fmt.Sprintf("depth_%v.tif", period))
-	}
-	files, _ := os.ReadDir(filepath.Join(dir, ScenariosFolder, scenario))
-	for _, file := range files {
-		if tableName.MatchString(file.Name()) {
-			names = append(names, file.Name())
-		}
 	}
 	return names
 }
@@ -82,7 +75,7 @@ func removeEarlier(dir string, files map[string]func(io.Writer) error) (err erro
 		if files[path.Join(scenario, "palt.csv")] == nil && !flood.HasRun(dir, folder.Name()) {
 			continue
 		}
-		for _, name := range resultNames(dir, folder.Name()) {
+		for _, name := range resultNames() {
 			if name = path.Join(scenario, name); files[name] == nil {
 				err = errors.Join(err, removeSidecars(filepath.Join(dir, name)), remove(filepath.Join(dir, name)))
 			}

@@ -35,7 +35,7 @@ type page struct {
 	Style     template.CSS
 	Baseline  *flood.Scenario
 	Chart     chart
-	Maps      *maps                         // nil for a region
+	Maps      maps
 	Tables    map[string][][]flood.Scenario // by the class of screen
 	Mapped    bool
 	Costliest []buildingLoss
@@ -51,15 +51,10 @@ func baselineBed(results *flood.Results) []float64 {
 func writePage(w io.Writer, results *flood.Results, before []float64) error {
 	p := page{
 		Results: results, Money: Money(results.Currency), Style: template.CSS(pageStyle), Baseline: &results.Scenarios[0],
-		Chart: newChart(results), Caveat: Caveat(results),
-		Mapped: results.Study.Scenarios[0].Maps != nil && results.Catalogue == nil, Tables: map[string][][]flood.Scenario{
+		Chart: newChart(results), Maps: newMaps(results, before), Method: append(Describe(results.Study), describeFloods(results)...), Caveat: Caveat(results),
+		Mapped: results.Study.Scenarios[0].Maps != nil, Tables: map[string][][]flood.Scenario{
 			"broad": slices.Collect(slices.Chunk(results.Scenarios, broadColumns)), "narrow": slices.Collect(slices.Chunk(results.Scenarios, narrowColumns)),
 		},
-	}
-	if results.Region != nil {
-		p.Method = describeRegion(results)
-	} else {
-		p.Maps, p.Method = new(newMaps(results, before)), append(Describe(results.Study), describeFloods(results)...)
 	}
 	for _, i := range byLoss(p.Baseline.BuildingLoss, listedBuildings) {
 		if p.Baseline.BuildingLoss[i] > 0 {
@@ -67,11 +62,8 @@ func writePage(w io.Writer, results *flood.Results, before []float64) error {
 		}
 	}
 	parsed, err := template.New("page").Funcs(template.FuncMap{
-		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict, "mixed": Mixed, "someOf": someOf,
+		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict, "mixed": Mixed,
 		"series": func(scenario int) int { return scenario % drawnScenarios }, "ordinal": func(index int) int { return index + 1 }, "peak": peak,
-		"summaries": func(scenarios []flood.Scenario) []SummaryRow {
-			return SummaryRows(scenarios, listedBuildings, func(flood.SummarySet) bool { return true })
-		},
 	}).Parse(pageSource)
 	if err != nil {
 		return err

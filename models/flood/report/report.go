@@ -40,25 +40,20 @@ const ScenariosFolder = "scenarios"
 
 func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
 	s, scenario := results.Study, &results.Scenarios[index]
-	sampling, moments := ord.SamplingOf(s.UncertaintyIncluded), ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation}
-	files := map[string]func(io.Writer) error{
-		"palt.csv": func(w io.Writer) error { return ord.WritePALT(w, sampling, ord.Summary{Moments: moments}) },
-		"ept.csv": func(w io.Writer) error {
-			return ord.WriteEPT(w, sampling, ord.NewSummary(moments, scenario.OccurrenceCurve(), scenario.Curve, results.LongestPeriod()))
-		},
-		"buildings.csv":     func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
-		"buildings.geojson": func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
-	}
-	if results.Catalogue != nil {
-		files["storms.csv"] = func(w io.Writer) error { return writeStormsCSV(w, scenario) }
-	}
-	addTables(files, scenario, sampling)
-	if results.Region != nil { // whose maps are its towns'
-		files["towns.csv"] = func(w io.Writer) error { return writeTownsCSV(w, scenario) }
-		return files
-	}
 	chances := results.WetChances(index)
-	files["flood_probability.asc"], files["flood_probability.tif"] = chances.Write, func(w io.Writer) error { return chances.WriteTIFF(w, s.System) }
+	files := map[string]func(io.Writer) error{
+		"palt.csv": func(w io.Writer) error {
+			return ord.WritePALT(w, ord.SamplingOf(s.UncertaintyIncluded), ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
+		},
+		// A year has one flood, so its largest event is its total.
+		"ept.csv": func(w io.Writer) error {
+			return ord.WriteEPT(w, ord.SamplingOf(s.UncertaintyIncluded), scenario.Curve, scenario.Curve, flood.LongestPeriod(s))
+		},
+		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
+		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
+		"flood_probability.asc": chances.Write,
+		"flood_probability.tif": func(w io.Writer) error { return chances.WriteTIFF(w, s.System) },
+	}
 	for _, depths := range scenario.DepthMaps {
 		files[flood.DepthMapName(depths.ReturnPeriod)+".tif"] = func(w io.Writer) error {
 			return results.Depths(index, depths).WriteTIFF(w, s.System)

@@ -13,7 +13,7 @@ import (
 func WriteScenarioPage(w io.Writer, results *flood.Results, index int) error {
 	alone, s, scenario := *results, *results.Study, results.Scenarios[index]
 	scenario.Difference, scenario.Jobs = nil, slices.Clone(scenario.Jobs)
-	alone.Precision, alone.Economics = nil, nil // which name the other scenarios
+	alone.Precision = nil // which names the other scenarios
 	// Floods that scenarios share bear the name of the first.
 	ownLabel := func(label string) string {
 		if dash := strings.LastIndexByte(label, '-'); dash >= 0 {

@@ -11,15 +11,20 @@ import (
 // An outcome is what a year keeps of a flood. A shard has no memory for two whole ones.
 type outcome struct {
 	hydro.Balance
-	Kept
+	size     float64
 	breaches []hydro.Failure
-	codes    []Code // of the cells
+	depths   []float64 // at the buildings
+	later    []float64 // the same, had the flood gone on
+	codes    []Code    // of the cells
 }
 
 func outcomeOf(f Flood) outcome {
-	o := outcome{Balance: f.Balance, breaches: slices.Clone(f.Breaches)}
-	o.Kept = f.kept(true)
-	o.codes = o.AtEnd.codes(f.site.River.Terrain.Bed) // so that a flood counts the same whether it is solved or read
+	codes := make([]Code, len(f.site.River.Terrain.Bed))
+	for cell := range f.Wet {
+		codes[cell] = f.code(cell)
+	}
+	o := outcome{Balance: f.Balance, size: f.Size, breaches: slices.Clone(f.Breaches), depths: f.Depths()[1:], codes: codes}
+	o.later = f.LaterDepths()
 	return o
 }
 
@@ -34,19 +39,13 @@ type failure struct {
 // A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
 // which the levees hold gives each reach's exact chance of failing. Each failure is drawn on condition that its reach is
 // the strongest to fail, so the mean of the losses, weighted by those chances, has no bias and little of that luck.
-//
-// No fragility changes that first flood, so it may be known from another scenario.
-func (h *Hazard) solveYear(d *draw, known *outcome) (held outcome, failures iter.Seq[failure]) {
+func (h *Hazard) solveYear(d *draw) (held outcome, failures iter.Seq[failure]) {
 	y, weakest := leveedYear{site: h.site}, []float64(nil)
 	for reach, fragility := range h.site.Draws.Reaches {
 		y.uniforms, weakest = append(y.uniforms, d.strength(reach)), append(weakest, fragility.Strength(0))
 	}
 	y.flood = h.site.withAnyStrengths(h.event(d), weakest, &h.room)
-	if known != nil {
-		held = *known
-	} else {
-		held = outcomeOf(y.flood(nil))
-	}
+	held = outcomeOf(y.flood(nil))
 	return held, func(yield func(failure) bool) {
 		if len(y.uniforms) > 0 {
 			y.follow(failure{held, 1}, slices.Repeat([]float64{undrawn}, len(y.uniforms)), yield)

@@ -55,9 +55,27 @@ func (f Flood) Flooded(cell int) float64 {
 // Solve floods the site with the likeliest flood of a size.
 func (s *Site) Solve(size float64) Flood { return s.SolveEvent(s.Draws.Likeliest(size)) }
 
-// Depths returns the flood's size, and then the water above the ground of each of its site's plots.
+// Depths returns a row of DepthsOutput.
 func (f Flood) Depths() []float64 {
-	return append([]float64{f.Size}, f.WetCells().Depths(f.site.Plots)...)
+	row := make([]float64, 1+len(f.site.Plots))
+	row[0] = f.Size
+	terrain, depthOf := &f.site.River.Terrain, f.Depth
+	for i := range f.site.Plots {
+		plot := &f.site.Plots[i]
+		if f.Depth(plot.Cell) == 0 {
+			continue
+		}
+		if depth := terrain.Surface(plot.Cell, depthOf).Over(&plot.Spot); depth > f.wetDepth(plot.Cell) {
+			row[1+i] = max(plot.Bed+depth-plot.Ground, 0)
+		}
+	}
+	return row
+}
+
+// LaterDepths runs the flood on until it has settled, and returns a row of LaterOutput. All else must be read first.
+func (f Flood) LaterDepths() []float64 {
+	f.RunOn()
+	return f.Depths()[1:]
 }
 
 // Extent returns a row of WetOutput.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 	"unsafe"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
@@ -14,13 +13,13 @@ import (
 
 // An input is this header, then little-endian 8-byte words in the order that the
 // methods below visit them. A list is its length, then its items.
-const header = "flood/4\n"
+const header = "flood/3\n"
 
-var errFormat = errors.New("not an input in the format flood/4")
+var errFormat = errors.New("not an input in the format flood/3")
 
 // Input is what can be handed to the kernel.
 type Input interface {
-	Site | Plots | Kept | Pilots | Event | Ladder | Peaks | Storms | StormFloods | Occurrences | damage.Portfolio
+	Site | Pilots | Event | Ladder | Peaks | damage.Portfolio
 }
 
 // Encode returns an input's bytes.
@@ -32,22 +31,15 @@ func Encode[T Input](input *T) []byte {
 
 // Decode fills in an input from its bytes.
 func Decode[T Input](data []byte, input *T) error {
-	c, err := reader(data)
-	if err != nil {
-		return err
+	if len(data) < len(header) || string(data[:len(header)]) != header {
+		return errFormat
 	}
+	c := codec{data: data, reading: true, at: len(header)}
 	c.input(input)
 	if c.at != len(data) {
 		return errFormat
 	}
 	return nil
-}
-
-func reader(data []byte) (*codec, error) {
-	if len(data) < len(header) || string(data[:len(header)]) != header {
-		return nil, errFormat
-	}
-	return &codec{data: data, reading: true, at: len(header)}, nil
 }
 
 // codec reads or writes, so that each layout is spelt once.
@@ -120,13 +112,12 @@ func list[T any](c *codec, items *[]T, visit func(*T)) {
 	}
 }
 
-// array is list for a grid or for the buildings, which are read in place: a copy would double a shard's memory, or its time. Every
-// processor that Tidepool runs on is little-endian, with 64 bits. There must be a whole number of words.
-func array[T uint64 | float32 | float64 | Plot | damage.Building](c *codec, items *[]T) {
-	size := uint64(unsafe.Sizeof(*new(T)))
+// array is list for a grid, which is read in place: a copy would double a shard's memory. Every
+// processor that Tidepool runs on is little-endian. There must be a whole number of words.
+func array[T float32 | float64](c *codec, items *[]T) {
+	size := uint64(unsafe.Sizeof(T(0)))
 	count := c.word(uint64(len(*items)))
 	if !c.reading {
-		c.data = slices.Grow(c.data, int(count*size+count*size/8)) // or the next word would copy it all again
 		c.data = append(c.data, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*items))), count*size)...)
 		return
 	}
@@ -145,22 +136,13 @@ func (c *codec) input(input any) {
 		c.river(&v.River)
 		c.float(&v.Film)
 		c.bool(&v.Runoff)
+		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.floats(&p.Bed, &p.Floor, &p.East, &p.South, &p.Ground) })
 		c.draws(&v.Draws)
-	case *Plots:
-		array(c, (*[]Plot)(v))
-	case *Kept:
-		c.kept(v)
 	case *Event:
 		c.floats(&v.Size, &v.Companions[0], &v.Companions[1], &v.Roughness, &v.Length, &v.Shift, &v.Infiltration)
 		list(c, &v.Strengths, c.float)
 	case *Pilots:
 		list(c, (*[]Pilot)(v), func(p *Pilot) { c.float(&p.Period); c.int((*int)(&p.Kind)); c.tuning(&p.Tuning) })
-	case *Storms:
-		list(c, (*[]Storm)(v), c.storm)
-	case *StormFloods:
-		list(c, (*[]StormFlood)(v), c.stormFlood)
-	case *Occurrences:
-		list(c, (*[]RepeatedFlood)(v), c.repeatedFlood)
 	case *Ladder:
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
@@ -173,9 +155,7 @@ func (c *codec) input(input any) {
 		c.bool(&v.Mapped)
 	case *damage.Portfolio:
 		list(c, &v.Occupancies, c.occupancy)
-		array(c, &v.Buildings)
-		c.float(&v.Correlation)
-		c.int(&v.Groups)
+		list(c, &v.Buildings, c.building)
 	}
 }
 
@@ -236,6 +216,12 @@ func (c *codec) curve(curve *damage.Curve) {
 	})
 }
 
+func (c *codec) building(b *damage.Building) {
+	store(c, &b.ID, c.word(b.ID))
+	c.int(&b.Occupancy)
+	c.floats(&b.Floor, &b.Onset, &b.Structure, &b.Contents)
+}
+
 func (c *codec) structures(r *hydro.River) {
 	link := func(l *hydro.Link) { c.int(&l.From); c.int(&l.To) }
 	list(c, &r.Breaches, func(b *hydro.Breach) {
@@ -246,7 +232,6 @@ func (c *codec) structures(r *hydro.River) {
 		list(c, &v.Links, link)
 		c.floats(&v.FromInvert, &v.ToInvert, &v.Width, &v.Height, &v.Barrels, &v.Length, &v.Manning)
 		c.bool(&v.Flap)
-		c.floats(&v.Pump.Capacity, &v.Pump.Stop, &v.Pump.Start, &v.Pump.MostLift)
 	})
 	c.float(&r.Watch.Seconds)
 	list(c, &r.Watch.Cells, c.int)

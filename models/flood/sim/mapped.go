@@ -16,7 +16,6 @@ import (
 type Mapped struct {
 	table
 	along []float32 // how far each arranged year is toward the rarer map
-	back  []float32 // the rest of the way
 	rarer []float32
 	// spared counts, for each building, the years whose loss is all from the further map.
 	spared []int64
@@ -37,10 +36,6 @@ func (w *Mapped) Arrange(periods []float64) []int {
 			from := w.sizes[g.band-1]
 			w.along[place] = float32(math.Log(periods[order[place]]/from) / math.Log(w.sizes[g.band]/from))
 		}
-	}
-	w.back = w.back[:0]
-	for _, along := range w.along {
-		w.back = append(w.back, 1-along)
 	}
 	return order
 }
@@ -65,12 +60,8 @@ func (w *Mapped) Losses(pricer *damage.Pricer, building int, room []float32) []f
 		}
 	}
 	if len(losses) > 0 {
-		for i, water := range [...][]float32{losses, rarer} {
-			if pricer.Parts != nil {
-				pricer.Parts.Shares = [...][]float32{w.back, w.along}[i]
-			}
-			pricer.Price(building, water)
-		}
+		pricer.Price(building, losses)
+		pricer.Price(building, rarer)
 	}
 	for place := range losses {
 		nearer := losses[place]

@@ -2,10 +2,9 @@
 // its inputs. Lengths are in metres and flows in cubic metres a second. A flood's
 // size is its peak flow or, on a coast, its peak sea level.
 //
-// No job that solves floods knows a building. It keeps their [WetCells] instead.
-// A flows job solves one flood size in each shard, and a floods job a run of full mode's years.
-// A years job prices a run of years in each: in fast mode from a table of the flows jobs' depths,
-// and in full mode from a floods job's files. A scenario is the same job with other
+// A flows job solves one flood size in each shard. A years job simulates a run
+// of years in each: in fast mode it reads their water from a flows job's table,
+// and in full mode it solves each year. A scenario is the same job with other
 // inputs and the same seed. A maps job solves the [References].
 // A probe job solves [Pilots], and a split job floods on smaller cells. A record job says how far to
 // trust a gauge's record.
@@ -20,9 +19,8 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// The kernel's first argument. Fast, Solve, Price and Full take the years in a shard as a second. Solve and Full then take the
-// counters in a word, and Price the number of reaches, and those three the number of their first year. Price last takes the files that a shard reads.
-// Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
+// The kernel's first argument. Fast and Full take the years in a shard as a second, and Full then the
+// counters in a word and the number of its first year. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
 	Flows  = "flows"
 	Grid   = "grid"
@@ -31,34 +29,31 @@ const (
 	Probe  = "probe"
 	Split  = "split"
 	Fast   = "fast"
-	Solve  = "solve"
-	Price  = "price"
-	Full   = "full" // is Solve and Price in one job, which keeps nothing
+	Full   = "full"
 
-	Observed = "observed" // solves an Event
+	Observed = "observed" // solves an Event for a row of DepthsOutput
 )
 
 // The kernel's inputs.
 const (
-	SiteInput      = "site"      // Site, for all but Record, Fast and Price
+	SiteInput      = "site"      // Site, for all but Record and Fast
 	LadderInput    = "ladder"    // Ladder, for Flows
 	PilotsInput    = "pilots"    // Pilots, for Probe
 	EventInput     = "event"     // Event, for Grid
-	PeaksInput     = "peaks"     // Peaks, for all but Flows, Grid and Price
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Price and Full
-	PlotsInput     = "plots"     // Plots, for Price and Full
-	FloodsInput    = "floods"    // for Price: the WaterOutput of Solve
+	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
-	MarksInput     = "marks"     // for Solve and Full: see Marks
+	MarksInput     = "marks"     // for Full: see Marks
 )
 
 // The kernel's outputs.
 const (
-	WaterOutput   = "water"   // a file. Flows, Maps, Split, Probe and Observed: see Kept. Solve: see keptYear.
+	DepthsOutput  = "depths"  // Flows, Maps, Split and Probe: the flow, then the water above each building's ground
+	LaterOutput   = "later"   // Flows: that water again, once the flood has been run on until it settled
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
 	TilesOutput   = "tiles"   // Flows, Maps and Split: the cubic metres in each tile of the grid, north row first
-	ChanceOutput  = "chance"  // Flows, Maps and Split: that of a year passing the flood's size
-	BalanceOutput = "balance" // Flows, Maps, Grid and Solve: see ReadBalance
+	ChanceOutput  = "chance"  // Flows and Maps: that of a year passing the flood's size
+	BalanceOutput = "balance" // Flows, Maps, Grid and Full: see ReadBalance
 	ReachedOutput = "reached" // Flows, Maps and Grid, if rain falls on a sub-grid: a bit for each cell that is wet without it
 	GridOutput    = "grid"    // Grid: each cell's Flooded depth, as two f32 in a word, the first lowest
 	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
@@ -75,11 +70,6 @@ const (
 	SquaresOutput      = "loss_squares"  // likewise, of each year's cents squared
 	WorstYearsOutput   = "worst_years"   // cents, year and flow
 
-	// Only a portfolio with Groups has the first two of these, and only one with a Correlation the last.
-	PartsOutput         = "parts"          // a file with a row for each of OutputsByFlood: see damage.Parts
-	BuildingPartsOutput = "building_parts" // like BuildingLossOutput: each one's contents' cents, and its insured cents
-	SharedOutput        = "shared_damage"  // see Shared
-
 	BuildingYearsOutput = "building_years" // Fast: years in which each building lost something
 	YearLossOutput      = "year_loss"      // Fast: cents, for each of the first TabledYears
 	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last
@@ -95,14 +85,7 @@ const (
 	ReachLossOutput      = "reach_loss"      // the part of BuildingLossOutput that each reach's failures added
 	FloodsOutput         = "floods"          // how many were solved
 	UnrestOutput         = "unrest"          // see Unrest
-	LateOutput           = "late"            // see LateLosses
 )
-
-// OutputsByFlood has those with a row for each flood that is priced. A job has at most one.
-var OutputsByFlood = []string{YearLossOutput, WeightedFloodsOutput, OccurrenceLossOutput}
-
-// Shared is the weighted cents of some floods that stand for all, if their buildings share each of damage.SharedScores.
-type Shared [len(damage.SharedScores)]float64
 
 // TabledYears is how many years' losses are kept one by one: as many as a
 // concat output is sure to hold.
@@ -111,7 +94,7 @@ const TabledYears = 8_000_000
 // Site is a river, and where its buildings stand.
 type Site struct {
 	River hydro.River
-	Plots []Plot // in the portfolio's order. They are no part of its bytes, so that no flood depends on them.
+	Plots []Plot // in the portfolio's order
 	// Film is a depth that is no flood. If it is the Runoff that rain puts on every cell, it holds only where nothing else brings water.
 	Film   float64
 	Runoff bool
@@ -120,9 +103,6 @@ type Site struct {
 
 // WetDepth returns the depth up to which a cell counts as dry, unless the Film does not hold there.
 func (s *Site) WetDepth() float64 { return max(s.Film, damage.WetDepth) }
-
-// Plots is those of a Site, as an input of their own.
-type Plots []Plot
 
 // Plot is the ground under a building.
 type Plot struct {

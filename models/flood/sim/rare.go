@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
@@ -30,27 +29,13 @@ func rareScore(u float64) (score, weight float64) {
 }
 
 // InterpolateRare returns fast mode's rows of RareOutput.
-func InterpolateRare(source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) []float64 {
-	return priceRare(damage.NewPricer(portfolio, source), source, peaks, portfolio, water)
-}
-
-// InterpolateShared returns its SharedOutput, which is of the same years.
-func InterpolateShared(source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) (shared Shared) {
-	for i, pricer := range damage.AtSharedScores(portfolio, source) {
-		for row := range slices.Chunk(priceRare(pricer, source, peaks, portfolio, water), RareLength) {
-			shared[i] += row[0] * row[1]
-		}
-	}
-	return shared
-}
-
-func priceRare(pricer *damage.Pricer, source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) (rows []float64) {
+func InterpolateRare(source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) (rows []float64) {
 	rare := func(year uint64) (score, weight float64) { return rareScore((float64(year) + 0.5) / FastRareYears) }
 	size := peaks.sizes(source, func(year uint64) float64 {
 		score, _ := rare(year)
 		return 1 - chance.NormalAbove(score)
 	})
-	for year, cents := range simulate(pricer, 0, FastRareYears, size, portfolio, water).YearLoss {
+	for year, cents := range simulate(source, 0, FastRareYears, size, portfolio, water).YearLoss {
 		_, weight := rare(uint64(year))
 		rows = append(rows, weight/FastRareYears, float64(cents))
 	}

@@ -1,21 +1,24 @@
 package sim
 
-// SplitPeriods are those of the references that a split job may solve. They are among the LikeliestPeriods of full mode, and all but the first of fast mode too.
-var SplitPeriods = []float64{2, 10, 100, 1000}
+import "slices"
 
-// SolveSplit floods a site with each cell cut into four.
-func SolveSplit(site Site, e Event) Flood {
+// SplitPeriods are those of the references that a split job solves. They are among the LikeliestPeriods of both modes.
+var SplitPeriods = []float64{10, 50, 500}
+
+// SolveSplit floods a site with each cell cut into four, and returns rows of DepthsOutput and TilesOutput.
+// A building has the mean of the depths in its cell's quarters.
+func SolveSplit(site Site, e Event) (depths, tiles []float64) {
+	whole, plots := site.River.Terrain, site.Plots
 	site.River, site.Plots = site.River.Split(), nil
-	return site.SolveEvent(e)
-}
-
-// SplitDepths returns the water of such a flood at the site's plots. A building has the mean of the depths in its cell's quarters.
-func (s *Site) SplitDepths(water *WetCells) []float64 {
-	depths := make([]float64, len(s.Plots))
-	for i, plot := range s.Plots {
-		for _, plot.Cell = range s.River.Terrain.Quarters(plot.Cell) {
-			depths[i] += float64(water.Over(&plot) / 4)
+	for _, plot := range plots {
+		for _, plot.Cell = range whole.Quarters(plot.Cell) {
+			site.Plots = append(site.Plots, plot)
 		}
 	}
-	return depths
+	flood := site.SolveEvent(e)
+	depths = []float64{e.Size}
+	for quarters := range slices.Chunk(flood.Depths()[1:], 4) {
+		depths = append(depths, (quarters[0]+quarters[1]+quarters[2]+quarters[3])/4)
+	}
+	return depths, flood.Tiles()
 }

@@ -15,8 +15,8 @@ const (
 	WorstYearsLength = 3
 )
 
-// BatchYears are priced together. So many years' numbers fit the processor's nearest cache.
-const BatchYears = 2000
+// batchYears are priced together. So many years' numbers fit the processor's nearest cache.
+const batchYears = 2000
 
 // Water says how deep the floods of a batch of years stand at each building.
 type Water interface {
@@ -35,20 +35,18 @@ type Tally struct {
 	YearLoss      []int64
 	Squares       float64
 	WorstYears    worstYears
-	Parts         *damage.Parts
 }
 
 // Simulate is fast mode. It runs count years, from the year numbered first.
 func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio *damage.Portfolio, water Water) *Tally {
-	pricer := damage.NewPricer(portfolio, source)
-	pricer.Parts = damage.NewParts(portfolio)
-	return simulate(pricer, first, count, peaks.sizes(source, source.Peaks().Chance), portfolio, water)
+	return simulate(source, first, count, peaks.sizes(source, source.Peaks().Chance), portfolio, water)
 }
 
-func simulate(pricer *damage.Pricer, first, count uint64, size func(year uint64) float64, portfolio *damage.Portfolio, water Water) *Tally {
-	t := &Tally{BuildingLoss: make([]int64, len(portfolio.Buildings)), BuildingYears: make([]int64, len(portfolio.Buildings)), YearLoss: make([]int64, 0, count), Parts: pricer.Parts}
-	for end := first + count; first < end; first += BatchYears {
-		sizes := make([]float64, min(end-first, BatchYears))
+func simulate(source chance.Source, first, count uint64, size func(year uint64) float64, portfolio *damage.Portfolio, water Water) *Tally {
+	t := &Tally{BuildingLoss: make([]int64, len(portfolio.Buildings)), BuildingYears: make([]int64, len(portfolio.Buildings)), YearLoss: make([]int64, 0, count)}
+	pricer := damage.NewPricer(portfolio, source)
+	for end := first + count; first < end; first += batchYears {
+		sizes := make([]float64, min(end-first, batchYears))
 		for i := range sizes {
 			sizes[i] = size(first + uint64(i))
 		}
@@ -64,13 +62,6 @@ func simulate(pricer *damage.Pricer, first, count uint64, size func(year uint64)
 		}
 		for i, loss := range losses {
 			t.addYear(first+uint64(i), loss, sizes[i])
-		}
-		if t.Parts != nil {
-			places := slices.Repeat([]int{-1}, len(sizes))
-			for place, i := range order {
-				places[i] = place
-			}
-			t.Parts.Take(places[:min(uint64(len(places)), TabledYears-min(first, TabledYears))]...)
 		}
 	}
 	if mapped, ok := water.(*Mapped); ok {

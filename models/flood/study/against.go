@@ -7,18 +7,13 @@ import (
 	"strings"
 )
 
-// The kinds of change in which two scenarios can differ. The sea, the flows and the rain are the climate, which nobody builds.
+// The kinds of change in which two scenarios can differ. The sea and the flows are the climate, which nobody builds.
 const (
 	WorksChange  = "the works"
 	MapsChange   = "the flood maps"
 	FloorsChange = "the floors"
 	SeaChange    = "the sea"
 	FlowsChange  = "the flows"
-	RainChange   = "the rain"
-
-	BuildingsChange = "the buildings"
-	CurvesChange    = "the curves"
-	StormsChange    = "the storms"
 )
 
 // differencesFrom names the kinds of change in which one scenario differs from another.
@@ -29,18 +24,12 @@ func (f scenarioFile) differencesFrom(other scenarioFile) (kinds []string) {
 	}{
 		{WorksChange, func(f scenarioFile) any { // all but the other kinds, so that no new key goes unseen
 			f.Name, f.Against, f.Maps, f.RaiseFloors, f.RaiseWhere, f.SeaRise, f.FlowFactor = "", "", nil, 0, nil, 0, nil
-			f.RainFactor, f.Buildings, f.Curves, f.ValueFactor, f.ValueWhere, f.RemoveWhere, f.appraisalFile = nil, "", "", nil, nil, nil, appraisalFile{}
-			f.Catalogue = ""
 			return f
 		}},
 		{MapsChange, func(f scenarioFile) any { return f.Maps }},
 		{FloorsChange, func(f scenarioFile) any { return fmt.Sprint(f.RaiseFloors, f.RaiseWhere) }},
 		{SeaChange, func(f scenarioFile) any { return f.SeaRise }},
 		{FlowsChange, func(f scenarioFile) any { return fmt.Sprint(f.FlowFactor) }}, // 2 and 2.0 are one factor
-		{RainChange, func(f scenarioFile) any { return f.RainFactor }},
-		{BuildingsChange, func(f scenarioFile) any { return []any{f.Buildings, f.ValueFactor, f.ValueWhere, f.RemoveWhere} }},
-		{StormsChange, func(f scenarioFile) any { return f.Catalogue }},
-		{CurvesChange, func(f scenarioFile) any { return f.Curves }},
 	} {
 		if !reflect.DeepEqual(kind.keys(f), kind.keys(other)) {
 			kinds = append(kinds, kind.name)

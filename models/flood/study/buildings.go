@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,11 +11,9 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
-	"github.com/tidepool-compute/tidepool/models/flood/curvefile"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
@@ -39,7 +36,7 @@ type Building struct {
 
 func (l *loader) buildings() error {
 	f := l.file.Buildings
-	t, err := l.folder.Layer("buildings.file", f.File, f.Layer, cmp.Or(f.Columns["val_struct"], "val_struct"))
+	t, err := l.folder.layer("buildings.file", f.File, f.Layer, cmp.Or(f.Columns["val_struct"], "val_struct"))
 	if err != nil {
 		return err
 	}
@@ -49,16 +46,16 @@ func (l *loader) buildings() error {
 	if t.Len() == 0 {
 		return fmt.Errorf("%s: no buildings", t.Name())
 	}
-	l.inventory = &table.Reader{Table: t.Table}
+	l.inventory = &columns{Table: t.Table}
 	l.noteUnread(t.Table)
 	l.Buildings = make([]Building, t.Len())
 	l.baseline.Portfolio.Buildings = make([]damage.Building, t.Len())
-	locate := func(c *table.Reader) error { return l.locate(c, t, l.Frame.Bounds()) }
+	locate := func(c *columns) error { return l.locate(c, t, l.Frame.Bounds()) }
 	water := l.ground
 	if l.file.Maps != nil {
 		water = l.onMaps
 	}
-	for _, step := range []func(*table.Reader) error{l.identify, locate, l.leaveOutOffTerrain, water, l.appraise, l.classify, l.checkValues, l.tabulate, l.correlate} {
+	for _, step := range []func(*columns) error{l.identify, locate, water, l.appraise, l.classify, l.checkValues} {
 		if err := step(l.inventory); err != nil {
 			return err
 		}
@@ -69,14 +66,11 @@ func (l *loader) buildings() error {
 // nameColumns gives the inventory the columns that the study file says it has.
 func (l *loader) nameColumns(t *table.Table) error {
 	f := l.file.Buildings
-	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "deductible", "limit", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
+	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
 	for _, name := range slices.Sorted(maps.Keys(f.Columns)) {
 		if !slices.Contains(known, name) {
 			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
 		}
-	}
-	if l.file.Tables == nil && slices.ContainsFunc(termColumns, func(name string) bool { return f.Columns[name] != "" }) {
-		return errors.New("buildings.columns names a deductible or a limit, which only a study with [tables] reads; add that line")
 	}
 	if err := t.Alias(f.Columns); err != nil {
 		return err
@@ -91,14 +85,14 @@ func (l *loader) nameColumns(t *table.Table) error {
 	return nil
 }
 
-func (l *loader) identify(c *table.Reader) error {
+func (l *loader) identify(c *columns) error {
 	column := "id"
 	for _, other := range []string{"fd_id", layer.IDColumn} {
 		if !c.Has(column) && c.Has(other) {
 			column = other
 		}
 	}
-	ids, rows := c.Strings(column), make(map[uint64]int, c.Len())
+	ids, rows := c.texts(column), make(map[uint64]int, c.Len())
 	// Programs that hold all numbers as floats save the whole column as 1.0, 2.0, and that must change no draw.
 	decoration := ".0"
 	if slices.ContainsFunc(ids, func(id string) bool { return !strings.HasSuffix(id, decoration) }) {
@@ -115,7 +109,7 @@ func (l *loader) identify(c *table.Reader) error {
 		rows[number] = row
 		l.Buildings[row].ID, l.baseline.Portfolio.Buildings[row].ID = id, number
 	}
-	return c.Err
+	return c.err
 }
 
 // idNumber returns the number that a building's draws follow. Ids are text: a whole number
@@ -132,20 +126,20 @@ func idNumber(id string) uint64 {
 }
 
 // appraise reads each building's floor and values.
-func (l *loader) appraise(c *table.Reader) error {
-	unit, err := units.OfLength("buildings.height_unit", l.file.Buildings.HeightUnit)
+func (l *loader) appraise(c *columns) error {
+	unit, err := lengthUnit("buildings.height_unit", l.file.Buildings.HeightUnit)
 	if err != nil {
 		return err
 	}
-	floors := units.Converted(c.Floats("found_ht", unit.About(minFloor), unit.About(maxFloor)), unit, units.Metre)
-	onsets := units.Converted(c.OptionalFloats("begDamDep", unit.About(minOnset), unit.About(maxOnset)), unit, units.Metre)
-	structures, contents := c.Floats("val_struct", 0, maxValue), c.Floats("val_cont", 0, maxValue)
-	if c.Err != nil {
-		return c.Err
+	floors := converted(c.numbers("found_ht", unit.about(minFloor), unit.about(maxFloor)), unit, metre)
+	onsets := converted(c.optional("begDamDep", unit.about(minOnset), unit.about(maxOnset)), unit, metre)
+	structures, contents := c.numbers("val_struct", 0, maxValue), c.numbers("val_cont", 0, maxValue)
+	if c.err != nil {
+		return c.err
 	}
 	for row := range l.Buildings {
 		b := &l.baseline.Portfolio.Buildings[row]
-		b.Floor, b.Onset = floors[row], table.OrElse(onsets[row], -units.MaxHeight)
+		b.Floor, b.Onset = floors[row], orElse(onsets[row], -maxHeight)
 		b.Structure, b.Contents = 100*structures[row], 100*contents[row]
 		l.Buildings[row].Value = structures[row] + contents[row]
 	}
@@ -153,25 +147,17 @@ func (l *loader) appraise(c *table.Reader) error {
 }
 
 // classify gives each building its occupancy. Only those in use enter the portfolio.
-func (l *loader) classify(c *table.Reader) error {
-	tables, err := l.curveTables()
+func (l *loader) classify(c *columns) error {
+	curves, err := l.readCurves()
 	if err != nil {
 		return err
 	}
-	reader := curvefile.Reader{Used: l.usedTypes(), Uncertain: l.UncertaintyIncluded}
-	curves, err := reader.ReadCurves(tables.Curves)
-	if err != nil {
-		return err
-	}
-	if tables.Occupancy != nil {
-		l.noteUnread(tables.Occupancy)
-	}
-	kinds, err := curvefile.ReadErrors(curves, tables.Occupancy)
+	kinds, err := l.readErrors(curves)
 	if err != nil {
 		return err
 	}
 	portfolio, used := &l.baseline.Portfolio, map[string]int{}
-	for row, written := range c.Strings("occtype") {
+	for row, written := range c.texts("occtype") {
 		name, b := strings.ToUpper(written), &portfolio.Buildings[row]
 		switch kind := curves[name]; {
 		case kind == nil || b.Structure > 0 && len(kind.Structure.Points) == 0:
@@ -179,23 +165,23 @@ func (l *loader) classify(c *table.Reader) error {
 		case b.Contents > 0 && len(kind.Contents.Points) == 0:
 			return c.Errorf(row, "occtype %q has no contents curve in %s", written, l.file.Buildings.Curves)
 		case kinds[name] == nil:
-			return c.Errorf(row, "occtype %q has no row in %s", written, cmp.Or(l.file.Buildings.Occupancy, "the baseline's curves, which give the errors of floors and values; give those in buildings.occupancy"))
+			return c.Errorf(row, "occtype %q has no row in %s", written, l.file.Buildings.Occupancy)
 		}
 		if _, ok := used[name]; !ok {
 			used[name], portfolio.Occupancies = len(used), append(portfolio.Occupancies, *kinds[name])
 		}
 		b.Occupancy, l.Buildings[row].Occupancy = used[name], name
 	}
-	return c.Err
+	return c.err
 }
 
 // checkValues refuses a value that is a marker, or out of all proportion to those of its type.
-func (l *loader) checkValues(c *table.Reader) error {
+func (l *loader) checkValues(c *columns) error {
 	buildings := l.baseline.Portfolio.Buildings
 	for _, column := range []string{"val_struct", "val_cont"} {
-		values, byType := c.Floats(column, 0, maxValue), make([][]int, len(l.baseline.Portfolio.Occupancies))
+		values, byType := c.numbers(column, 0, maxValue), make([][]int, len(l.baseline.Portfolio.Occupancies))
 		for row, value := range values {
-			if table.IsAllNines(value, 7) {
+			if isAllNines(value, 7) {
 				return c.Errorf(row, "%s %.0f looks like a marker for missing data", column, value)
 			}
 			if kind := buildings[row].Occupancy; value > 0 {

@@ -1,8 +1,6 @@
 package study
 
-import (
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-)
+import "github.com/tidepool-compute/tidepool/models/flood/hydro"
 
 // Tide returns the sea's level on a calm day. A series that has no surge to scale may hold a storm, so only its start counts.
 func Tide(sea *hydro.Sea) hydro.Series {

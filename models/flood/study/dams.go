@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
 )
 
 // A river's bed has pools, and a larger river has deeper ones: up to deepestPool times the square
@@ -18,15 +17,13 @@ const deepestPool, shallowestDam = 0.25, 2.5
 // dams refuses a river that cannot get out without rising far above its bed. Its floods
 // would settle and balance, and be wrong. A scenario may build a dam, so only the baseline is checked.
 func (l *loader) dams() error {
-	river, gauge := l.works().WithCulvertsOpen(l.baseline.Site.River), &l.Ladder.Gauge
+	river, gauge := l.withCulvertsOpen(l.baseline.Site.River), &l.Ladder.Gauge
 	highest, seaLevel := shallowestDam, math.Inf(-1)
 	if l.file.leads(River) {
 		highest = max(deepestPool*math.Sqrt(max(gauge.Unit*gauge.Fitted().Flow(2), 0)), shallowestDam)
-	} else if c := l.baseline.Catalogue; c != nil {
-		highest = max(deepestPool*math.Sqrt(c.commonFlow()), shallowestDam)
 	}
 	if len(river.Sea.Cells) > 0 {
-		seaLevel, river.Outlets = highestOf(l.levelsAsWritten(&river.Sea)), works.WaysOut(river)
+		seaLevel, river.Outlets = highestOf(l.levelsAsWritten(&river.Sea)), waysOut(river)
 	}
 	for _, inflow := range river.Inflows {
 		ponds, found := river.Ponds(inflow.Cells)
@@ -45,17 +42,26 @@ func (l *loader) dams() error {
 	return nil
 }
 
+// waysOut returns a river's outlets, and then the cells of its sea.
+func waysOut(river *hydro.River) []hydro.Outlet {
+	outlets := slices.Clone(river.Outlets)
+	for _, cell := range river.Sea.Cells {
+		outlets = append(outlets, hydro.Outlet{Cell: cell})
+	}
+	return outlets
+}
+
 func (l *loader) checkPond(river *hydro.River, pond hydro.Pond, inlet int, highest float64) error {
 	bed := river.Terrain.Bed
 	below := func(cell int) float64 { return bed[pond.Sill] - bed[cell] }
 	height := func(metres float64) string { return fmt.Sprintf("%.1f %s", metres/l.elevation.SI, l.elevation.Name) }
-	if below(pond.Deepest) <= l.elevation.ToSI(l.file.Hydraulics.HighestDam) {
+	if below(pond.Deepest) <= l.elevation.toSI(l.file.Hydraulics.HighestDam) {
 		return nil
 	}
 	const remedy = "If the river really is dammed there, set hydraulics.highest_dam above %s"
 	atOutlet := slices.ContainsFunc(river.Outlets, func(o hydro.Outlet) bool { return o.Cell == pond.Sill })
 	deep := below(pond.Deepest) > highest
-	downstream := slices.IndexFunc(pond.Border, func(cell int) bool { return l.Frame.Apart(cell, river.Outlets[0].Cell) < l.Frame.Apart(cell, inlet)/2 })
+	downstream := slices.IndexFunc(pond.Border, func(cell int) bool { return l.apart(cell, river.Outlets[0].Cell) < l.apart(cell, inlet)/2 })
 	if downstream >= 0 && (atOutlet || deep) && below(pond.Border[downstream]) > highest/4 {
 		end := pond.Border[downstream]
 		return fmt.Errorf("the outflow misses the river: water would stand %s deep against the closed edge at %s before it spilled at %s; "+
@@ -69,5 +75,15 @@ func (l *loader) checkPond(river *hydro.River, pond hydro.Pond, inlet int, highe
 	return nil
 }
 
+// apart returns the distance between two cells, in cells.
+func (s *Study) apart(a, b int) float64 {
+	columns := s.Frame.Columns
+	across, down := a%columns-b%columns, a/columns-b/columns
+	return math.Sqrt(float64(across*across + down*down))
+}
+
 // Place returns the coordinates of a cell's centre, for a message.
-func (s *Study) Place(cell int) string { return s.Frame.Place(cell) }
+func (s *Study) Place(cell int) string {
+	x, y := s.Frame.Centre(cell%s.Frame.Columns, cell/s.Frame.Columns)
+	return fmt.Sprintf("(%.0f, %.0f)", x, y)
+}

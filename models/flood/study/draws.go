@@ -11,7 +11,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
@@ -106,7 +105,7 @@ func spread(key string, value any, least, most float64, convert func(float64) fl
 		return sim.Spread{}, fmt.Errorf("%s must be a number, or three: [least, likeliest, most]", key)
 	}
 	for _, x := range written {
-		if err := units.Within(key, x, least, most); err != nil {
+		if err := checkBounds(bound{key, x, least, most}); err != nil {
 			return sim.Spread{}, err
 		}
 	}
@@ -119,14 +118,14 @@ func spread(key string, value any, least, most float64, convert func(float64) fl
 // manning reads the roughness, and returns the likeliest.
 func (l *loader) manning() (n float64, err error) {
 	draws := &l.baseline.Site.Draws
-	draws.Roughness, err = spread("hydraulics.manning_n", l.file.Hydraulics.ManningN, units.Smoothest, units.Roughest, func(n float64) float64 { return n })
+	draws.Roughness, err = spread("hydraulics.manning_n", l.file.Hydraulics.ManningN, smoothest, roughest, func(n float64) float64 { return n })
 	return draws.Roughness.Mode, err
 }
 
 // draws reads what else decides a year's flood, once the river and the leading peak are known.
 func (l *loader) draws() error {
 	l.Origins = l.file.origins()
-	for _, step := range []func(*sim.Site) error{l.companions, l.hydrographLength, l.surgeShift, l.infiltration, l.reaches, l.culverts, l.pumps} {
+	for _, step := range []func(*sim.Site) error{l.companions, l.hydrographLength, l.surgeShift, l.infiltration, l.reaches, l.culverts} {
 		if err := step(&l.baseline.Site); err != nil {
 			return err
 		}
@@ -162,7 +161,7 @@ func (l *loader) surgeShift(site *sim.Site) (err error) {
 	if len(ends) == 2 {
 		written = []any{ends[0], (ends[0] + ends[1]) / 2, ends[1]}
 	}
-	shift, err := spread(key, written, -units.MaxHours, units.MaxHours, func(hours float64) float64 { return float64(hours * units.Hour) })
+	shift, err := spread(key, written, -maxHours, maxHours, func(hours float64) float64 { return float64(hours * hour) })
 	if err != nil {
 		return err
 	}
@@ -172,7 +171,7 @@ func (l *loader) surgeShift(site *sim.Site) (err error) {
 	top := slices.MaxFunc(surge, func(a, b hydro.Point) int { return cmp.Compare(a.Base, b.Base) })
 	first, last := -shift.Min, seconds-shift.Max // of what every year's flood has of it
 	if top.Seconds < first || top.Seconds > last || max(surge.At(first, 0), surge.At(last, 0)) > top.Base/2 {
-		return fmt.Errorf("%s moves the top half of the surge, which peaks at hour %.4g, past an end of the flood; give hydraulics.series more hours of tide there", key, top.Seconds/units.Hour)
+		return fmt.Errorf("%s moves the top half of the surge, which peaks at hour %.4g, past an end of the flood; give hydraulics.series more hours of tide there", key, top.Seconds/hour)
 	}
 	return nil
 }
@@ -199,7 +198,7 @@ func (f *File) correlations() (between [sim.MostPeaks][sim.MostPeaks]float64, er
 		case !both && pair.value != nil:
 			return between, fmt.Errorf("%s needs a distribution of peaks for both the %s and the %s", key, pair.first, pair.second)
 		case both:
-			between[j][i], err = *pair.value, errors.Join(err, units.Within(key, *pair.value, -maxCorrelation, maxCorrelation))
+			between[j][i], err = *pair.value, errors.Join(err, checkBounds(bound{key, *pair.value, -maxCorrelation, maxCorrelation}))
 		}
 	}
 	return between, err
@@ -220,7 +219,7 @@ func (l *loader) companions(site *sim.Site) error {
 		}
 		gauge, err := read()
 		if err == nil {
-			err = units.Within("the shape of the "+string(l.Origins[i]), gauge.Fitted().Shape, -maxSkew, maxSkew)
+			err = checkBounds(bound{"the shape of the " + string(l.Origins[i]), gauge.Fitted().Shape, -maxSkew, maxSkew})
 		}
 		if err != nil {
 			return err
@@ -254,7 +253,7 @@ func (s *Study) SetCompanion(e *sim.Event, scenario *Scenario, origin Origin, pe
 	if at < 1 {
 		return fmt.Errorf("the study does not draw the %s beside another peak", origin)
 	}
-	unit, limits := scenario.Site.Draws.Companions[at-1].Gauge.Unit, map[Origin]units.Quantity{Sea: units.WaterLevel, Rain: units.RainDepth}[origin]
+	unit, limits := scenario.Site.Draws.Companions[at-1].Gauge.Unit, map[Origin]quantity{Sea: waterLevel, Rain: rainDepth}[origin]
 	e.Companions[at-1] = peak * unit
-	return units.Within("the peak", peak, limits.Least/unit, limits.Most/unit)
+	return checkBounds(bound{"the peak", peak, limits.least / unit, limits.most / unit})
 }

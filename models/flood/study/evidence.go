@@ -10,7 +10,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
 )
 
 // A smoothed terrain, or one in the wrong unit, is the true terrain of some other valley. Only a fact from outside the grid
@@ -33,15 +32,13 @@ type observedFile struct {
 	Sea      *float64 `toml:"sea"`
 	Rain     *float64 `toml:"rain"`
 	Breaches []string `toml:"breaches"`
-	Series   string   `toml:"series"`
 }
 
 // ObservedFlood is a flood of the baseline's site whose levels are known.
 type ObservedFlood struct {
 	Name   string
 	Event  sim.Event
-	Storm  *sim.Storm // its own series, in a study of a catalogue
-	Points []Point    // each with its level
+	Points []Point // each with its level
 }
 
 // evidence reads the surveyed heights and the observed floods.
@@ -75,7 +72,7 @@ func (l *loader) readHeights(key, name, column, stem string) ([]Point, error) {
 		return nil, fmt.Errorf("%s has no value in a column %[2]s_ft or %[2]s_m", name, stem)
 	}
 	stated := crs.HeightsIn(fmt.Sprintf("the column %q of %s", column, name), column)
-	return points, l.datum.Check(name, stated)
+	return points, l.checkDatum(name, stated)
 }
 
 // survey refuses a terrain that the surveyed heights contradict.
@@ -86,17 +83,17 @@ func (l *loader) survey() (err error) {
 	}
 	var above []float64
 	for _, p := range l.Surveyed {
-		above = append(above, l.elevation.ToSI(p.Observed)-terrain.Bed[p.Cell])
+		above = append(above, l.elevation.toSI(p.Observed)-terrain.Bed[p.Cell])
 	}
-	if shift, found := dem.CommonShift(above, terrain.CellSize); found {
+	if shift, found := commonShift(above, terrain.CellSize); found {
 		return fmt.Errorf("%s: its heights typically lie %s %s the terrain; check the unit and the vertical datum of both, and that the terrain was not smoothed",
-			name, l.elevation.Format(math.Abs(shift)), dem.SideOf(shift))
+			name, l.height(math.Abs(shift)), sideOf(shift))
 	}
 	for _, p := range l.Surveyed {
 		lowest, highest := l.heightsAround(terrain, p.Cell)
-		if height := l.elevation.ToSI(p.Observed); max(lowest-height, height-highest) > maxSurveyGap+terrain.CellSize/100 {
+		if height := l.elevation.toSI(p.Observed); max(lowest-height, height-highest) > maxSurveyGap+terrain.CellSize/100 {
 			return fmt.Errorf("%s: %q was surveyed at %s, but the terrain around it lies between %s and %s; it may have been smoothed, or have another unit there",
-				name, p.Name, l.elevation.Format(height), l.elevation.Format(lowest), l.elevation.Format(highest))
+				name, p.Name, l.height(height), l.height(lowest), l.height(highest))
 		}
 	}
 	return nil
@@ -105,7 +102,7 @@ func (l *loader) survey() (err error) {
 // heightsAround returns the range of a cell and the eight around it.
 func (l *loader) heightsAround(terrain *hydro.Terrain, middle int) (lowest, highest float64) {
 	lowest, highest = math.Inf(1), math.Inf(-1)
-	for cell := range l.Frame.Around(middle) {
+	for cell := range around(l.Frame, middle) {
 		if bed := terrain.Bed[cell]; bed < hydro.Wall {
 			lowest, highest = min(lowest, bed), max(highest, bed)
 		}
@@ -116,19 +113,10 @@ func (l *loader) heightsAround(terrain *hydro.Terrain, middle int) (lowest, high
 func (l *loader) observedFlood(f observedFile) (flood ObservedFlood, err error) {
 	draws := &l.baseline.Site.Draws
 	flood = ObservedFlood{Name: f.Name, Event: sim.Event{Roughness: draws.Roughness.Mode, Length: draws.Length.Mode, Shift: draws.Shift.Mode, Infiltration: draws.Infiltration.Mode}}
-	switch ofCatalogue := l.baseline.Catalogue != nil; {
-	case ofCatalogue && (f.Series == "" || f.Size != nil):
-		err = errors.New("a catalogue's floods have no size, so give the file of its series instead, as the key series")
-	case ofCatalogue:
-		flood.Storm, err = l.stormSeries(f.Series)
-	case f.Series != "":
-		err = errors.New("series is for a study with a [catalogue]; give its size instead")
-	case f.Size == nil:
-		err = fmt.Errorf("give its size, which is its peak %s in %s", l.SizeName(), l.Flow.Name)
-	default:
-		flood.Event.Size, err = l.SizeOf(*f.Size)
+	if f.Size == nil {
+		return flood, fmt.Errorf("give its size, which is its peak %s in %s", l.SizeName(), l.Flow.Name)
 	}
-	if err != nil {
+	if flood.Event.Size, err = l.SizeOf(*f.Size); err != nil {
 		return flood, err
 	}
 	for _, companion := range []struct {

@@ -4,9 +4,6 @@ import (
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/study/maxima"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
 )
 
 // version is the newest study file that this program reads.
@@ -26,7 +23,6 @@ type File struct {
 	Pool          PoolUse `toml:"pool"`
 
 	yearsOverride int64
-	solverKey     string // one that the file has, if any
 
 	Terrain struct {
 		File          string `toml:"file"`
@@ -35,8 +31,8 @@ type File struct {
 		CRS           string `toml:"crs"`
 		Blocks        *bool  `toml:"blocks"`
 
-		Tiles  []dem.TileFile `toml:"tiles"`
-		Survey string         `toml:"survey"`
+		Tiles  []tileFile `toml:"tiles"`
+		Survey string     `toml:"survey"`
 	} `toml:"terrain"`
 
 	Buildings struct {
@@ -48,15 +44,7 @@ type File struct {
 		HeightUnit string            `toml:"height_unit"`
 		Curves     string            `toml:"curves"`
 		Occupancy  string            `toml:"occupancy"`
-		CurveUnit  string            `toml:"curve_unit"`
-		OffTerrain string            `toml:"off_terrain"`
-
-		baselineCurves string // if these are a scenario's
-
-		DamageCorrelation float64 `toml:"damage_correlation"`
 	} `toml:"buildings"`
-
-	Tables *tablesFile `toml:"tables"`
 
 	Flows struct {
 		Unit         string   `toml:"unit"`
@@ -83,23 +71,20 @@ type File struct {
 		DurationHours    *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
-	Maps      *mapsFile      `toml:"maps"`
-	Observed  []observedFile `toml:"observed"`
-	Catalogue *CatalogueFile `toml:"catalogue"`
+	Maps     *mapsFile      `toml:"maps"`
+	Observed []observedFile `toml:"observed"`
 
 	Sea  *seaFile  `toml:"sea"`
 	Rain *rainFile `toml:"rain"`
 
-	Correlation correlationFile     `toml:"correlation"`
-	Reaches     []works.ReachFile   `toml:"reach"`
-	Culverts    []works.CulvertFile `toml:"culvert"`
-	Pumps       []works.PumpFile    `toml:"pump"`
+	Correlation correlationFile `toml:"correlation"`
+	Reaches     []reachFile     `toml:"reach"`
+	Culverts    []culvertFile   `toml:"culvert"`
 
 	Inflow      *inflowFile    `toml:"inflow"`
 	Tributaries []inflowFile   `toml:"tributary"`
 	Outflows    []outflow      `toml:"outflow"`
 	Scenarios   []scenarioFile `toml:"scenario"`
-	Economics   *economicsFile `toml:"economics"`
 }
 
 // PoolUse is handed on to each job file, which checks it.
@@ -108,8 +93,13 @@ type PoolUse struct {
 	Timeout   string `toml:"timeout,omitempty"`
 	Group     string `toml:"group,omitempty"`
 	Vouched   bool   `toml:"vouched,omitempty"`
-	// PricingGroup is the Group of only those jobs that read the buildings.
-	PricingGroup string `toml:"pricing_group,omitempty"`
+}
+
+// stretch is part of one edge of the terrain.
+type stretch struct {
+	Edge string   `toml:"edge"`
+	From *float64 `toml:"from"`
+	To   *float64 `toml:"to"`
 }
 
 // peaksFile is the keys that a river's peaks and the sea's share.
@@ -126,7 +116,7 @@ type peaksFile struct {
 }
 
 type inflowFile struct {
-	works.Stretch
+	stretch
 	Point      []float64 `toml:"point"`
 	Share      *float64  `toml:"share"`
 	Hydrograph string    `toml:"hydrograph"`
@@ -134,19 +124,25 @@ type inflowFile struct {
 }
 
 type seaFile struct {
-	works.Stretch
-	Below  *float64        `toml:"below"`
-	Level  any             `toml:"level"`
-	CutOff string          `toml:"cut_off"`
-	Tide   string          `toml:"tide"`
-	Maxima *maxima.SeaFile `toml:"maxima"`
+	stretch
+	Below  *float64    `toml:"below"`
+	Level  any         `toml:"level"`
+	CutOff string      `toml:"cut_off"`
+	Tide   string      `toml:"tide"`
+	Maxima *maximaFile `toml:"maxima"`
 	peaksFile
 
 	SurgeShiftHours any `toml:"surge_shift_hours"`
 }
 
+type maximaFile struct {
+	File   string `toml:"file"`
+	Column string `toml:"column"`
+	Unit   string `toml:"unit"`
+}
+
 type outflow struct {
-	works.Stretch
+	stretch
 	Slope float64 `toml:"slope"`
 }
 
@@ -155,24 +151,22 @@ type scenarioFile struct {
 	Against     string            `toml:"against"`
 	Terrain     string            `toml:"terrain"`
 	Maps        map[string]string `toml:"maps"`
-	Levees      []works.LeveeFile `toml:"levee"`
+	Levees      []levee           `toml:"levee"`
 	RaiseFloors float64           `toml:"raise_floors"`
 	RaiseWhere  map[string]any    `toml:"raise_where"`
 	SeaRise     float64           `toml:"sea_rise"`
 	FlowFactor  any               `toml:"flow_factor"`
-	RainFactor  *float64          `toml:"rain_factor"`
-	Catalogue   string            `toml:"catalogue"`
-
-	Buildings   string         `toml:"buildings"`
-	Curves      string         `toml:"curves"`
-	ValueFactor *float64       `toml:"value_factor"`
-	ValueWhere  map[string]any `toml:"value_where"`
-	RemoveWhere map[string]any `toml:"remove_where"`
-	appraisalFile
 
 	Fragility map[string][][]float64 `toml:"fragility"`
-	Culverts  []works.CulvertFile    `toml:"culvert"`
-	Pumps     []works.PumpFile       `toml:"pump"`
+	Culverts  []culvertFile          `toml:"culvert"`
+}
+
+type levee struct {
+	Line  [][]float64    `toml:"line"`
+	Cells string         `toml:"cells"`
+	Where map[string]any `toml:"where"`
+	Crest *float64       `toml:"crest"`
+	Raise *float64       `toml:"raise"`
 }
 
 // parseFile reads a study file over the defaults.
@@ -186,8 +180,8 @@ func parseFile(text []byte) (*File, error) {
 	if f.Version != version {
 		return nil, fmt.Errorf("version %d needs another release of Tidepool: this one reads version %d", f.Version, version)
 	}
-	if f.solverKey = solverKeyIn(text); err == nil && f.Maps != nil && f.solverKey != "" {
-		err = fmt.Errorf("%s is for the solver, which [maps] replaces; delete one of the two", f.solverKey)
+	if err == nil && f.Maps != nil {
+		err = checkKeysOfMaps(text)
 	}
 	return f, err
 }
@@ -199,4 +193,19 @@ func WithYears(years int64) func(*File) {
 			f.Years, f.yearsOverride, f.Precision = years, years, 0
 		}
 	}
+}
+
+// bound is a setting and its allowed range.
+type bound struct {
+	key             string
+	value, min, max float64
+}
+
+func checkBounds(bounds ...bound) error {
+	for _, b := range bounds {
+		if !(b.value >= b.min && b.value <= b.max) {
+			return fmt.Errorf("%s is %.12g, but must lie between %.12g and %.12g", b.key, b.value, b.min, b.max)
+		}
+	}
+	return nil
 }

@@ -10,13 +10,15 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study/maxima"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
 	// maxSkew is where a Pearson III's likeliest value becomes its bound. No river's record fits one beyond.
 	maxSkew = 2
+	// maxFlow, in cubic metres a second, is several times the Amazon in flood.
+	maxFlow = 2e6
+	// maxRecordYears is longer than the Nile's.
+	maxRecordYears = 2000
 	// checkedSizes is how many floods full mode solves first, to see that they make sense.
 	checkedSizes = 8
 	usualSizes   = 32
@@ -45,9 +47,9 @@ func (l *loader) flows() (err error) {
 		if gauge, err = l.seaGauge(); err != nil {
 			return err
 		}
-		return l.ladder("sea", gauge, f.Sea.peaksFile, units.WaterLevel)
+		return l.ladder("sea", gauge, f.Sea.peaksFile, waterLevel)
 	}
-	if l.Flow, err = units.OfFlow(f.Flows.Unit); err != nil {
+	if l.Flow, err = flowUnit(f.Flows.Unit); err != nil {
 		return err
 	}
 	if gauge, err = l.gauge(); err != nil {
@@ -56,12 +58,12 @@ func (l *loader) flows() (err error) {
 	if !scaled(&hydro.River{Inflows: l.baseline.Site.River.Inflows}) {
 		return errors.New("no inflow follows the peaks of [flows]; give an [inflow] that has no flow of its own")
 	}
-	return l.ladder("flows", gauge, f.Flows.peaksFile, units.FlowRate)
+	return l.ladder("flows", gauge, f.Flows.peaksFile, flowRate)
 }
 
 // ladder sets the sizes of the floods to solve, from the keys of a section.
-func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size units.Quantity) error {
-	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.ToSI(f.Lowest), Highest: l.Flow.ToSI(f.Highest)}
+func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quantity) error {
+	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.toSI(f.Lowest), Highest: l.Flow.toSI(f.Highest)}
 	if f.Lowest != 0 {
 		l.Ladder.Under = max(f.Sizes/8, 1)
 		l.Ladder.Rungs += l.Ladder.Under
@@ -71,16 +73,16 @@ func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size units
 	}
 	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}}
 
-	least, most := size.Least/l.Flow.SI, size.Most/l.Flow.SI
+	least, most := size.least/l.Flow.SI, size.most/l.Flow.SI
 	fitted := gauge.Fitted()
-	if err := cmp.Or(
-		units.Within(section+".sizes", float64(f.Sizes), 2, maxSizes),
-		units.Within(section+".extra_sizes", float64(l.ExtraSizes), 0, float64(2*f.Sizes)),
-		units.Within(section+".lowest", f.Lowest, least, most),
-		units.Within(section+".highest", f.Highest, least, most),
-		units.Within(section+".dry_below", f.DryBelow, least, most),
-		units.Within("the skew or shape of the "+section, fitted.Shape, -maxSkew, maxSkew),
-		units.Within("the 1,000-year "+l.SizeName(), fitted.Flow(1000)*gauge.Unit/l.Flow.SI, least+0.001, most),
+	if err := checkBounds(
+		bound{section + ".sizes", float64(f.Sizes), 2, maxSizes},
+		bound{section + ".extra_sizes", float64(l.ExtraSizes), 0, float64(2 * f.Sizes)},
+		bound{section + ".lowest", f.Lowest, least, most},
+		bound{section + ".highest", f.Highest, least, most},
+		bound{section + ".dry_below", f.DryBelow, least, most},
+		bound{"the skew or shape of the " + section, fitted.Shape, -maxSkew, maxSkew},
+		bound{"the 1,000-year " + l.SizeName(), fitted.Flow(1000) * gauge.Unit / l.Flow.SI, least + 0.001, most},
 	); err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (s *Study) SizeName() string {
 	if s.Ladder.Gauge.Levels {
 		return "sea level"
 	}
-	if slices.Contains(units.RainDepth.Units, s.Flow) {
+	if slices.Contains(rainDepth.units, s.Flow) {
 		return "rain"
 	}
 	return "flow"
@@ -135,19 +137,20 @@ func (l *loader) gauge() (sim.Gauge, error) {
 	}
 	if f.RecordYears != 0 && f.Peaks == "" { // peaks say their own number
 		gauge.Years = f.RecordYears
-		if err := units.Within("flows.record_years", float64(gauge.Years), maxima.MinYears, maxima.MaxYears); err != nil {
+		if err := checkBounds(bound{"flows.record_years", float64(gauge.Years), minPeaks, maxRecordYears}); err != nil {
 			return gauge, err
 		}
 	}
 	none := make([]*float64, len(given))
 	switch {
 	case f.Peaks != "" && slices.Equal(given, none) && slices.Equal(others, none):
-		peaks, err := maxima.ReadRiver(l.folder, f.Peaks, l.Flow)
-		gauge.Record, gauge.Unit, l.PeakUnit, l.PeakNotes = peaks.Flows, peaks.Unit.SI, peaks.Unit, peaks.Notes
+		var err error
+		gauge.Record, err = l.readPeaks()
+		gauge.Unit = l.PeakUnit.SI
 		return gauge, err
 	case f.Peaks == "" && !slices.Contains(given, nil) && slices.Equal(others, none):
 		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *given[0], *given[1], *given[2]
-		return gauge, units.Within("the spread of the flows (log_sd or scale)", *given[1], 1e-9, 1e9)
+		return gauge, checkBounds(bound{"the spread of the flows (log_sd or scale)", *given[1], 1e-9, 1e9})
 	}
 	return gauge, fmt.Errorf("flows: %s takes either peaks or all of %s, and nothing else", f.Distribution, keys)
 }

@@ -1,7 +1,6 @@
 package study
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,16 +8,17 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
 	// maxTypicalGap, in metres, is how far the typical building's ground may lie from
 	// the terrain. More means another unit or datum, not a coarse grid.
 	maxTypicalGap = 5
+	// maxCommonShift, in metres, is how far most grounds may lie to one side of the terrain. Surveys
+	// differ by less, and most datums by more. A large cell gets a two-hundredth of its side too.
+	maxCommonShift = 0.25
+	// fewGrounds may lie to one side by chance.
+	fewGrounds = 7
 	// maxGroundGap, in metres, is how far one building's ground may lie beyond the heights
 	// of its cell and the eight around it. A large cell hides more, and gets a fiftieth of its side too.
 	maxGroundGap = 3
@@ -30,23 +30,23 @@ const (
 type grounds struct {
 	metres []float64 // NaN where a building has none
 	column string    // empty if all are NaN
-	unit   units.Unit
+	unit   Unit
 }
 
-func readGrounds(c *table.Reader) grounds {
-	column, unit, ok := table.LengthColumn(c.Table, "ground")
+func readGrounds(c *columns) grounds {
+	column, unit, ok := lengthColumn(c.Table, "ground")
 	if !ok {
-		return grounds{slices.Repeat([]float64{math.NaN()}, c.Len()), "", units.Metre}
+		return grounds{slices.Repeat([]float64{math.NaN()}, c.Len()), "", metre}
 	}
-	c.CheckUnitsAgree("ground", table.HeightRounding)
-	return grounds{units.Converted(c.OptionalFloats(column, unit.Widened(units.MinElevation), unit.Widened(units.MaxElevation)), unit, units.Metre), column, unit}
+	c.checkUnitsAgree("ground", heightRounding)
+	return grounds{converted(c.optional(column, unit.widened(minElevation), unit.widened(maxElevation)), unit, metre), column, unit}
 }
 
 // ground stands the buildings on the baseline's terrain.
-func (l *loader) ground(c *table.Reader) (err error) {
+func (l *loader) ground(c *columns) (err error) {
 	l.grounds = readGrounds(c)
-	if c.Err != nil {
-		return c.Err
+	if c.err != nil {
+		return c.err
 	}
 	l.baseline.Site.Plots, err = l.plotsOn(&l.baseline.Site.River.Terrain)
 	return err
@@ -60,7 +60,7 @@ func (l *loader) plotsOn(terrain *hydro.Terrain) ([]sim.Plot, error) {
 		if err != nil {
 			return nil, l.inventory.Errorf(row, "building %q %w", l.Buildings[row].ID, err)
 		}
-		plots[row], beds[row] = sim.Plot{Spot: terrain.Middle(cell), Ground: table.OrElse(l.grounds.metres[row], terrain.Bed[cell])}, terrain.Bed[cell]
+		plots[row], beds[row] = sim.Plot{Spot: terrain.Middle(cell), Ground: orElse(l.grounds.metres[row], terrain.Bed[cell])}, terrain.Bed[cell]
 	}
 	if err := l.checkGroundsAsAWhole(beds, terrain.CellSize); err != nil {
 		return nil, err
@@ -81,23 +81,21 @@ func (l *loader) cellOf(terrain *hydro.Terrain, row int) (int, error) {
 	b, ground, blocks := l.Buildings[row], l.grounds.metres[row], l.file.Terrain.Blocks
 	across, down, ok := l.Frame.Locate(b.X, b.Y)
 	if !ok {
-		return 0, fmt.Errorf("at (%.10g, %.10g) is off the terrain, which covers %s%s", b.X, b.Y, l.Frame.Extent(),
-			cmp.Or(degreesHint(b), `; to go on without all such buildings, set buildings.off_terrain = "leave out"`))
+		return 0, fmt.Errorf("at (%.10g, %.10g) is off the terrain, which covers %s%s", b.X, b.Y, l.Frame.Extent(), degreesHint(b))
 	}
 	cell := down*l.Frame.Columns + across
 	top := terrain.Bed[cell]
 	if top >= hydro.Wall {
-		if foot := l.works().FootOfBlock(terrain, cell); foot != cell && blocks != nil && *blocks {
+		if foot := l.footOfBlock(terrain, cell); foot != cell && blocks != nil && *blocks {
 			return foot, nil
 		}
-		return 0, errors.New("stands where the terrain has no data; if the buildings were cut out of it, set terrain.blocks = true. " +
-			`Otherwise set that to false, and buildings.off_terrain to "leave out"`)
+		return 0, errors.New("stands where the terrain has no data; if the buildings were cut out of it, set terrain.blocks = true")
 	}
-	onTop := ground > top-float64(works.WallHeight(terrain)/2)
+	onTop := ground > top-float64(wallHeight(terrain)/2)
 	if blocks != nil && !*blocks || blocks == nil && onTop {
 		return cell, nil
 	}
-	foot := l.works().FootOfBlock(terrain, cell)
+	foot := l.footOfBlock(terrain, cell)
 	switch height := (top - terrain.Bed[foot]) / l.elevation.SI; {
 	case foot == cell:
 	case onTop:
@@ -117,18 +115,35 @@ func (l *loader) checkGroundsAsAWhole(beds []float64, cellMetres float64) error 
 			above, apart = append(above, gap), append(apart, math.Abs(gap))
 		}
 	}
-	if len(above) <= dem.FewHeights {
+	if len(above) <= fewGrounds {
 		return nil
 	}
 	name, column, unit := l.inventory.Name(), l.grounds.column, l.grounds.unit
-	if gap := table.Median(apart); gap > maxTypicalGap+cellMetres/50 {
+	if gap := median(apart); gap > maxTypicalGap+cellMetres/50 {
 		return fmt.Errorf("%s: %s is typically %.0f %s from the terrain; check both units and the datum", name, column, gap/unit.SI, unit.Name)
 	}
-	if shift, found := dem.CommonShift(above, cellMetres); found {
+	if shift, found := commonShift(above, cellMetres); found {
 		return fmt.Errorf("%s: %s is typically %.2f %s %s the terrain, as if they had two vertical datums; shift one to the other's, or remove the column to use the terrain",
-			name, column, math.Abs(shift)/unit.SI, unit.Name, dem.SideOf(shift))
+			name, column, math.Abs(shift)/unit.SI, unit.Name, sideOf(shift))
 	}
 	return nil
+}
+
+// commonShift finds whether most of some differences in height lie to one side, by more than two surveys of one place do.
+func commonShift(metres []float64, cellMetres float64) (shift float64, found bool) {
+	if len(metres) <= fewGrounds {
+		return 0, false
+	}
+	slices.Sort(metres)
+	shift, oneSided := metres[len(metres)/2], metres[len(metres)/4] > 0 || metres[len(metres)*3/4] < 0
+	return shift, oneSided && math.Abs(shift) > maxCommonShift+cellMetres/200
+}
+
+func sideOf(shift float64) string {
+	if shift < 0 {
+		return "below"
+	}
+	return "above"
 }
 
 func degreesHint(b Building) string {
@@ -137,3 +152,5 @@ func degreesHint(b Building) string {
 	}
 	return "; if these are degrees, call their columns longitude and latitude"
 }
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }

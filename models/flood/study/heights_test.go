@@ -13,7 +13,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 )
 
 // saying gives a grid a file in which a GIS has noted keys and their values.
@@ -113,17 +112,17 @@ func TestAShapefileIsReadWithItsCompanions(t *testing.T) {
 		}
 		site["b"+extension] = string(data)
 	}
-	files := &rawfile.Folder{Locate: rawfile.Beside(filepath.Dir(site.Write(t)))}
-	features, err := files.Layer("", "b.shp", "")
+	files := &folder{locate: Beside(filepath.Dir(site.Write(t)))}
+	features, err := files.layer("", "b.shp", "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if names, _ := features.Texts("name"); names[1] != "Müller" || features.System.Unit.Metres != 1 || len(files.Sources) != 4 {
-		t.Errorf("%q in %v, from %v", names, features.System, files.Sources)
+	if names, _ := features.Texts("name"); names[1] != "Müller" || features.System.Unit.Metres != 1 || len(files.sources) != 4 {
+		t.Errorf("%q in %v, from %v", names, features.System, files.sources)
 	}
 	delete(site, "b.dbf")
-	files.Locate = rawfile.Beside(filepath.Dir(site.Write(t)))
-	if _, err := files.Layer("", "b.shp", ""); err == nil || !strings.Contains(err.Error(), "no b.dbf beside it") {
+	files.locate = Beside(filepath.Dir(site.Write(t)))
+	if _, err := files.layer("", "b.shp", ""); err == nil || !strings.Contains(err.Error(), "no b.dbf beside it") {
 		t.Error(err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // maxShare is the largest that a tributary may be, in times the gauge's flow.
@@ -29,7 +28,7 @@ func (f inflowFile) ramps() bool {
 func (l *loader) inflows(river *hydro.River) error {
 	river.Inflows = nil
 	add := func(name string, f inflowFile) error {
-		cells, err := l.works().InflowCells(f.Stretch, f.Point, river.Terrain.Bed)
+		cells, err := l.inflowCells(f, river.Terrain.Bed)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -57,8 +56,75 @@ func (l *loader) inflows(river *hydro.River) error {
 	return nil
 }
 
+func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
+	switch {
+	case f.Point == nil:
+		cells, err := l.riverCells(f.stretch, bed)
+		if err == nil {
+			cells, err = l.betweenNewBanks(cells, bed)
+		}
+		if err == nil && f.From == nil {
+			err = l.checkOneChannel(f.Edge, cells, bed)
+		}
+		return cells, err
+	case len(f.Point) != 2 || f.stretch != stretch{}:
+		return nil, errors.New("give either an edge, or point = [x, y]")
+	}
+	at := point{f.Point[0], f.Point[1]}
+	if cell, inside := l.cellAt(at); inside && bed[cell] < hydro.Wall {
+		if cell, inside = l.cellOnOwnSide(at, cell); !inside {
+			return nil, errors.New("the point lies behind a levee, on land that is too narrow to have a cell; use finer cells")
+		}
+		return []int{cell}, nil
+	}
+	return nil, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
+}
+
+// betweenNewBanks leaves out the cells that a scenario has raised or walled off at the ends of an inflow's stretch, since each gets an equal share
+// of the flow. It refuses a stretch that they part: the terrain cannot say which side is the river.
+func (l *loader) betweenNewBanks(cells []int, bed []float64) ([]int, error) {
+	before, lowest := l.baseline.Site.River.Terrain.Bed, lowestOf(bed, cells)
+	isBank := func(cell int) bool { return bed[cell]-before[cell] > max(bed[lowest]-before[lowest], 0)+lowestLevee }
+	for isBank(cells[0]) {
+		cells = cells[1:]
+	}
+	for isBank(cells[len(cells)-1]) {
+		cells = cells[:len(cells)-1]
+	}
+	walled := func(a, b int) bool { return l.wallBetween(a, b) > max(bed[a], bed[b])+lowestLevee }
+	if len(cells) > 1 && cells[0] != lowest && walled(cells[0], cells[1]) {
+		cells = cells[1:]
+	}
+	if last := len(cells) - 1; last > 0 && cells[last] != lowest && walled(cells[last-1], cells[last]) {
+		cells = cells[:last]
+	}
+	for i, cell := range cells[1:] {
+		if isBank(cell) || walled(cells[i], cell) {
+			return nil, fmt.Errorf("the scenario raises %s, so part of the flow would enter behind that bank; keep from and to on the river's side of it", l.Place(cell))
+		}
+	}
+	return cells, nil
+}
+
+// checkOneChannel refuses a whole edge that is more than a river, since each of its cells gets an equal share of the flow.
+func (l *loader) checkOneChannel(edge string, cells []int, bed []float64) error {
+	const lowestBank, highestPlain = 1, 3 // metres
+	lowest := slices.Index(cells, lowestOf(bed, cells))
+	for _, step := range []int{-1, 1} {
+		bank := bed[cells[lowest]]
+		for i := lowest; i >= 0 && i < len(cells); i += step {
+			bank = max(bank, bed[cells[i]])
+			if bank > bed[cells[i]]+lowestBank || bank > bed[cells[lowest]]+highestPlain {
+				return fmt.Errorf("the whole %s edge would put part of the flow on a hillside or behind a bank, as at %s; say where the channel is, with from and to. Its lowest cell is at %s",
+					edge, l.Place(cells[i]), l.Place(cells[lowest]))
+			}
+		}
+	}
+	return nil
+}
+
 func (l *loader) inflowSeries(f inflowFile) (hydro.Series, error) {
-	ramp := float64(l.file.Hydraulics.RampHours * units.Hour)
+	ramp := float64(l.file.Hydraulics.RampHours * hour)
 	switch {
 	case f.Flow != nil && f.Share == nil && f.Hydrograph == "":
 		return l.fixedFlow(f.Flow, ramp)
@@ -67,10 +133,10 @@ func (l *loader) inflowSeries(f inflowFile) (hydro.Series, error) {
 	case l.file.leads(Sea) || l.file.leads(Rain):
 		return nil, fmt.Errorf("the %s sets the size of each year's flood, so give this a flow of its own, or the river's peaks in [flows]", l.file.origins()[0])
 	}
-	if err := units.Within("share", *f.Share, 1e-6, maxShare); err != nil || f.Hydrograph == "" {
+	if err := checkBounds(bound{"share", *f.Share, 1e-6, maxShare}); err != nil || f.Hydrograph == "" {
 		return hydro.Series{{}, {Seconds: ramp, PerSize: *f.Share}}, err
 	}
-	shape, err := l.column("hydrograph", f.Hydrograph, units.FlowRate)
+	shape, err := l.column("hydrograph", f.Hydrograph, flowRate)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +155,7 @@ func (l *loader) inflowSeries(f inflowFile) (hydro.Series, error) {
 
 func (l *loader) fixedFlow(flow any, ramp float64) (hydro.Series, error) {
 	if name, isColumn := flow.(string); isColumn {
-		flows, err := l.column("flow", name, units.FlowRate)
+		flows, err := l.column("flow", name, flowRate)
 		if err != nil {
 			return nil, err
 		}
@@ -99,9 +165,9 @@ func (l *loader) fixedFlow(flow any, ramp float64) (hydro.Series, error) {
 	if !isNumber {
 		return nil, errors.New("flow must be a number, or the name of a column")
 	}
-	unit, err := units.OfFlow(l.file.Flows.Unit)
+	unit, err := flowUnit(l.file.Flows.Unit)
 	if err != nil {
 		return nil, err
 	}
-	return hydro.Series{{}, {Seconds: ramp, Base: unit.ToSI(value)}}, units.Within("flow", value, 0, units.MaxFlow/unit.SI)
+	return hydro.Series{{}, {Seconds: ramp, Base: unit.toSI(value)}}, checkBounds(bound{"flow", value, 0, maxFlow / unit.SI})
 }

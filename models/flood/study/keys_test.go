@@ -96,13 +96,6 @@ correlation.river_sea = 0.5
 correlation.river_rain = 0.5
 correlation.sea_rain = 0.5
 culvert = [{ ends = [[550, 450], [550, 650]], diameter = 1 }]
-pump = [{ ends = [[550, 650], [550, 450]], capacity = 1 }]
-scenario.pump = [{ ends = [[750, 650], [750, 450]], capacity = 1 }]
-scenario.rain_factor = 1.2
-scenario.buildings = "third-buildings.csv"
-scenario.curves = "third-curves.csv"
-scenario.value_factor = 1.5
-scenario.remove_where = { occtype = "SHOP" }
 scenario.terrain = "third.asc"
 scenario.maps = { 5 = "10.asc", 50 = "100.asc" }
 scenario.levee = [{ line = [[50, 750], [950, 750]], raise = 1 }]
@@ -154,8 +147,6 @@ func withOtherFiles(site brook.Site) brook.Site {
 	return site.Append("other.asc", strings.Replace(plain["terrain.asc"], "104.2", "104.3", 1)).
 		Append("third.asc", strings.Replace(plain["terrain.asc"], "104.2", "104.4", 1)).
 		Append("other-buildings.csv", strings.Replace(plain["buildings.csv"], "50000", "60000", 1)).
-		Append("third-buildings.csv", strings.Replace(plain["buildings.csv"], "50000", "70000", 1)).
-		Append("third-curves.csv", strings.Replace(plain["curves.csv"], ",60,", ",62,", 2)).
 		Append("other-curves.csv", strings.Replace(plain["curves.csv"], ",60,", ",61,", 1)).
 		Append("other-occupancy.csv", strings.Replace(plain["occupancy.csv"], "30,30", "30,31", 1)).
 		Append("other-series.csv", strings.Replace(series, "\n8,", "\n9,", 1)).

@@ -2,7 +2,6 @@ package study
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,9 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // maxPlaceGap, in metres, is how far apart a row's two kinds of coordinates may put it.
@@ -59,7 +56,7 @@ func (p points) inWGS84() points {
 func hideUnnamedPlaces(t *table.Table, named map[string]string) {
 	for _, axis := range [][2]string{{"x", "longitude"}, {"y", "latitude"}} {
 		columns := []string{axis[0]}
-		for _, unit := range units.Lengths {
+		for _, unit := range lengthUnits {
 			columns = append(columns, axis[0]+"_"+unit.Name)
 		}
 		if named[axis[0]+"_ft"] != "" || named[axis[0]+"_m"] != "" || named[axis[0]] == "" && named[axis[1]] == "" {
@@ -74,10 +71,10 @@ func hideUnnamedPlaces(t *table.Table, named map[string]string) {
 }
 
 // locate gives each building its place on the study's map, which covers bounds.
-func (l *loader) locate(c *table.Reader, features *layer.Layer, bounds grid.Bounds) error {
+func (l *loader) locate(c *columns, features *layer.Layer, bounds grid.Bounds) error {
 	degrees := readDegrees(c)
 	given, err := l.givenPlaces(c, features, &degrees, bounds)
-	if err = cmp.Or(err, c.Err); err != nil {
+	if err = cmp.Or(err, c.err); err != nil {
 		return err
 	}
 	for row := range given.xs {
@@ -107,18 +104,18 @@ func (l *loader) locate(c *table.Reader, features *layer.Layer, bounds grid.Boun
 
 // readDegrees returns longitudes and latitudes, or NaN. The National Structure
 // Inventory calls them x and y, which they surely are only beside other map coordinates.
-func readDegrees(c *table.Reader) points {
+func readDegrees(c *columns) points {
 	x, y := "longitude", "latitude"
-	if _, _, mapped := table.LengthColumn(c.Table, "x"); !c.Has(x) && c.Has("lon") {
+	if _, _, mapped := lengthColumn(c.Table, "x"); !c.Has(x) && c.Has("lon") {
 		x, y = "lon", "lat"
 	} else if !c.Has(x) && mapped {
 		x, y = "x", "y"
 	}
-	return points{c.OptionalFloats(x, -180, 360), c.OptionalFloats(y, -90, 90), crs.WGS84}
+	return points{c.optional(x, -180, 360), c.optional(y, -90, 90), crs.WGS84}
 }
 
 // givenPlaces returns the geometry, or else map coordinates, or else degrees, to which it gives any system that a key names for them.
-func (l *loader) givenPlaces(c *table.Reader, features *layer.Layer, degrees *points, bounds grid.Bounds) (points, error) {
+func (l *loader) givenPlaces(c *columns, features *layer.Layer, degrees *points, bounds grid.Bounds) (points, error) {
 	declared, err := crs.Named(l.file.Buildings.CRS)
 	if err != nil || declared == nil && l.file.Buildings.CRS != "" {
 		return points{}, fmt.Errorf(`buildings.crs is %q, but must be a known code such as "EPSG:4326"`, l.file.Buildings.CRS)
@@ -130,7 +127,7 @@ func (l *loader) givenPlaces(c *table.Reader, features *layer.Layer, degrees *po
 	if declared != nil && declared.Geographic {
 		degrees.system = declared
 	}
-	_, unit, hasUnit := table.LengthColumn(c.Table, "x")
+	_, unit, hasUnit := lengthColumn(c.Table, "x")
 	if hasUnit && l.file.Maps != nil && l.System == nil { // nothing else gives the unit of such maps' coordinates
 		l.Length = unit
 	}
@@ -140,13 +137,13 @@ func (l *loader) givenPlaces(c *table.Reader, features *layer.Layer, degrees *po
 	case !hasUnit && !c.Has("x") && (c.Has("longitude") || c.Has("lon")), hasUnit && (declared == nil || declared.Geographic) && l.System != nil && l.System.Geographic:
 		given = *degrees
 	case declared != nil && !declared.Geographic:
-		given.xs, given.ys = c.Points(units.Unit{Name: unitName(declared), SI: declared.Unit.Metres})
+		given.xs, given.ys = c.points(Unit{Name: unitName(declared), SI: declared.Unit.Metres})
 	case hasUnit:
 		given.system = nil
-		given.xs, given.ys = c.Points(l.mapUnit())
+		given.xs, given.ys = c.points(l.mapUnit())
 	default:
-		given.xs, given.ys = c.Points(l.mapUnit())
-		if c.Err == nil && given.couldBeDegrees() && bounds.Distance(given.xs[0], given.ys[0]) > 0 {
+		given.xs, given.ys = c.points(l.mapUnit())
+		if c.err == nil && given.couldBeDegrees() && bounds.Distance(given.xs[0], given.ys[0]) > 0 {
 			given.system = cmp.Or(declared, crs.WGS84)
 		}
 	}
@@ -163,15 +160,15 @@ func geometryOf(features *layer.Layer, declared *crs.System) points {
 }
 
 // readPlaces reads a table of points on the terrain: a layer's own, or else its columns of map coordinates.
-func (l *loader) readPlaces(key, name string) (*table.Reader, points, error) {
-	features, err := l.folder.Layer(key, name, "", "x_ft", "x_m", "x")
+func (l *loader) readPlaces(key, name string) (*columns, points, error) {
+	features, err := l.folder.layer(key, name, "", "x_ft", "x_m", "x")
 	if err != nil {
 		return nil, points{}, err
 	}
-	c := &table.Reader{Table: features.Table}
+	c := &columns{Table: features.Table}
 	if !slices.ContainsFunc(features.X, func(x float64) bool { return !math.IsNaN(x) }) {
-		xs, ys := c.Points(l.mapUnit())
-		return c, points{xs: xs, ys: ys}, c.Err
+		xs, ys := c.points(l.mapUnit())
+		return c, points{xs: xs, ys: ys}, c.err
 	}
 	if row := slices.IndexFunc(features.X, math.IsNaN); row >= 0 {
 		return nil, points{}, c.Errorf(row, "it has no place")
@@ -197,8 +194,8 @@ func (l *loader) spansCells(features *layer.Layer, system *crs.System) bool {
 
 // unitName returns what columns call a projected system's unit.
 func unitName(system *crs.System) string {
-	for _, unit := range []units.Unit{units.Foot, units.Metre} {
-		if math.Abs(system.Unit.Metres-unit.SI) <= units.SurveyFootSlack {
+	for _, unit := range []Unit{foot, metre} {
+		if math.Abs(system.Unit.Metres-unit.SI) <= surveyFootSlack {
 			return unit.Name
 		}
 	}
@@ -207,7 +204,7 @@ func unitName(system *crs.System) string {
 
 func (l *loader) project(from points) (points, error) {
 	switch {
-	case from.system == nil, l.System == nil && !from.system.Geographic && (l.file.Maps != nil || units.SameLength(from.system.Unit.Metres, l.Length.SI)):
+	case from.system == nil, l.System == nil && !from.system.Geographic && (l.file.Maps != nil || sameLength(from.system.Unit.Metres, l.Length.SI)):
 		return from, nil
 	case l.System == nil && from.system.Geographic:
 		return from, fmt.Errorf("its places are in degrees, and the grid names no coordinate system; set %s.crs", l.gridKey())
@@ -219,49 +216,23 @@ func (l *loader) project(from points) (points, error) {
 
 func (l *loader) gridKey() string {
 	if l.file.Maps != nil {
-		return l.mapsKey()
+		return "maps"
 	}
 	return "terrain"
 }
 
 // checkDegreesAgree refuses a row whose longitude and latitude put it somewhere else.
-func (l *loader) checkDegreesAgree(c *table.Reader, degrees, mapped points) error {
+func (l *loader) checkDegreesAgree(c *columns, degrees, mapped points) error {
 	if mapped.system == nil {
 		return nil
 	}
 	again, err := degrees.in(mapped.system)
 	for row := 0; err == nil && row < len(l.Buildings); row++ {
 		b := l.Buildings[row]
-		if gap := l.Length.ToSI(max(math.Abs(again.xs[row]-b.X), math.Abs(again.ys[row]-b.Y))); gap > maxPlaceGap {
+		if gap := l.Length.toSI(max(math.Abs(again.xs[row]-b.X), math.Abs(again.ys[row]-b.Y))); gap > maxPlaceGap {
 			return c.Errorf(row, "the map coordinates of building %q lie %.0f %s from its longitude and latitude in %s; correct one pair, or empty the degrees",
-				b.ID, gap/l.Length.OnMaps().SI, l.Length.OnMaps().Name, mapped.system.Name)
+				b.ID, gap/l.Length.onMaps().SI, l.Length.onMaps().Name, mapped.system.Name)
 		}
 	}
 	return nil
-}
-
-// projectionHint returns the key or the command that puts the buildings in the grid's system.
-func (l *loader) projectionHint(features *layer.Layer, why error) string {
-	if l.System == nil {
-		return ""
-	}
-	if withdrawn, ok := errors.AsType[*crs.WithdrawnError](why); ok {
-		key := "buildings"
-		if withdrawn.System == l.System {
-			key = l.gridKey()
-		}
-		return fmt.Sprintf(`; if it means the second, set %s.crs = "EPSG:%d", and otherwise project the file to that with --config OSR_USE_NON_DEPRECATED NO in GDAL`, key, withdrawn.System.Code)
-	}
-	target := cmp.Or(l.System.WKT, l.CRS)
-	if l.System.Code != 0 {
-		target = fmt.Sprint("EPSG:", l.System.Code)
-	}
-	if target == "" {
-		return fmt.Sprintf("; name the grid's system with the key %s.crs", l.gridKey())
-	}
-	options := "-t_srs " + rawfile.ShellQuote(target) + " "
-	if features.X == nil {
-		options += "-s_srs " + cmp.Or(l.file.Buildings.CRS, "EPSG:4326") + " -oo X_POSSIBLE_NAMES=longitude,lon,x -oo Y_POSSIBLE_NAMES=latitude,lat,y "
-	}
-	return "; project the buildings with: " + rawfile.LayerCommand(options, l.folder.Locate(l.file.Buildings.File))
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
@@ -23,13 +20,13 @@ const (
 )
 
 // onMaps reads what the baseline's maps say of each building.
-func (l *loader) onMaps(c *table.Reader) (err error) {
+func (l *loader) onMaps(c *columns) (err error) {
 	for row := range l.Buildings {
 		b := &l.Buildings[row]
 		if l.inDegrees() {
 			b.X += l.Frame.Bounds().TurnsToward(b.X)
 		}
-		if !(l.Length.ToSI(l.Frame.Bounds().Distance(b.X, b.Y)) <= maxMapDistance) {
+		if !(l.Length.toSI(l.Frame.Bounds().Distance(b.X, b.Y)) <= maxMapDistance) {
 			return c.Errorf(row, "building %q at (%.10g, %.10g) is far from the maps, which cover %s%s", b.ID, b.X, b.Y, l.Frame.Extent(), degreesHint(*b))
 		}
 		if l.Frame.Bounds().Distance(b.X, b.Y) > 0 {
@@ -41,8 +38,8 @@ func (l *loader) onMaps(c *table.Reader) (err error) {
 	}
 	if l.holdsLevels() {
 		l.grounds = readGrounds(c)
-		if c.Err != nil {
-			return c.Err
+		if c.err != nil {
+			return c.err
 		}
 		if l.grounds.column == "" && l.file.terrainName() == "" {
 			return errors.New("maps of levels need the ground: give the buildings a column ground_ft or ground_m, or give a [terrain]")
@@ -52,10 +49,6 @@ func (l *loader) onMaps(c *table.Reader) (err error) {
 		if err := l.sampleTerrain(c); err != nil {
 			return err
 		}
-	}
-	if l.baseline.Catalogue != nil { // whose grids are read once all scenarios' buildings are known
-		l.baseline.Maps = new(Maps)
-		return nil
 	}
 	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
 	return err
@@ -69,7 +62,7 @@ func (l *loader) alignLongitudes(r *grid.Raster) {
 }
 
 // sample returns a raster's values in metres, at the buildings and at the cells of the study's frame.
-func (l *loader) sample(r *grid.Raster, unit units.Unit) (atBuildings, atCells []float64, err error) {
+func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float64, err error) {
 	if err := l.checkSamePlane(r); err != nil {
 		return nil, nil, err
 	}
@@ -86,17 +79,17 @@ func (l *loader) sample(r *grid.Raster, unit units.Unit) (atBuildings, atCells [
 	if err != nil {
 		return nil, nil, err
 	}
-	values = units.Converted(values, unit, units.Metre)
+	values = converted(values, unit, metre)
 	return slices.Clone(values[:len(l.Buildings)]), values[len(l.Buildings):], nil
 }
 
 // onTerrain lends use the terrain of a study of maps, and the unit of its heights.
-func (l *loader) onTerrain(use func(*grid.Raster, units.Unit) error) error {
+func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
 	f := l.file.Terrain
 	if f.Blocks != nil {
 		return errors.New("terrain.blocks is for the solver, which [maps] replaces; give a terrain of bare ground, or the buildings' own grounds")
 	}
-	unit, err := units.OfLength("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit))
+	unit, err := lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit))
 	if err != nil {
 		return err
 	}
@@ -105,23 +98,23 @@ func (l *loader) onTerrain(use func(*grid.Raster, units.Unit) error) error {
 			return err
 		}
 		l.alignLongitudes(r)
-		return cmp.Or(l.datum.CheckHeights(r, l.file.terrainName(), grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
+		return cmp.Or(l.checkHeights(r, l.file.terrainName(), grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
 	})
 }
 
 // sampleTerrain reads the terrain for the report's picture, and for the ground under maps of levels.
-func (l *loader) sampleTerrain(c *table.Reader) error {
+func (l *loader) sampleTerrain(c *columns) error {
 	var beds, overview []float64
 	var cellMetres float64
-	if err := l.onTerrain(func(r *grid.Raster, unit units.Unit) (err error) {
-		cellMetres = l.Length.ToSI(r.CellSize())
+	if err := l.onTerrain(func(r *grid.Raster, unit Unit) (err error) {
+		cellMetres = l.Length.toSI(r.CellSize())
 		beds, overview, err = l.sample(r, unit)
 		return err
 	}); err != nil {
 		return err
 	}
 	for cell, bed := range overview {
-		overview[cell] = table.OrElse(bed, hydro.Wall)
+		overview[cell] = orElse(bed, hydro.Wall)
 	}
 	l.baseline.Site.River.Terrain.Bed = overview
 	if err := l.checkGroundsAsAWhole(beds, cellMetres); err != nil {
@@ -131,7 +124,7 @@ func (l *loader) sampleTerrain(c *table.Reader) error {
 		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
 			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/l.grounds.unit.SI, l.grounds.unit.Name, l.file.terrainName())
 		}
-		l.grounds.metres[row] = table.OrElse(ground, beds[row])
+		l.grounds.metres[row] = orElse(ground, beds[row])
 	}
 	return nil
 }
@@ -143,14 +136,14 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 	}
 	m := &Maps{Floods: floods, WetChance: make([]float64, l.Frame.Columns*l.Frame.Rows)}
 	for i := range floods {
-		if err := l.folder.Raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], nearestYears(floods, i), m.WetChance) }); err != nil {
+		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], nearestYears(floods, i), m.WetChance) }); err != nil {
 			return nil, err
 		}
 		if err := l.checkCover(floods[i], floods[:i]); err != nil {
 			return nil, err
 		}
 		// Models disagree with themselves at a few buildings, which is kept. They do not lose half their water.
-		if i > 0 && table.Sum(floods[i].Depths) < table.Sum(floods[i-1].Depths)/2 {
+		if i > 0 && sum(floods[i].Depths) < sum(floods[i-1].Depths)/2 {
 			return nil, fmt.Errorf("%s: the %v-year map puts less than half as much water at the buildings as the %v-year map; check their periods and units",
 				key, floods[i].Period, floods[i-1].Period)
 		}
@@ -159,7 +152,7 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 		if !slices.ContainsFunc(floods, func(f MappedFlood) bool { return !f.blank }) {
 			return nil, fmt.Errorf("%s: no map has any value, as after a failed run; if all is dry, give one of them a depth of 0, or a level below the ground", key)
 		}
-	} else if table.Sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
+	} else if sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
 		return nil, fmt.Errorf("%s: no map has any water; check maps.holds and the maps' marker for missing data", key)
 	}
 	return m, nil
@@ -183,9 +176,9 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		holds = grid.Levels
 	}
 	if named, _ := crs.Named(l.file.Maps.CRS); named != nil {
-		r.AddHeights(l.mapsKey()+".crs", named)
+		r.AddHeights("maps.crs", named)
 	}
-	if err = cmp.Or(err, l.datum.CheckHeights(r, flood.File, holds, l.mapsKey()+".unit", l.elevation)); err != nil {
+	if err = cmp.Or(err, l.checkHeights(r, flood.File, holds, "maps.unit", l.elevation)); err != nil {
 		return err
 	}
 	flood.blank = !slices.ContainsFunc(slices.Concat(depths, cells), func(v float64) bool { return !math.IsNaN(v) })
@@ -216,7 +209,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 			value -= bed[cell]
 		}
 		if !l.holdsLevels() || bed != nil {
-			flood.Cells = append(flood.Cells, float32(max(table.OrElse(value, 0), 0)))
+			flood.Cells = append(flood.Cells, float32(max(orElse(value, 0), 0)))
 		}
 	}
 	return l.checkHoles(r, flood)
@@ -225,7 +218,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 // checkMapMarkers refuses a marker that would count as deep water. A depth or a level that is real is about as common as some value near it.
 func (l *loader) checkMapMarkers(metres []float64) error {
 	const few, farCommoner, beside = 8, 10, 0.05
-	for _, marker := range dem.Markers {
+	for _, marker := range markers {
 		at, near, others, counts := 0, 0, 0, map[float64]int{}
 		for _, value := range metres {
 			switch value /= l.elevation.SI; {
@@ -299,8 +292,8 @@ func (l *loader) depthAt(row int, value float64) (float64, error) {
 		depth -= l.grounds.metres[row]
 	}
 	if depth > maxMapDepth || depth < -maxFreeboard && l.holdsLevels() {
-		return 0, fmt.Errorf("the value %.6g puts the water %.0f %s from its ground; check %[4]s.holds, %[4]s.unit and the map's marker for missing data",
-			value/unit.SI, math.Abs(depth)/unit.SI, unit.Name, l.mapsKey())
+		return 0, fmt.Errorf("the value %.6g puts the water %.0f %s from its ground; check maps.holds, maps.unit and the map's marker for missing data",
+			value/unit.SI, math.Abs(depth)/unit.SI, unit.Name)
 	}
 	return max(depth, 0), nil
 }

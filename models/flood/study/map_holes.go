@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // A model that has its buildings as blocks leaves each one dry in its maps, in the midst of deep water.
@@ -21,24 +19,36 @@ const (
 	mostProbed = 10_000
 )
 
-var probeDirections = [...][2]float64{{1, 0}, {-1, 0}, {0, 1}, {0, -1}}
-
-const probesEach = len(probeDirections) * probeSteps
+var probeDirections = [][2]float64{{1, 0}, {-1, 0}, {0, 1}, {0, -1}}
 
 // checkHoles refuses a map in which most of the buildings that water surrounds are dry.
 func (l *loader) checkHoles(r *grid.Raster, flood *MappedFlood) error {
 	if l.file.Maps.Mounds {
 		return nil
 	}
-	probed := l.probedBuildings()
-	dry := slices.DeleteFunc(slices.Clone(probed), func(row int) bool { return flood.Depths[row] > 0 })
-	wet := len(probed) - len(dry)
-	depths, err := l.depthsAround(r, dry)
+	step, stride := max(r.CellSize(), probeStep/l.Length.SI), 1+len(l.Buildings)/mostProbed
+	var dry []int
+	var xs, ys []float64
+	wet := 0
+	for row := 0; row < len(l.Buildings); row += stride {
+		if flood.Depths[row] > 0 {
+			wet++
+			continue
+		}
+		dry = append(dry, row)
+		for _, toward := range probeDirections {
+			for i := range probeSteps {
+				reach := step * float64(i+1)
+				xs, ys = append(xs, l.Buildings[row].X+float64(reach*toward[0])), append(ys, l.Buildings[row].Y+float64(reach*toward[1]))
+			}
+		}
+	}
+	depths, err := l.depthsAround(r, dry, xs, ys)
 	if err != nil {
 		return err
 	}
 	var holes []int
-	for i, probes := range slices.Collect(slices.Chunk(depths, probesEach)) {
+	for i, probes := range slices.Collect(slices.Chunk(depths, len(probeDirections)*probeSteps)) {
 		if meetsWallsOfWater(probes) {
 			holes = append(holes, dry[i])
 		}
@@ -47,7 +57,7 @@ func (l *loader) checkHoles(r *grid.Raster, flood *MappedFlood) error {
 		return nil
 	}
 	return fmt.Errorf("most buildings that its water surrounds are dry, such as %q, as if the model had them as blocks. "+
-		"Fill such holes with gdal_fillnodata.py, and under maps of levels give bare ground; or if they stand on high ground, set %s.mounds = true", l.Buildings[holes[0]].ID, l.mapsKey())
+		"Fill such holes with gdal_fillnodata.py, and under maps of levels give bare ground; or if they stand on high ground, set maps.mounds = true", l.Buildings[holes[0]].ID)
 }
 
 // meetsWallsOfWater reports whether the first water in every direction is deep.
@@ -61,69 +71,26 @@ func meetsWallsOfWater(depths []float64) bool {
 	return true
 }
 
-// probedBuildings returns the rows of a fair sample.
-func (l *loader) probedBuildings() (rows []int) {
-	for row := 0; row < len(l.Buildings); row += l.probeStride() {
-		rows = append(rows, row)
-	}
-	return rows
-}
-
-func (l *loader) probeStride() int { return 1 + len(l.Buildings)/mostProbed }
-
-func (l *loader) probesOf(buildings []int, step float64) (xs, ys []float64) {
-	xs, ys = make([]float64, 0, probesEach*len(buildings)), make([]float64, 0, probesEach*len(buildings))
-	for _, row := range buildings {
-		for _, toward := range probeDirections {
-			for i := range probeSteps {
-				reach := step * float64(i+1)
-				xs, ys = append(xs, l.Buildings[row].X+float64(reach*toward[0])), append(ys, l.Buildings[row].Y+float64(reach*toward[1]))
-			}
-		}
-	}
-	return xs, ys
-}
-
-// depthsAround returns the water in metres, or NaN, at the probes of some of the probedBuildings.
-func (l *loader) depthsAround(r *grid.Raster, buildings []int) ([]float64, error) {
-	step := max(r.CellSize(), probeStep/l.Length.SI)
-	depths, err := r.Sample(l.probesOf(buildings, step))
+// depthsAround returns the water in metres, or NaN, at the probes of some buildings.
+func (l *loader) depthsAround(r *grid.Raster, buildings []int, xs, ys []float64) ([]float64, error) {
+	depths, err := r.Sample(xs, ys)
 	if err != nil {
 		return nil, err
 	}
-	depths = units.Converted(depths, l.elevation, units.Metre)
+	depths = converted(depths, l.elevation, metre)
 	if !l.holdsLevels() {
 		return depths, nil
 	}
-	beds, err := l.bedsAtProbes(step)
-	if err != nil {
-		return nil, err
+	beds := slices.Repeat([]float64{math.NaN()}, len(xs))
+	if l.file.terrainName() != "" {
+		err = l.onTerrain(func(terrain *grid.Raster, unit Unit) (err error) {
+			beds, err = terrain.Sample(xs, ys)
+			converted(beds, unit, metre)
+			return err
+		})
 	}
-	for i, row := range buildings {
-		for probe, bed := range beds[row/l.probeStride()*probesEach:][:probesEach] {
-			depths[i*probesEach+probe] -= table.OrElse(bed, l.grounds.metres[row])
-		}
+	for i := range depths {
+		depths[i] -= orElse(beds[i], l.grounds.metres[buildings[i*len(buildings)/len(depths)]])
 	}
-	return depths, nil
-}
-
-// bedsAtProbes returns the terrain in metres, or NaN, at those of all the probedBuildings. A catalogue reads it once for each size
-// of cell, and not for each of its storms.
-func (l *loader) bedsAtProbes(step float64) (beds []float64, err error) {
-	const mostSizes = 16 // each takes up to 4 MB
-	if beds = l.probedBeds[step]; beds != nil {
-		return beds, nil
-	}
-	if l.file.terrainName() == "" {
-		return slices.Repeat([]float64{math.NaN()}, probesEach*len(l.probedBuildings())), nil
-	}
-	err = l.onTerrain(func(terrain *grid.Raster, unit units.Unit) (err error) {
-		beds, err = terrain.Sample(l.probesOf(l.probedBuildings(), step))
-		units.Converted(beds, unit, units.Metre)
-		return err
-	})
-	if err == nil && l.probedBeds != nil && len(l.probedBeds) < mostSizes {
-		l.probedBeds[step] = beds
-	}
-	return beds, err
+	return depths, err
 }

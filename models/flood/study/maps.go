@@ -13,7 +13,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
@@ -60,17 +59,19 @@ func (f MappedFlood) Wet() (count int) {
 	return count
 }
 
-// solverKeyIn returns one of the solver's settings, which would do nothing beside another model's floods.
-func solverKeyIn(text []byte) string {
+// checkKeysOfMaps refuses the solver's settings beside [maps], where they would do nothing.
+func checkKeysOfMaps(text []byte) error {
 	var keys map[string]any
-	_ = tomltext.Decode(text, &keys) // reading the study meets any error too
-	usable := []string{"version", "name", "seed", "years", "years_per_shard", "precision", "uncertainty", "currency", "pool", "tables", "terrain", "buildings", "maps", "scenario", "economics", "catalogue"}
+	if err := tomltext.Decode(text, &keys); err != nil {
+		return err
+	}
+	usable := []string{"version", "name", "seed", "years", "years_per_shard", "precision", "uncertainty", "currency", "pool", "terrain", "buildings", "maps", "scenario"}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if !slices.Contains(usable, strings.ToLower(key)) && keys[key] != sim.Fast {
-			return key
+			return fmt.Errorf("%s is for the solver, which [maps] replaces; delete one of the two", key)
 		}
 	}
-	return ""
+	return nil
 }
 
 func (l *loader) inDegrees() bool { return l.System != nil && l.System.Geographic }
@@ -90,46 +91,31 @@ func floodsNamed(key string, files map[string]string) (floods []MappedFlood, err
 		floods = append(floods, MappedFlood{File: files[text], Period: period})
 	}
 	slices.SortFunc(floods, func(a, b MappedFlood) int { return cmp.Compare(a.Period, b.Period) })
-	return floods, units.Within("the number of "+key, float64(len(floods)), minMaps, maxMaps)
-}
-
-// mapsKey names the table that says what another model's grids hold.
-func (l *loader) mapsKey() string {
-	if l.file.Catalogue != nil {
-		return "catalogue"
-	}
-	return "maps"
-}
-
-func (l *loader) mapUnits() (err error) {
-	f := l.file.Maps
-	if !l.holdsLevels() && !strings.EqualFold(f.Holds, "depth") {
-		return fmt.Errorf(`%s.holds is %q, but must be "depth" or "level"`, l.mapsKey(), f.Holds)
-	}
-	l.elevation, err = units.OfLength(l.mapsKey()+".unit", f.Unit)
-	return err
+	return floods, checkBounds(bound{"the number of " + key, float64(len(floods)), minMaps, maxMaps})
 }
 
 // mapFrame finds what the baseline's maps cover, and in which system.
-func (l *loader) mapFrame() error {
+func (l *loader) mapFrame() (err error) {
 	f := l.file.Maps
-	floods, err := floodsNamed("maps.files", f.Files)
-	if c := l.baseline.Catalogue; c != nil {
-		floods, err = l.gridsOf(c)
+	if !l.holdsLevels() && !strings.EqualFold(f.Holds, "depth") {
+		return fmt.Errorf(`maps.holds is %q, but must be "depth" or "level"`, f.Holds)
 	}
-	err = cmp.Or(l.mapUnits(), err)
+	if l.elevation, err = lengthUnit("maps.unit", f.Unit); err != nil {
+		return err
+	}
+	floods, err := floodsNamed("maps.files", f.Files)
 	if err != nil {
 		return err
 	}
 	all, cell := grid.Bounds{West: math.Inf(1), South: math.Inf(1), East: math.Inf(-1), North: math.Inf(-1)}, math.Inf(1)
 	for _, flood := range floods {
-		if err := l.folder.Raster("maps.files", flood.File, func(r *grid.Raster) error {
+		if err := l.folder.raster("maps.files", flood.File, func(r *grid.Raster) error {
 			if l.inDegrees() {
 				r.CountLongitudesAs(all)
 			}
 			all = all.Union(r.Bounds)
 			if cell = min(cell, r.CellSize()); l.System == nil {
-				return l.adoptSystem(l.mapsKey()+".crs", f.CRS, r)
+				return l.adoptSystem("maps.crs", f.CRS, r)
 			}
 			return l.checkSamePlane(r)
 		}); err != nil {
@@ -141,29 +127,26 @@ func (l *loader) mapFrame() error {
 	rows := cells(all.North - all.South)
 	l.Frame = grid.Frame{Columns: int(cells(all.East - all.West)), Rows: int(rows), West: all.West, South: all.North - float64(rows*cell), CellSize: cell}
 
-	l.Flow, l.baseline.Peaks.Mapped = units.Unit{Name: "years", SI: 1}, true
+	l.Flow, l.baseline.Peaks.Mapped = Unit{"years", 1}, true
 
 	switch {
 	case l.System == nil:
-		l.Length = l.elevation.OnMaps()
+		l.Length = l.elevation.onMaps()
 	case l.System.Geographic:
-		l.Length = units.Unit{Name: "deg", SI: metresPerDegree}
+		l.Length = Unit{"deg", metresPerDegree}
 	default:
-		l.Length = units.Unit{Name: unitName(l.System), SI: l.System.Unit.Metres}
+		l.Length = Unit{unitName(l.System), l.System.Unit.Metres}
 		l.MapScale, _ = scaleOf(l.System, all) // only the report's scale bar needs it
 	}
 	return nil
 }
 
 func (l *loader) replaceMaps(f scenarioFile, s *Scenario) (err error) {
-	needsSolver := f.Terrain != "" || f.Levees != nil || f.Culverts != nil || f.Pumps != nil || f.FlowFactor != nil
 	switch {
-	case (s.Maps == nil || s.Catalogue != nil) && f.Maps != nil:
+	case s.Maps == nil && f.Maps != nil:
 		return errors.New("it has maps, but the study has no [maps]")
-	case s.Maps != nil && needsSolver && s.Catalogue != nil:
-		return errors.New("it changes the water, and every storm has a grid, which the solver cannot change; give the scenario a catalogue of its own instead")
-	case s.Maps != nil && needsSolver:
-		return errors.New("pump, terrain, levee, culvert and flow_factor need the solver; give the scenario maps of its own instead")
+	case s.Maps != nil && (f.Terrain != "" || f.Levees != nil || f.Culverts != nil || f.FlowFactor != nil):
+		return errors.New("terrain, levee, culvert and flow_factor need the solver; give the scenario maps of its own instead")
 	case f.Maps == nil:
 		return nil
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
 )
 
@@ -129,7 +128,7 @@ func TestDenversInventoryAsItComes(t *testing.T) {
 	}
 	reference, _ := table.Parse("", text, "fd_id")
 	ids, _ := reference.Texts("fd_id")
-	inventory, err := (&rawfile.Folder{Locate: rawfile.Beside("")}).Table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
+	inventory, err := (&folder{locate: Beside("")}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
 	if err != nil {
 		t.Fatal(err)
 	}

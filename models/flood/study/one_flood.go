@@ -9,11 +9,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
@@ -27,12 +22,9 @@ func LoadWater(path string) (*Study, error) {
 		if f.Maps != nil {
 			return []func() error{func() error { return errors.New("a study of [maps] has no flood to solve") }}
 		}
-		if f.Catalogue != nil {
-			return []func() error{func() error { return errors.New("the study has a catalogue, so say which --storm to solve") }}
-		}
 		gauge := l.flows
 		if len(f.origins()) == 0 {
-			gauge = func() error { l.Flow, _ = units.OfFlow(f.Flows.Unit); return nil } // a flood of fixed series needs no unit
+			gauge = func() error { l.Flow, _ = flowUnit(f.Flows.Unit); return nil } // a flood of fixed series needs no unit
 		}
 		return []func() error{l.terrain, l.river, gauge, l.draws, func() error { l.Scenarios = []Scenario{l.baseline}; return nil }}
 	})
@@ -60,7 +52,7 @@ type Point struct {
 // ReadPoints reads a table of places. Their observed levels are in the named column,
 // in the study's unit of heights, or else in any column observed_ft or observed_m.
 func (s *Study) ReadPoints(path, observed string) ([]Point, error) {
-	l := &loader{Study: s, file: new(File), folder: &rawfile.Folder{Locate: func(name string) string { return name }}}
+	l := &loader{Study: s, file: new(File), folder: &folder{locate: func(name string) string { return name }}}
 	l.baseline = s.Scenarios[0]
 	points, _, err := l.readPointsOf("--points", path, observed, "observed")
 	return points, err
@@ -76,22 +68,22 @@ func (l *loader) readPointsOf(key, path, observed, stem string) ([]Point, string
 	if observed != "" && !t.Has(observed) {
 		return nil, "", fmt.Errorf("%s has no column %q", path, observed)
 	}
-	if column, stated, found := table.LengthColumn(t, stem); observed == "" && found {
+	if column, stated, found := lengthColumn(t, stem); observed == "" && found {
 		observed, unit = column, stated
-		c.CheckUnitsAgree(stem, table.HeightRounding)
+		c.checkUnitsAgree(stem, heightRounding)
 	}
-	names, levels := c.OptionalStrings("name", "id"), slices.Repeat([]float64{math.NaN()}, t.Len())
+	names, levels := c.optionalTexts("name", "id"), slices.Repeat([]float64{math.NaN()}, t.Len())
 	if observed != "" {
-		c.Fail(dem.CheckUnit(crs.HeightsIn(fmt.Sprintf("the column %q of %s", observed, path), observed), "its name to "+stem+"_ft or "+stem+"_m", unit))
-		levels = units.Converted(c.OptionalFloats(observed, unit.About(units.WaterLevel.Least), unit.About(units.WaterLevel.Most)), unit, s.Height)
+		c.fail(checkUnit(crs.HeightsIn(fmt.Sprintf("the column %q of %s", observed, path), observed), "its name to "+stem+"_ft or "+stem+"_m", unit))
+		levels = converted(c.optional(observed, unit.about(waterLevel.least), unit.about(waterLevel.most)), unit, s.Height)
 	}
-	if c.Err != nil {
-		return nil, "", c.Err
+	if c.err != nil {
+		return nil, "", c.err
 	}
 	points := make([]Point, t.Len())
 	for i := range points {
 		column, row, inside := s.Frame.Locate(at.xs[i], at.ys[i])
-		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i], works.Point{X: at.xs[i], Y: at.ys[i]}.OnGrid(s.Frame)}
+		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i], s.onGrid(point{at.xs[i], at.ys[i]})}
 		if !inside || l.baseline.Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
 			return nil, "", t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
 		}
@@ -107,11 +99,11 @@ func (s *Study) SizeOf(size float64) (float64, error) {
 	if s.Flow.SI == 0 {
 		return 0, errors.New("set flows.unit, which is the unit of the flood's size")
 	}
-	limits := units.FlowRate
+	limits := flowRate
 	if s.Ladder.Gauge.Levels {
-		limits = units.WaterLevel
+		limits = waterLevel
 	}
-	return s.Flow.ToSI(size), units.Within("the flood's size", size, s.Flow.About(limits.Least), s.Flow.About(limits.Most))
+	return s.Flow.toSI(size), checkBounds(bound{"the flood's size", size, s.Flow.about(limits.least), s.Flow.about(limits.most)})
 }
 
 // SizeOfPeriod is like SizeOf for the flood with a return period.
@@ -120,7 +112,7 @@ func (s *Study) SizeOfPeriod(years float64) (float64, error) {
 	if gauge.Unit == 0 {
 		return 0, errors.New("the study has no distribution of peaks, so a flood has no return period; give its size")
 	}
-	if err := units.Within("the return period", years, 1.001, maxPeriod); err != nil {
+	if err := checkBounds(bound{"the return period", years, 1.001, maxPeriod}); err != nil {
 		return 0, err
 	}
 	return gauge.Unit * gauge.Fitted().Flow(years), nil

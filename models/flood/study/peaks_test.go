@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // peakTable gives the brook a record whose twelve plain rows have a year, a flow in cfs and the same in m³/s as their arguments.
@@ -14,7 +13,7 @@ func peakTable(header, plainRow, firstRow string) brook.Site {
 	site := edited("study.toml", parameters, "peaks = 'p'").Append("p", header+"\n"+firstRow+"\n")
 	for year := range 12 {
 		flow := 5000 - 300*year
-		site.Append("p", fmt.Sprintf(plainRow+"\n", 1950+year, flow, float64(flow)*units.CFS.SI))
+		site.Append("p", fmt.Sprintf(plainRow+"\n", 1950+year, flow, float64(flow)*cfs.SI))
 	}
 	return site
 }

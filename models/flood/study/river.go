@@ -9,16 +9,15 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/recession"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
 	// as it takes to settle. The limit ends a flood that never does.
 	usualHours, longestFillingHours = 12, hydro.SettlingHours
+	// Manning's n lies between glass and dense forest.
+	smoothest, roughest = 0.005, 1
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
 	// sharedCorners is the cells that an edge has in common with the two beside it.
@@ -37,11 +36,11 @@ func (l *loader) river() error {
 	}
 	l.Height, river.Settings = l.elevation, hydro.Settings{Manning: manning, Alpha: h.Alpha, DryDepth: usualDryDepth}
 	if h.DryDepth != nil {
-		river.Settings.DryDepth = l.elevation.ToSI(*h.DryDepth)
+		river.Settings.DryDepth = l.elevation.toSI(*h.DryDepth)
 	}
-	if err := cmp.Or(
-		units.Within("hydraulics.alpha", h.Alpha, 0.05, 0.7),
-		units.Within("hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1),
+	if err := checkBounds(
+		bound{"hydraulics.alpha", h.Alpha, 0.05, 0.7},
+		bound{"hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1},
 	); err != nil {
 		return err
 	}
@@ -61,11 +60,9 @@ func (l *loader) duration(river *hydro.River) error {
 	hours, most := float64(usualHours), float64(longestFillingHours)
 	if river.Steady = !l.file.varies(); !river.Steady {
 		hours = l.hours[len(l.hours)-1]
-		most = hours
-		ramps := func(inflow int) bool { return l.file.inflows()[inflow].ramps() }
-		if h.DurationHours == nil && recession.StormHasPassed(river, ramps) {
-			most = hydro.SettlingEnd(hours*units.Hour) / units.Hour
-			recession.Extend(river)
+		if most = hours; h.DurationHours == nil && l.stormHasPassed(river) {
+			most = hydro.SettlingEnd(hours*hour) / hour
+			ebb(&river.Sea)
 		}
 	} else if l.series != nil {
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
@@ -76,29 +73,75 @@ func (l *loader) duration(river *hydro.River) error {
 		}
 		hours, most = *h.DurationHours, *h.DurationHours
 	}
-	river.Seconds, river.MostSeconds = hours*units.Hour, most*units.Hour
-	longestRamp := float64(units.MaxHours)
+	river.Seconds, river.MostSeconds = hours*hour, most*hour
+	longestRamp := float64(maxHours)
 	if slices.ContainsFunc(l.file.inflows(), inflowFile.ramps) {
 		longestRamp = hours // or the inflow would never reach its peak
 	}
-	return cmp.Or(units.Within("hydraulics.duration_hours", hours, 0.01, units.MaxHours), units.Within("hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp))
+	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
 }
+
+// stormHasPassed reports whether a river's series all end near their lowest. Holding their last row then makes up no flood,
+// so water that is still spreading behind a bank may go on until it has settled. See journal/bug-large-basin-is-refused.md.
+func (l *loader) stormHasPassed(river *hydro.River) bool {
+	const (
+		mostLeft, midTide = 0.1, 0.5 // of a series' range
+		mostBaseFlow      = 0.25     // of the peak. A series may hold only the top of its flood, and so end at its own lowest
+	)
+	for i, inflow := range l.file.inflows() {
+		flow := extremesOf(river.Inflows[i].Flow)
+		if !inflow.ramps() && flow.least < flow.most && (!flow.endsLow(mostLeft) || flow.last > mostBaseFlow*flow.most) {
+			return false
+		}
+	}
+	sea := extremesOf(river.Sea.Level) // without a Surge, it may hold a storm
+	isCalm := len(river.Sea.Surge) > 0 || sea.endsLow(mostLeft) || sea.endsLow(midTide) && sea.last <= sea.first
+	return isCalm && extremesOf(river.Sea.Surge).endsLow(mostLeft) && extremesOf(river.Rain).endsLow(mostLeft)
+}
+
+// ebb lets a tide that ends high fall to its middle. Held for days, it would fill land that no real tide has the time to.
+func ebb(sea *hydro.Sea) {
+	const quarterTide = 3.1 * hour
+	if tide := extremesOf(sea.Level); len(sea.Surge) > 0 && !tide.endsLow(0.5) {
+		middle, end := float64((tide.least+tide.most)/2), sea.Level[len(sea.Level)-1].Seconds
+		for i, cosine := range [...]float64{0.866, 0.5, 0} {
+			sea.Level = append(sea.Level, hydro.Point{Seconds: end + quarterTide*float64(i+1)/3, Base: middle + float64(cosine*(tide.last-middle))})
+		}
+	}
+}
+
+// extremes are a series' values at its ends, and its lowest and highest.
+type extremes struct{ first, last, least, most float64 }
+
+func extremesOf(series hydro.Series) extremes {
+	if len(series) == 0 {
+		return extremes{}
+	}
+	values := make([]float64, len(series))
+	for i, p := range series {
+		values[i] = p.Base + p.PerSize
+	}
+	return extremes{values[0], values[len(values)-1], slices.Min(values), slices.Max(values)}
+}
+
+// endsLow reports whether the series ends within a share of its range from its least.
+func (e extremes) endsLow(share float64) bool { return e.last-e.least <= share*(e.most-e.least) }
 
 // film sets the depth up to which a cell counts as dry.
 func (l *loader) film(river *hydro.River) error {
 	site := &l.baseline.Site
 	if least := l.file.Hydraulics.LeastDepth; least != nil {
-		site.Film = l.elevation.ToSI(*least)
+		site.Film = l.elevation.toSI(*least)
 	} else if len(river.Rain) > 0 {
 		site.Film, site.Runoff = usualFilm, true
 	}
-	return units.Within("hydraulics.least_depth, in metres,", site.Film, 0, 0.5)
+	return checkBounds(bound{"hydraulics.least_depth, in metres,", site.Film, 0, 0.5})
 }
 
 // subgrid reads how many of the terrain's cells lie along one of the solver's.
 func (l *loader) subgrid(river *hydro.River) error {
 	size := cmp.Or(l.file.Hydraulics.Subgrid, new(1))
-	if err := units.Within("hydraulics.subgrid", float64(*size), 1, subgrid.MostSize); err != nil {
+	if err := checkBounds(bound{"hydraulics.subgrid", float64(*size), 1, subgrid.MostSize}); err != nil {
 		return err
 	}
 	l.Subgrid = *size
@@ -122,11 +165,11 @@ func (l *loader) roughness(river *hydro.River) error {
 			return err
 		}
 		for cell, n := range g.Values {
-			if g.Values[cell] = table.OrElse(n, river.Settings.Manning); river.Terrain.Bed[cell] >= hydro.Wall {
+			if g.Values[cell] = orElse(n, river.Settings.Manning); river.Terrain.Bed[cell] >= hydro.Wall {
 				g.Values[cell] = river.Settings.Manning
-			} else if float32(n) < units.Smoothest || n > units.Roughest {
+			} else if float32(n) < smoothest || n > roughest {
 				return fmt.Errorf("%v at %s is no Manning's n, which lies between %v and %v; a grid of land cover must be turned into roughness first",
-					n, l.Place(cell), units.Smoothest, units.Roughest)
+					n, l.Place(cell), smoothest, roughest)
 			}
 		}
 		river.Settings.Roughness = g.Values
@@ -159,8 +202,8 @@ func (l *loader) openEdges(river *hydro.River) error {
 	}
 	river.Outlets = nil
 	for i, out := range l.file.Outflows {
-		cells, err := l.works().RiverCells(out.Stretch, river.Terrain.Bed)
-		if err = cmp.Or(err, units.Within("slope", out.Slope, 1e-6, 0.5)); err != nil {
+		cells, err := l.riverCells(out.stretch, river.Terrain.Bed)
+		if err = cmp.Or(err, checkBounds(bound{"slope", out.Slope, 1e-6, 0.5})); err != nil {
 			return fmt.Errorf("outflow %d: %w", i+1, err)
 		}
 		before := len(river.Outlets)

@@ -7,13 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 // maxScenarios is enough for a sweep. Each keeps its years in memory until the report is written.
@@ -58,16 +57,13 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{
-		l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.rebuildReaches, l.addCulverts, l.addPumps,
-		l.replaceBuildings, l.raiseFloors, l.scaleValues, l.removeBuildings, l.scaleFlows, l.scaleRainfall, l.replaceCatalogue,
-	} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts, l.raiseFloors, l.scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
 	}
 	if len(s.Changes) == 0 {
-		return s, errors.New("it changes nothing; give it a levee, terrain, maps, a catalogue, raise_floors, fragility, a culvert, a pump, buildings, curves, rain_factor, sea_rise or flow_factor")
+		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, fragility, a culvert, sea_rise or flow_factor")
 	}
 	return s, nil
 }
@@ -102,12 +98,23 @@ func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
 	if f.RaiseFloors == 0 && f.RaiseWhere == nil {
 		return nil
 	}
-	if err := units.Within("raise_floors", f.RaiseFloors, 0.001, l.elevation.Widened(units.MaxHeight)); err != nil {
+	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, l.elevation.widened(maxHeight)}); err != nil {
 		return err
 	}
-	count, err := l.changeBuildings(f, s, f.RaiseWhere, func(b *damage.Building) { b.Floor += l.elevation.ToSI(f.RaiseFloors) })
-	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", count, f.RaiseFloors, l.elevation.Name))
-	return err
+	chosen, err := l.inventory.Matches(asText(f.RaiseWhere))
+	if err != nil {
+		return err
+	}
+	buildings, count := slices.Clone(s.Portfolio.Buildings), int64(0)
+	for row := range buildings {
+		if chosen[row] {
+			buildings[row].Floor += l.elevation.toSI(f.RaiseFloors)
+			count++
+		}
+	}
+	s.Portfolio.Buildings = buildings
+	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", humanize.Comma(count), f.RaiseFloors, l.elevation.Name))
+	return nil
 }
 
 // asText lets a filter say basement = 1 as well as basement = "1".
@@ -148,7 +155,7 @@ func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 		change += fmt.Sprintf(" (%v to %v)", factors[0], factors[2])
 	}
 	s.Changes = append(s.Changes, change)
-	mean := table.Sum(factors) / 3
+	mean := sum(factors) / 3
 	if l.Mode == sim.Fast && factors[0] < factors[2] && slices.ContainsFunc(s.Site.River.Inflows, hasFixedFlow) {
 		return errors.New(`fast mode cannot draw a flow_factor for an inflow that has a flow of its own; set mode = "full", or give one number`)
 	}

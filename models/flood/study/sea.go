@@ -12,13 +12,15 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study/maxima"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
+	// maxLevelStep, in metres, is more than any surge, or any tide between two rows. A wider gap is a slip or a marker.
+	maxLevelStep = 8
 	// maxSeaRise, in metres, is far beyond any projection.
 	maxSeaRise = 20
+	// peakSlack, in metres, is the least that counts as a surge, or as a tide above a year's highest level.
+	peakSlack = 0.15
 )
 
 // seaDrives reports whether a year draws a sea level, and not a river's flow.
@@ -32,12 +34,12 @@ func (l *loader) sea(river *hydro.River) error {
 	if f == nil {
 		return nil
 	}
-	cells, err := f.Cells(l.Frame, river.Terrain.Bed)
+	cells, err := f.cells(l.Frame, river.Terrain.Bed)
 	if err != nil {
 		return fmt.Errorf("sea: %w", err)
 	}
 	if f.Below != nil {
-		cells = slices.DeleteFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] >= l.elevation.ToSI(*f.Below) })
+		cells = slices.DeleteFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] >= l.elevation.toSI(*f.Below) })
 	}
 	river.Sea = hydro.Sea{Cells: cells, Rise: river.Sea.Rise}
 	if err := l.seaLevel(f, &river.Sea); err != nil {
@@ -73,8 +75,8 @@ func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 	case f.Tide != "" && !l.file.seaDrives():
 		return errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
 	case isNumber && !l.file.seaDrives():
-		sea.Level = hydro.Series{{Base: l.elevation.ToSI(value)}}
-		return l.elevation.AboveDatum("sea.level", value)
+		sea.Level = hydro.Series{{Base: l.elevation.toSI(value)}}
+		return checkBounds(l.elevation.aboveDatum("sea.level", value))
 	case !isColumn:
 		return errors.New("sea.level must name the column of hydraulics.series that holds a storm's water levels; only under a river's floods may it be a number")
 	}
@@ -93,8 +95,8 @@ func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 		}
 	}
 	top := slices.Index(storm, slices.Max(storm))
-	if storm[top]-tide[top] < maxima.PeakSlack || storm[top] < slices.Max(tide) {
-		return fmt.Errorf("sea.level has no surge to scale: at its highest it is less than %v m above sea.tide, or else above its first row. It must hold tide and surge together", maxima.PeakSlack)
+	if storm[top]-tide[top] < peakSlack || storm[top] < slices.Max(tide) {
+		return fmt.Errorf("sea.level has no surge to scale: at its highest it is less than %v m above sea.tide, or else above its first row. It must hold tide and surge together", peakSlack)
 	}
 	sea.Level, sea.Surge, l.SizeAsWritten = l.fixed(tide), l.fixed(storm), &storm[top]
 	for i := range sea.Surge {
@@ -104,13 +106,13 @@ func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 }
 
 func (l *loader) levels(key, name string) ([]float64, error) {
-	levels, err := l.column(key, name, units.WaterLevel)
+	levels, err := l.column(key, name, waterLevel)
 	if err == nil {
-		err = l.datum.Check(l.series.Name(), crs.HeightsIn(fmt.Sprintf("the column %q", name), name))
+		err = l.checkDatum(l.series.Name(), crs.HeightsIn(fmt.Sprintf("the column %q", name), name))
 	}
 	for row := 1; err == nil && row < len(levels); row++ {
-		if math.Abs(levels[row]-levels[row-1]) > maxima.MaxLevelStep {
-			err = l.series.Errorf(row, "%s jumps by more than %v m; if that marks a gap, delete the row", name, maxima.MaxLevelStep)
+		if math.Abs(levels[row]-levels[row-1]) > maxLevelStep {
+			err = l.series.Errorf(row, "%s jumps by more than %v m; if that marks a gap, delete the row", name, maxLevelStep)
 		}
 	}
 	return levels, err
@@ -126,10 +128,10 @@ func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 	given := []*float64{f.Location, f.Scale, f.Shape}
 	switch {
 	case f.Maxima != nil && slices.Equal(given, make([]*float64, len(given))) && f.RecordYears == 0:
-		gauge.Record, err = maxima.ReadSea(l.folder, f.Maxima, l.elevation, &l.datum)
+		gauge.Record, err = l.readMaxima(f.Maxima)
 	case f.Maxima == nil && !slices.Contains(given, nil):
 		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *f.Location, *f.Scale, *f.Shape
-		err = cmp.Or(units.Within("sea.scale", *f.Scale, 1e-3, l.elevation.Widened(10)), units.Within("sea.record_years", float64(cmp.Or(f.RecordYears, maxima.MinYears)), maxima.MinYears, maxima.MaxYears))
+		err = checkBounds(bound{"sea.scale", *f.Scale, 1e-3, l.elevation.widened(10)}, bound{"sea.record_years", float64(cmp.Or(f.RecordYears, minPeaks)), minPeaks, maxRecordYears})
 	default:
 		err = errors.New("sea: give either maxima, or all of location, scale and shape with record_years")
 	}
@@ -137,11 +139,43 @@ func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 		return gauge, err
 	}
 	common := float64(gauge.Unit * gauge.Fitted().Flow(2))
-	if highest := highestOf(l.baseline.Site.River.Sea.Level); highest > common+maxima.PeakSlack {
+	if highest := highestOf(l.baseline.Site.River.Sea.Level); highest > common+peakSlack {
 		return gauge, fmt.Errorf("sea: the 2-year level is %.2f %[2]s, but the tide alone reaches %.2[3]f %[2]s; use an ordinary tide, and check that both have one datum and unit",
 			common/l.elevation.SI, l.elevation.Name, highest/l.elevation.SI)
 	}
 	return gauge, nil
+}
+
+// readMaxima returns each year's highest level, sorted upward, in the terrain's unit of heights.
+func (l *loader) readMaxima(f *maximaFile) ([]float64, error) {
+	unit, err := lengthUnit("sea.maxima.unit", f.Unit)
+	if err != nil {
+		return nil, err
+	}
+	if f.Column == "" {
+		return nil, errors.New("sea.maxima.column must name the column of levels")
+	}
+	t, err := l.folder.table("sea.maxima.file", f.File, f.Column)
+	if err != nil {
+		return nil, err
+	}
+	c := &columns{Table: t, err: cmp.Or(t.RefuseNonRecords(), l.checkColumnName(f.File, f.Column, "sea.maxima.unit", unit))}
+	written := c.numbers(f.Column, unit.about(waterLevel.least), unit.about(waterLevel.most))
+	levels := slices.Sorted(slices.Values(written))
+	c.fail(checkAnnual(t))
+	if len(levels) < minPeaks || len(levels) > maxRecordYears || levels[0] == levels[len(levels)-1] {
+		c.fail(fmt.Errorf("%s has %d levels; a fit needs one for each of %d to %d years, not all equal", t.Name(), len(levels), minPeaks, maxRecordYears))
+		return nil, c.err
+	}
+	median := levels[len(levels)/2]
+	if row := slices.IndexFunc(written, func(level float64) bool { return unit.toSI(math.Abs(level-median)) > maxLevelStep }); row >= 0 {
+		c.fail(t.Errorf(row, "%v is more than %v m from the median; if it marks a gap, delete the row", written[row], maxLevelStep))
+	}
+	// Highest levels crowd against the highest tide, so a low one stands out more than a high one.
+	if quarter := levels[len(levels)*3/4] - levels[len(levels)/4]; levels[0] < median-float64(4*quarter)-peakSlack/unit.SI {
+		c.fail(t.Errorf(slices.Index(written, levels[0]), "%v is too low for a year's highest level; if that year's record has gaps, delete the row", levels[0]))
+	}
+	return converted(levels, unit, l.elevation), c.err
 }
 
 // raiseSea lifts every level of the sea. A flood's size stays the level that it would have had.
@@ -152,6 +186,6 @@ func (l *loader) raiseSea(f scenarioFile, s *Scenario) error {
 	if l.file.Sea == nil {
 		return errors.New("sea_rise needs a [sea]")
 	}
-	s.Site.River.Sea.Rise, s.Changes = l.elevation.ToSI(f.SeaRise), append(s.Changes, fmt.Sprintf("the sea %v %s higher", f.SeaRise, l.elevation.Name))
-	return units.Within("sea_rise", f.SeaRise, -l.elevation.About(maxSeaRise), l.elevation.About(maxSeaRise))
+	s.Site.River.Sea.Rise, s.Changes = l.elevation.toSI(f.SeaRise), append(s.Changes, fmt.Sprintf("the sea %v %s higher", f.SeaRise, l.elevation.Name))
+	return checkBounds(bound{"sea_rise", f.SeaRise, -l.elevation.about(maxSeaRise), l.elevation.about(maxSeaRise)})
 }

@@ -7,9 +7,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
-	"github.com/tidepool-compute/tidepool/models/flood/study/maxima"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 func TestSeriesFollowTheFloodsSize(t *testing.T) {
@@ -17,17 +14,17 @@ func TestSeriesFollowTheFloodsSize(t *testing.T) {
 	river, risen := &s.Scenarios[0].Site.River, &s.Scenarios[1].Site.River
 	flashy := &load(t, brook.Flashy()).Scenarios[0].Site.River
 	for name, c := range map[string]struct{ got, want float64 }{
-		"the storm's peak":        {river.Sea.Levels(104).At(2*units.Hour, 0), 104},
-		"half its surge":          {river.Sea.Levels(104).At(1*units.Hour, 0), 101.25 + (104-101.5)/2},
+		"the storm's peak":        {river.Sea.Levels(104).At(2*hour, 0), 104},
+		"half its surge":          {river.Sea.Levels(104).At(1*hour, 0), 101.25 + (104-101.5)/2},
 		"the tide alone":          {river.Sea.Levels(104).At(0, 0), 101},
-		"the storm as written":    {river.Sea.Levels(*s.SizeAsWritten).At(1*units.Hour, 0), 102},
-		"a higher sea":            {risen.Sea.Levels(104).At(2*units.Hour, 0), 104.5},
-		"a fixed inflow":          {river.Inflows[0].Flow.At(3*units.Hour, 104), 5},
-		"the hydrograph's peak":   {flashy.Inflows[0].Flow.At(2*units.Hour, 300), 300},
-		"its rise":                {flashy.Inflows[0].Flow.At(1*units.Hour, 300), 120},
-		"a tributary's share":     {flashy.Inflows[1].Flow.At(2*units.Hour, 300), 30},
-		"rain, in metres an hour": {flashy.Rain.At(1*units.Hour, 300) * units.Hour, 0.02},
-		"the series' end":         {flashy.Seconds, 8 * units.Hour},
+		"the storm as written":    {river.Sea.Levels(*s.SizeAsWritten).At(1*hour, 0), 102},
+		"a higher sea":            {risen.Sea.Levels(104).At(2*hour, 0), 104.5},
+		"a fixed inflow":          {river.Inflows[0].Flow.At(3*hour, 104), 5},
+		"the hydrograph's peak":   {flashy.Inflows[0].Flow.At(2*hour, 300), 300},
+		"its rise":                {flashy.Inflows[0].Flow.At(1*hour, 300), 120},
+		"a tributary's share":     {flashy.Inflows[1].Flow.At(2*hour, 300), 30},
+		"rain, in metres an hour": {flashy.Rain.At(1*hour, 300) * hour, 0.02},
+		"the series' end":         {flashy.Seconds, 8 * hour},
 	} {
 		if math.Abs(c.got-c.want) > 1e-9 {
 			t.Errorf("%s: %v, want %v", name, c.got, c.want)
@@ -69,8 +66,8 @@ func TestWaterThatCannotBeRightIsRefused(t *testing.T) {
 }
 
 func TestLevelsAtTheBattery(t *testing.T) {
-	l := &loader{Study: new(Study), folder: &rawfile.Folder{Locate: func(name string) string { return name }}, elevation: units.Metre}
-	l.file = &File{Sea: &seaFile{Maxima: &maxima.SeaFile{File: outside.Path(t, "coast-battery/annual_maxima.csv"), Column: "Water Elevation [m NAVD88]", Unit: "m"}}}
+	l := &loader{Study: new(Study), folder: &folder{locate: func(name string) string { return name }}, elevation: metre}
+	l.file = &File{Sea: &seaFile{Maxima: &maximaFile{outside.Path(t, "coast-battery/annual_maxima.csv"), "Water Elevation [m NAVD88]", "m"}}}
 	gauge, err := l.seaGauge()
 	if err != nil {
 		t.Fatal(err)

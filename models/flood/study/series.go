@@ -7,8 +7,27 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
+)
+
+const (
+	hour = 3600
+	// maxHours is the longest flood.
+	maxHours = 1000
+	// maxRain, in metres a second, is above the most that has fallen in a minute.
+	maxRain = 2.5 / hour
+)
+
+// A quantity is something that a column of the series may hold. A column's name ends in its unit.
+type quantity struct {
+	units       []Unit
+	least, most float64
+}
+
+var (
+	flowRate = quantity{flowUnits, 0, maxFlow}
+	rainRate = quantity{[]Unit{{"mm_h", 0.001 / hour}, {"in_h", 0.0254 / hour}, {"mm_d", 0.001 / (24 * hour)}, {"in_d", 0.0254 / (24 * hour)}}, 0, maxRain}
+	// No lake is higher. Within these limits, steps between rows tell markers from levels.
+	waterLevel = quantity{lengthUnits, -500, 6500}
 )
 
 // readSeries reads the table of what changes during a flood, and its hours.
@@ -16,41 +35,41 @@ func (l *loader) readSeries() error {
 	if l.file.Hydraulics.Series == "" {
 		return nil
 	}
-	t, err := l.folder.Table("hydraulics.series", l.file.Hydraulics.Series, "hours")
+	t, err := l.folder.table("hydraulics.series", l.file.Hydraulics.Series, "hours")
 	if err != nil {
 		return err
 	}
-	l.series = &table.Reader{Table: t}
-	l.hours = l.series.Floats("hours", 0, units.MaxHours)
+	l.series = &columns{Table: t}
+	l.hours = l.series.numbers("hours", 0, maxHours)
 	for row := 1; row < len(l.hours); row++ {
 		if l.hours[row] <= l.hours[row-1] {
-			l.series.Fail(t.Errorf(row, "hours must rise from row to row"))
+			l.series.fail(t.Errorf(row, "hours must rise from row to row"))
 		}
 	}
 	if t.Len() < 2 {
-		l.series.Fail(fmt.Errorf("%s needs at least two rows", t.Name()))
+		l.series.fail(fmt.Errorf("%s needs at least two rows", t.Name()))
 	}
-	if l.series.Err == nil && l.hours[0] > 2*(l.hours[1]-l.hours[0]) {
+	if l.series.err == nil && l.hours[0] > 2*(l.hours[1]-l.hours[0]) {
 		return t.Errorf(0, "hours starts at %v, so this row would hold for that long; count the hours from the flood's start", l.hours[0])
 	}
-	return l.series.Err
+	return l.series.err
 }
 
 // column returns a column of the series, in metres and seconds.
-func (l *loader) column(key, name string, q units.Quantity) ([]float64, error) {
+func (l *loader) column(key, name string, q quantity) ([]float64, error) {
 	if l.series == nil {
 		return nil, fmt.Errorf("%s names the column %q, but there is no hydraulics.series to find it in", key, name)
 	}
 	var endings []string
-	for _, unit := range q.Units {
-		ending := "_" + units.EndingOf(unit.Name)
+	for _, unit := range q.units {
+		ending := "_" + endingOf(unit.Name)
 		endings = append(endings, ending)
-		if strings.HasSuffix(units.EndingOf(name), ending) {
-			values := l.series.Floats(name, q.Least/unit.SI, q.Most/unit.SI)
+		if strings.HasSuffix(endingOf(name), ending) {
+			values := l.series.numbers(name, q.least/unit.SI, q.most/unit.SI)
 			for i, value := range values {
-				values[i] = unit.ToSI(value)
+				values[i] = unit.toSI(value)
 			}
-			return values, l.series.Err
+			return values, l.series.err
 		}
 	}
 	return nil, fmt.Errorf("%s is %q, but the column's name must end in its unit: %s", key, name, strings.Join(endings, ", "))
@@ -59,7 +78,7 @@ func (l *loader) column(key, name string, q units.Quantity) ([]float64, error) {
 // fixed returns a series that is the same in every flood.
 func (l *loader) fixed(values []float64) (series hydro.Series) {
 	for row, value := range values {
-		series = append(series, hydro.Point{Seconds: float64(l.hours[row] * units.Hour), Base: value})
+		series = append(series, hydro.Point{Seconds: float64(l.hours[row] * hour), Base: value})
 	}
 	return series
 }
@@ -89,7 +108,7 @@ func (l *loader) rain(river *hydro.River) error {
 	if l.file.Rain.Rate == "" {
 		return errors.New("rain.rate must name a column of hydraulics.series")
 	}
-	rates, err := l.column("rain.rate", l.file.Rain.Rate, units.RainRate)
+	rates, err := l.column("rain.rate", l.file.Rain.Rate, rainRate)
 	if err != nil {
 		return err
 	}

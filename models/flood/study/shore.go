@@ -1,12 +1,12 @@
 package study
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
 )
 
 const (
@@ -42,7 +42,7 @@ func (l *loader) cutOff(river *hydro.River) error {
 	}
 	if len(hollows) > fewHollows {
 		return fmt.Errorf(`sea: %d cells lie below its first level but out of its reach, the lowest at %s. Set sea.cut_off = "wet" `+
-			`if they hold water, like a river that the grid cuts off, or "dry" if they are land behind dikes`, len(hollows), l.Place(works.LowestOf(terrain.Bed, hollows)))
+			`if they hold water, like a river that the grid cuts off, or "dry" if they are land behind dikes`, len(hollows), l.Place(lowestOf(terrain.Bed, hollows)))
 	}
 	for cell, pooled := range terrain.Below(level, wet) {
 		if pooled {
@@ -52,33 +52,34 @@ func (l *loader) cutOff(river *hydro.River) error {
 	return nil
 }
 
+func lowestOf(bed []float64, cells []int) int {
+	return slices.MinFunc(cells, func(a, b int) int { return cmp.Compare(bed[a], bed[b]) })
+}
+
 // checkShore refuses a stretch that takes in land which a bank keeps from the sea. Where it runs through
 // missing data, those cells may be open water or the far side of a clipping, and the terrain cannot say which.
 func (l *loader) checkShore(river *hydro.River) error {
 	f, sea, terrain := l.file.Sea, &river.Sea, &river.Terrain
 	first, highest := l.FirstSeaLevel(sea), highestOf(l.levelsAsWritten(sea))
-	for _, storm := range l.storms { // a catalogue's site has only the one that starts lowest
-		highest = max(highest, highestOf(storm.Sea))
-	}
-	insets, chosen := f.Insets(l.Frame, sea.Cells), f.From != nil || f.Below != nil
+	insets, chosen := f.insets(l.Frame, sea.Cells), f.From != nil || f.Below != nil
 	var open, inland []int
 	for i, cell := range sea.Cells {
-		if chosen && insets[i] <= works.RaggedCells && terrain.Bed[cell] < first {
+		if chosen && insets[i] <= raggedCells && terrain.Bed[cell] < first {
 			open = append(open, cell)
 		} else {
 			inland = append(inland, cell)
 		}
 	}
 	if len(open) == 0 {
-		open = append(open, works.LowestOf(terrain.Bed, sea.Cells))
+		open = append(open, lowestOf(terrain.Bed, sea.Cells))
 	}
 	open = append(open, sea.Pools...)
 	for level := first; len(inland) > 0 && level < highest+stormHeadroom; level += leastBarrier {
 		reached := terrain.Below(level, open)
 		inland = slices.DeleteFunc(inland, func(cell int) bool { return reached[cell] })
-		if len(inland) > 0 && terrain.Bed[works.LowestOf(terrain.Bed, inland)] < level-leastBarrier {
+		if len(inland) > 0 && terrain.Bed[lowestOf(terrain.Bed, inland)] < level-leastBarrier {
 			return fmt.Errorf("sea: its edge takes in %s, and would flood that land from behind what protects it. "+
-				"Say which of the edge is open water, with from and to or with below; and give a bed to any missing cells that are sea", l.Place(works.LowestOf(terrain.Bed, inland)))
+				"Say which of the edge is open water, with from and to or with below; and give a bed to any missing cells that are sea", l.Place(lowestOf(terrain.Bed, inland)))
 		}
 	}
 	return nil

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const noData = -9999
@@ -165,7 +164,7 @@ levee = [{ cells = "l.csv", where.part = 1, raise = 1 }, { cells = "l.csv", wher
 		}
 	}
 	peak, err := s.Scenarios[1].Scale(100)
-	if got := []float64{before.Inflows[1].Flow.At(2*units.Hour, 0), after.Inflows[1].Flow.At(2*units.Hour, 0), peak}; err != nil || !slices.Equal(got, []float64{10, 12.5, 125}) {
+	if got := []float64{before.Inflows[1].Flow.At(2*hour, 0), after.Inflows[1].Flow.At(2*hour, 0), peak}; err != nil || !slices.Equal(got, []float64{10, 12.5, 125}) {
 		t.Errorf("a fixed flow, that flow in the scenario, and its peak for 100 are %v: %v", got, err)
 	}
 }

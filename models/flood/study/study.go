@@ -1,16 +1,6 @@
 // Package study reads a flood study's files, checks them, and converts them to
 // the kernel's inputs. An error names the file, and the row or key.
 //
-// [Load] parses the study [File], and then takes the steps that [LoadFrom] lists.
-// Each may use what the earlier ones found: the terrain comes first, then the
-// water and its chances, then the buildings. That makes the baseline. Each other
-// [Scenario] is a copy of it with some changes, so a change must clone any slice
-// that it writes to. Package flood then plans and runs the jobs.
-//
-// This package knows how the keys bear on each other. What needs no such
-// knowledge lies below it: rawfile opens files, dem checks heights, maxima reads
-// gauges, recession continues series, and works places levees and drains.
-//
 // What it hands the kernel is made by single IEEE operations only, so the same
 // files give the same bytes on every platform.
 package study
@@ -28,11 +18,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/study/rawfile"
-	"github.com/tidepool-compute/tidepool/models/flood/study/works"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 	"github.com/tidepool-compute/tidepool/models/flood/walls"
 )
 
@@ -76,30 +61,24 @@ type Study struct {
 	System              *crs.System // nil if no file or key says
 	BuildingsSystem     *crs.System // of their X and Y: System, or else that of their own file
 	MapScale            float64     // map units in one unit on the ground
-	Length, Height      units.Unit
-	Flow                units.Unit // of a flood's size, which on a coast is a sea level
-	SizeAsWritten       *float64   // at which a flood follows the series as they are, if any is scaled
-	Origins             []Origin   // whose peaks a year draws
-	Reaches             []string   // the names of a site's
+	Length, Height      Unit
+	Flow                Unit     // of a flood's size, which on a coast is a sea level
+	SizeAsWritten       *float64 // at which a flood follows the series as they are, if any is scaled
+	Origins             []Origin // whose peaks a year draws
+	Reaches             []string // the names of a site's
 	Buildings           []Building
 	Ladder              sim.Ladder
 	Subgrid             int        // the terrain's cells along one of the solver's
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
-	DamageCorrelation   float64
-	Tables              *Tables     // nil unless the study asks for them
-	PeakUnit            units.Unit  // of the gauge's record, if there is one
-	PeakNotes           []string    // what became of the peaks that the USGS flagged
-	OffMaps             int         // buildings that lie beyond the flood maps, and count as dry
-	OffTerrain          *OffTerrain // nil if none was left out
-	AddedBuildings      int         // the last of the Buildings, which only some scenario has
-	Economics           *Economics
-	NoDepthMaps         bool // whether a catalogue's grids are of levels, with no terrain under them
+	PeakUnit            Unit     // of the gauge's record, if there is one
+	PeakNotes           []string // what became of the peaks that the USGS flagged
+	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
 	Surveyed            []Point
 	Observed            []ObservedFlood
 	Unread              []Unread
-	Sources             []rawfile.Source // the study file first
+	Sources             []Source // the study file first
 }
 
 // Scenario is the kernel's inputs for one version of the study.
@@ -109,44 +88,29 @@ type Scenario struct {
 	Site      sim.Site
 	Peaks     sim.Peaks
 	Portfolio damage.Portfolio
-	Maps      *Maps      // nil if the solver makes the floods
-	Catalogue *Catalogue // nil without one. If all its storms have grids, Maps is empty
-	Values    []float64  // of each building, if it changes any
-	Year      int        // whose climate and buildings it has, if the study says
+	Maps      *Maps // nil if the solver makes the floods
 
 	Against     int      // the index of the scenario that it is compared with, which comes before it
 	Differences []string // from that one, such as SeaChange
 
-	levees                 *walls.Layout // nil without any
-	entries                []waterEntry  // beside those, for each building
-	flowFactor, rainFactor float64       // on a catalogue's series, or zero
+	levees    *walls.Layout // nil without any
+	doorsteps []doorstep    // beside those, for each building
 }
 
 // loader holds what the steps of loading share.
 type loader struct {
 	*Study
-	file       *File
-	folder     *rawfile.Folder
-	elevation  units.Unit
-	inventory  *table.Reader
-	exposures  map[exposureFiles]*exposure
-	storms     map[string]*sim.Storm // a catalogue's files, by name
-	stormGrids map[string]*StormGrid
-	probedBeds map[float64][]float64 // of bedsAtProbes, if there is a catalogue
-	datum      dem.Datum
-	grounds    grounds
-	underSea   []bool        // for each cell, as the baseline's floods start
-	series     *table.Reader // nil without hydraulics.series
-	hours      []float64     // of its rows
-	baseline   Scenario
-	built      *walls.Layout // the levees of the scenario that is being read, if it has any
-}
-
-// clone returns a loader whose settings and findings can change without this one's.
-func (l *loader) clone() *loader {
-	own := *l
-	own.Study, own.file = new(*l.Study), new(*l.file)
-	return &own
+	file      *File
+	folder    *folder
+	elevation Unit
+	inventory *columns
+	datum     crs.Heights // the first vertical datum that a file names
+	grounds   grounds
+	underSea  []bool    // for each cell, as the baseline's floods start
+	series    *columns  // nil without hydraulics.series
+	hours     []float64 // of its rows
+	baseline  Scenario
+	built     *walls.Layout // the levees of the scenario that is being read, if it has any
 }
 
 // Load reads the study file at path. If adjust is not nil, it may change the
@@ -158,7 +122,7 @@ func Load(path string, adjust func(*File)) (*Study, error) {
 
 // Files returns the name of the study file at path, as valid UTF-8 so that an export can list it, and where the study's files lie.
 func Files(path string) (name string, locate func(name string) (path string)) {
-	name, beside := string([]rune(filepath.Base(path))), rawfile.Beside(filepath.Dir(path))
+	name, beside := string([]rune(filepath.Base(path))), Beside(filepath.Dir(path))
 	return name, func(file string) string {
 		if file == name {
 			return path
@@ -170,40 +134,34 @@ func Files(path string) (name string, locate func(name string) (path string)) {
 // LoadFrom is Load for a study whose files, itself among them, lie wherever locate says.
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
 	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
-		if l.file.Catalogue != nil {
-			return l.catalogueSteps()
-		}
 		if l.file.Maps != nil {
-			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.otherBuildings, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
+			return []func() error{l.settings, l.refuseEvidenceOfMaps, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.otherBuildings, l.fitsLimits, l.scenarios, l.compareScenarios, l.economics}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.evidence, l.dams, l.buildings, l.fitsLimits, l.scenarios, l.compareScenarios}
 	})
 }
 
 func loadSteps(name string, locate func(string) string, adjust func(*File), steps func(*loader) []func() error) (*Study, error) {
-	files, path := &rawfile.Folder{Locate: locate}, locate(name)
-	text, err := files.Text("study", name)
+	files, path := &folder{locate: locate}, locate(name)
+	text, err := files.text("study", name)
 	if err != nil {
 		return nil, err
 	}
 	file, err := parseFile(text)
-	if err != nil && listsTowns(text) {
-		err = errRegion
-	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if adjust != nil {
 		adjust(file)
 	}
-	file.Name = cmp.Or(file.Name, rawfile.WithExtension(name, ""))
+	file.Name = cmp.Or(file.Name, withExtension(name, ""))
 	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
 	for _, step := range steps(l) {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	l.Sources = files.Sources
+	l.Sources = files.sources
 	return l.Study, nil
 }
 
@@ -211,16 +169,18 @@ func (l *loader) settings() error {
 	f := l.file
 	l.Name, l.Currency, l.Pool = f.Name, f.Currency, f.Pool
 	l.YearsOverride = f.yearsOverride
-	if own := f.Pool.PricingGroup; own != "" && cmp.Or(f.Pool.Group, own) != own {
-		return errors.New("pool.pricing_group must be the same as pool.group, since floods that are solved in a group stay there; give only one")
-	}
 	mode, err := f.mode()
 	if err != nil {
 		return err
 	}
 	l.Mode, l.UncertaintyIncluded = mode, f.Uncertainty
-	if l.Seed, err = seedOf(f.Seed); err != nil {
-		return err
+	switch seed := f.Seed.(type) {
+	case string:
+		l.Seed = seed
+	case int64:
+		l.Seed = strconv.FormatInt(seed, 10)
+	default:
+		return errors.New("seed must be given, as an integer or a text")
 	}
 	if l.Precision = f.Precision; l.Precision != 0 {
 		if f.Years != 0 {
@@ -237,10 +197,10 @@ func (l *loader) settings() error {
 			f.Years = (f.Years + shard - 1) / shard * shard
 		}
 	}
-	if err := cmp.Or(
-		units.Within("precision", f.Precision, 0, coarsestPrecision),
-		units.Within("years", float64(f.Years), 2, maxYears),
-		units.Within("years_per_shard", float64(f.YearsPerShard), 0, maxYearsPerShard),
+	if err := checkBounds(
+		bound{"precision", f.Precision, 0, coarsestPrecision},
+		bound{"years", float64(f.Years), 2, maxYears},
+		bound{"years_per_shard", float64(f.YearsPerShard), 0, maxYearsPerShard},
 	); err != nil {
 		return err
 	}
@@ -249,16 +209,6 @@ func (l *loader) settings() error {
 		return fmt.Errorf("years (%d) must be a multiple of years_per_shard (%d)", l.Years, l.YearsPerShard)
 	}
 	return nil
-}
-
-func seedOf(key any) (string, error) {
-	switch seed := key.(type) {
-	case string:
-		return seed, nil
-	case int64:
-		return strconv.FormatInt(seed, 10), nil
-	}
-	return "", errors.New("seed must be given, as an integer or a text")
 }
 
 // usualShard returns the most years that a shard has by default. It cannot depend on the fleet, since it enters the hashes.
@@ -272,14 +222,12 @@ func (l *loader) usualShard() uint64 {
 	return fullYearsPerShard
 }
 
-// FitsWeightedShard reports whether one shard can add up so many of full mode's years, for buildings that are worth some cents.
-func FitsWeightedShard(cents float64, years uint64) bool {
-	return cents*usualMostWeight*float64(years) <= maxShardCents
-}
-
 // fitsLimits sizes the shards, and refuses, in the study's own terms, what a job could not hold.
 func (l *loader) fitsLimits() error {
-	cents := l.mostCents()
+	var cents float64
+	for _, b := range l.baseline.Portfolio.Buildings {
+		cents += b.Structure + b.Contents
+	}
 	if l.Mode == sim.Full {
 		cents *= usualMostWeight
 	}
@@ -307,12 +255,4 @@ func (l *loader) fitsLimits() error {
 		return fmt.Errorf("flows.sizes is %d, but a study of this size can solve at most %d", l.Ladder.Rungs, most)
 	}
 	return nil
-}
-
-// works returns the ground of the scenario that is being read.
-func (l *loader) works() *works.Ground {
-	return &works.Ground{
-		Frame: l.Frame, Length: l.Length, Height: l.elevation, FlowUnit: l.file.Flows.Unit,
-		Baseline: &l.baseline.Site.River.Terrain, Levees: l.built, ReadCells: l.pointsListed,
-	}
 }

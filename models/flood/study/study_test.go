@@ -15,7 +15,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const parameters = "log_mean = 2.2\nlog_sd = 0.25\nlog_skew = -0.3"
@@ -178,7 +177,7 @@ func TestPeaksLeaveOutGapsAndHistoricFloods(t *testing.T) {
 	for year := range 10 {
 		site.Append("p.rdb", fmt.Sprintf("%d-05-01\t%d\t2,5\n", 1950+year, 5000-300*year))
 	}
-	if gauge := load(t, site).Ladder.Gauge; len(gauge.Record) != 10 || gauge.Record[9] != 5000 || gauge.Unit != units.CFS.SI {
+	if gauge := load(t, site).Ladder.Gauge; len(gauge.Record) != 10 || gauge.Record[9] != 5000 || gauge.Unit != cfs.SI {
 		t.Errorf("got %+v", gauge)
 	}
 }

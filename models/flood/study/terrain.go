@@ -5,23 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/study/dem"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
-	"github.com/tidepool-compute/tidepool/models/flood/units"
 )
 
 const (
-	maxTiles = 2000
-)
-
-const (
+	// maxCoordinate is several times round the Earth, in feet.
+	maxCoordinate = 1e9
 	// A smaller cell is almost surely in degrees.
 	minCellSize = 0.1
+	// surveyFootSlack, in metres, makes the two kinds of foot one unit.
+	surveyFootSlack = 1e-5
 	// National grids keep distances to within trueScaleSlack, and are taken as they are.
 	// The solver's cells are square and alike, which a map may miss by unevenScaleSlack.
 	trueScaleSlack, unevenScaleSlack = 0.005, 0.03
@@ -30,13 +26,13 @@ const (
 // terrain reads the study's grid, which is the frame of everything else.
 func (l *loader) terrain() (err error) {
 	f := l.file.Terrain
-	if l.Length, err = units.OfLength("terrain.unit", f.Unit); err != nil {
+	if l.Length, err = lengthUnit("terrain.unit", f.Unit); err != nil {
 		return err
 	}
-	if l.Length != l.Length.OnMaps() {
+	if l.Length != l.Length.onMaps() {
 		return fmt.Errorf(`terrain.unit is %q, but coordinates are in "ft" or "m"; give the unit of heights as terrain.elevation_unit`, f.Unit)
 	}
-	if l.elevation, err = units.OfLength("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit)); err != nil {
+	if l.elevation, err = lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit)); err != nil {
 		return err
 	}
 	return l.baselineTerrain(l.elevation, func(r *grid.Raster) (err error) {
@@ -46,7 +42,7 @@ func (l *loader) terrain() (err error) {
 		switch {
 		case l.System != nil && l.System.Geographic, r.CellSize() < minCellSize:
 			return &grid.ConvertError{Problem: fmt.Sprintf("cells of %v look like degrees", r.CellSize()), Command: warpToUTM(r.Bounds)}
-		case l.System != nil && math.Abs(l.System.Unit.Metres-l.Length.SI) > units.SurveyFootSlack:
+		case l.System != nil && math.Abs(l.System.Unit.Metres-l.Length.SI) > surveyFootSlack:
 			return fmt.Errorf("terrain.unit is %q, but %s says %q; if only the heights differ, set terrain.elevation_unit",
 				l.Length.Name, l.System.Source, l.System.Unit.Name)
 		}
@@ -115,38 +111,38 @@ func scaleOf(system *crs.System, b grid.Bounds) (float64, error) {
 }
 
 // mapUnit is the unit of coordinates. Far from their origin, it matters which foot that is.
-func (l *loader) mapUnit() units.Unit {
+func (l *loader) mapUnit() Unit {
 	if l.System == nil || l.System.Geographic {
 		return l.Length
 	}
-	return units.Unit{Name: l.Length.Name, SI: l.System.Unit.Metres}
+	return Unit{l.Length.Name, l.System.Unit.Metres}
 }
 
 func (l *loader) terrainOf(name string, r *grid.Raster) (grid.Frame, hydro.Terrain, error) {
-	if err := l.datum.CheckHeights(r, name, grid.Terrain, "terrain.elevation_unit", l.elevation); err != nil {
+	if err := l.checkHeights(r, name, grid.Terrain, "terrain.elevation_unit", l.elevation); err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	g, err := r.Read()
 	if err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
-	cellMetres := l.Length.ToSI(g.CellSize) / l.MapScale
-	land := dem.Surface{Grid: g, Unit: l.elevation, CellMetres: cellMetres}
-	if err = land.CheckValues(); err == nil && !l.file.unitsAreGiven() { // a seam is only a guess
-		err = land.CheckSeams()
+	cellMetres := l.Length.toSI(g.CellSize) / l.MapScale
+	land := surface{g, l.elevation, cellMetres}
+	if err = land.checkValues(); err == nil && !l.file.unitsAreGiven() { // a seam is only a guess
+		err = land.checkSeams()
 	}
 	if err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	for i, value := range g.Values {
-		g.Values[i] = table.OrElse(l.elevation.ToSI(value), hydro.Wall)
+		g.Values[i] = orElse(l.elevation.toSI(value), hydro.Wall)
 	}
 	return g.Frame, hydro.Terrain{Columns: g.Columns, Rows: g.Rows, CellSize: cellMetres, Bed: g.Values}, nil
 }
 
 // onFrame lends use a grid that must have the terrain's cells.
 func (l *loader) onFrame(key, name string, use func(*grid.Raster) error) error {
-	return l.folder.Raster(key, name, func(r *grid.Raster) error {
+	return l.folder.raster(key, name, func(r *grid.Raster) error {
 		const slackCells = 0.01
 		f := l.Frame
 		apart := max(math.Abs(r.West-f.West), math.Abs(r.East-f.East()), math.Abs(r.South-f.South), math.Abs(r.North-f.North()))
@@ -162,47 +158,4 @@ func (l *loader) checkSamePlane(r *grid.Raster) error {
 		return fmt.Errorf("its coordinate system is %s, but the study's is %s; project it with gdalwarp -t_srs", r.System.Name, l.System.Name)
 	}
 	return nil
-}
-
-// warpToUTM returns the command that projects a grid in degrees onto its zone.
-func warpToUTM(b grid.Bounds) string {
-	code := 32601 + int(math.Mod(b.West+180, 360)/6)
-	if b.North < 0 {
-		code += 100
-	}
-	return fmt.Sprintf("gdalwarp -r bilinear -dstnodata -9999 -t_srs EPSG:%d", code)
-}
-
-// terrainName is what a message calls the baseline's terrain. It is empty if there is none.
-func (f *File) terrainName() string {
-	if len(f.Terrain.Tiles) > 0 {
-		return "terrain.tiles"
-	}
-	return f.Terrain.File
-}
-
-// baselineTerrain lends use the terrain's file, or its tiles as one grid with heights in a unit.
-func (l *loader) baselineTerrain(unit units.Unit, use func(*grid.Raster) error) error {
-	f := l.file.Terrain
-	switch {
-	case len(f.Tiles) == 0:
-		return l.folder.Raster("terrain.file", f.File, use)
-	case f.File != "":
-		return errors.New("give either terrain.file or terrain.tiles, not both")
-	case len(f.Tiles) > maxTiles:
-		return fmt.Errorf("%d tiles are more than the limit of %d", len(f.Tiles), maxTiles)
-	}
-	whole, err := dem.JoinTiles(l.folder, f.Tiles, l.Length, unit, &l.datum)
-	if err != nil {
-		return err
-	}
-	if err := use(whole); err != nil {
-		return fmt.Errorf("terrain.tiles: %w", err)
-	}
-	return nil
-}
-
-// unitsAreGiven reports whether the study file itself gives every tile's unit.
-func (f *File) unitsAreGiven() bool {
-	return len(f.Terrain.Tiles) > 0 && !slices.ContainsFunc(f.Terrain.Tiles, func(t dem.TileFile) bool { return t.ElevationUnit == "" })
 }

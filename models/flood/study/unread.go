@@ -19,8 +19,8 @@ type Unread struct {
 	Instead string `json:"instead"`
 }
 
-// lossColumns are tried in order, on a name in lower case with only its letters and digits.
-var lossColumns = []struct {
+// tellingColumns are tried in order, on a name in lower case with only its letters and digits.
+var tellingColumns = []struct {
 	name    *regexp.Regexp
 	neutral float64 // the value that would change nothing
 	instead string
@@ -37,13 +37,10 @@ var lossColumns = []struct {
 
 var notInAName = regexp.MustCompile(`[^a-z0-9]`)
 
-// noteUnread lists the columns of a table that may bear on losses, but for those that the study file names, and those whose values would change nothing.
+// noteUnread lists a table's telling columns, but for those that the study file names, and those whose values would change nothing.
 func (l *loader) noteUnread(t *table.Table) {
 	plain := func(name string) string { return notInAName.ReplaceAllString(strings.ToLower(name), "") }
 	named := slices.Collect(maps.Values(l.file.Buildings.Columns))
-	if l.file.Tables != nil {
-		named = append(named, termColumns...)
-	}
 	for _, f := range l.file.Scenarios {
 		named = slices.AppendSeq(named, maps.Keys(f.RaiseWhere))
 	}
@@ -51,7 +48,7 @@ func (l *loader) noteUnread(t *table.Table) {
 		if slices.ContainsFunc(named, func(name string) bool { return plain(name) == plain(column) }) {
 			continue
 		}
-		for _, kind := range lossColumns {
+		for _, kind := range tellingColumns {
 			if !kind.name.MatchString(plain(column)) {
 				continue
 			}

@@ -26,7 +26,7 @@ func (l *Layout) Site(site sim.Site) sim.Site {
 	r.Sea.Pools = slices.DeleteFunc(slices.Clone(r.Sea.Pools), func(at int) bool { return l.fine.Bed[at] > l.Coarse.Bed[l.Owner(at)] })
 	r.Sea.Pools = mapped(r.Sea.Pools, l.Owner)
 	r.Breaches = mapped(r.Breaches, func(b hydro.Breach) hydro.Breach { b.Links = mapped(b.Links, l.link); return b })
-	r.Culverts = mapped(r.Culverts, l.culvert)
+	r.Culverts = mapped(r.Culverts, func(c hydro.Culvert) hydro.Culvert { c.Links = mapped(c.Links, l.link); return c })
 	r.Watch.Cells = mapped(r.Watch.Cells, l.Owner)
 	return site
 }
@@ -41,17 +41,6 @@ func mapped[T any](items []T, change func(T) T) []T {
 
 func (l *Layout) link(link hydro.Link) hydro.Link {
 	return hydro.Link{From: l.Owner(link.From), To: l.Owner(link.To)}
-}
-
-// culvert leaves a pump one link from each of the solver's cells.
-func (l *Layout) culvert(c hydro.Culvert) hydro.Culvert {
-	drawnFrom := map[int]bool{}
-	c.Links = slices.DeleteFunc(mapped(c.Links, l.link), func(link hydro.Link) bool {
-		repeated := drawnFrom[link.From]
-		drawnFrom[link.From] = true
-		return repeated && c.Pump.Capacity > 0
-	})
-	return c
 }
 
 // Swallowed returns an end of a breach or a culvert that has both in one of the solver's cells, and so would pass nothing.

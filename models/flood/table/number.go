@@ -38,11 +38,6 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 			cells[row] = strings.TrimSuffix(cell, "%")
 		}
 	}
-	return t.NumbersOf(column, cells)
-}
-
-// NumbersOf is SparseNumbers for a column's cells, from which the caller has taken whatever else they may say.
-func (t *Table) NumbersOf(column string, cells []string) ([]float64, error) {
 	style, known := t.decimalStyle(column, cells)
 	numbers := make([]float64, len(cells))
 	for row, cell := range cells {
@@ -63,9 +58,6 @@ func (t *Table) NumbersOf(column string, cells []string) ([]float64, error) {
 }
 
 func undecorated(cell string) string {
-	if isDigits(cell) {
-		return cell
-	}
 	text := decoration.Replace(cell)
 	if inner, ok := strings.CutPrefix(text, "("); ok && strings.HasSuffix(inner, ")") {
 		return "-" + strings.TrimSuffix(inner, ")") // an accountant's minus
@@ -88,16 +80,11 @@ var (
 )
 
 func (s style) parse(text string) (float64, bool) {
-	// Most cells are plain digits, and the pattern takes four times as long as reading them.
-	if whole, fraction, _ := strings.Cut(text, s.decimalMark); (!isDigits(whole) || !isDigits(fraction)) && !s.pattern.MatchString(text) {
+	if !s.pattern.MatchString(text) {
 		return 0, false
 	}
 	number, err := strconv.ParseFloat(s.toGo.Replace(text), 64)
 	return number + 0, err == nil // adding zero turns -0 into 0
-}
-
-func isDigits(text string) bool {
-	return !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
 }
 
 // decimalStyle finds out what 1,234 and 1.234 mean: from the column's other

@@ -30,8 +30,7 @@ type Table struct {
 	separator rune
 	header    []string
 	rows      [][]string
-	lines     []int        // or minus the number of a place
-	places    []string     // of the rows that were added
+	lines     []int
 	features  bool         // the rows are a GIS layer's
 	numeric   map[int]bool // the columns in which the layer stores no text
 }
@@ -135,9 +134,6 @@ func (t *Table) Len() int { return len(t.rows) }
 
 // Place names a row as an editor, a spreadsheet or a GIS counts it.
 func (t *Table) Place(row int) string {
-	if line := t.lines[row]; line < 0 {
-		return t.places[-line-1]
-	}
 	if t.features {
 		return fmt.Sprint("feature ", t.lines[row])
 	}

@@ -4,17 +4,17 @@ package outside
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 )
 
-// Path returns a file of the folder that TIDEPOOL_REFERENCE_DATA names, or skips the test.
-// That path must be absolute, since each test runs in its own package's folder.
+// Path returns a file of the folder shared/data beside the repository, or skips the test.
 func Path(t *testing.T, name string) string {
 	t.Helper()
-	folder := os.Getenv("TIDEPOOL_REFERENCE_DATA")
-	path := filepath.Join(folder, name)
-	if _, err := os.Stat(path); folder == "" || err != nil {
-		t.Skipf("TIDEPOOL_REFERENCE_DATA names no folder with the reference file %s", name)
+	_, here, _, _ := runtime.Caller(0)
+	path := filepath.Join(filepath.Dir(here), "../../../../../shared/data", name)
+	if _, err := os.Stat(path); err != nil {
+		t.Skipf("the reference file %s is not here", name)
 	}
 	return path
 }

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// maxJSONBytes holds the largest contract, even with every character escaped.
+	maxJSONBytes = 1 << 20
+	// A page of a list is built under the ledger's lock, so it stays small.
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// A call is one request, and who made it.
+type call struct {
+	*http.Request
+	response http.ResponseWriter
+	rights   rights
+	// end cancels the request's context, with a refusal as its cause.
+	end         context.CancelCauseFunc
+	credentials credentials
+	// account is a copy, set once the request has passed the gate.
+	account *schema.Account
+	// sharedJob is the other analyst's job that it reads, if any.
+	sharedJob atomic.Uint64
+	// bodyHash is set once a JSON body has been read.
+	bodyHash contract.Hash
+	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
+	changed, closed bool
+	// leaveRoom, if set, frees the room that its answer has taken.
+	leaveRoom func()
+}
+
+// read calls visit under the ledger's lock: copy and leave. The gate's
+// linearizable read came after the request arrived, so this needs no other.
+func read[T any](s *server, visit func(*ledger.Ledger) (T, error)) (T, error) {
+	return readBoth(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (T, error) { return visit(l) })
+}
+
+// check is [read] for a visit that only refuses.
+func (s *server) check(visit func(*ledger.Ledger) error) error {
+	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return visit(l) })
+}
+
+// readBoth is [read] for a visit that needs the dispatcher too.
+func readBoth[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher) (T, error)) (result T, err error) {
+	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) (err error) {
+		result, err = visit(l, d)
+		return err
+	})
+	return result, err
+}
+
+// decode reads the body as JSON, and refuses an unknown field by name.
+func (c *call) decode(limit int64, into any) error {
+	// Given the response, the reader would set a header while [call.showLife] reads them.
+	sum := sha256.New()
+	decoder := json.NewDecoder(io.TeeReader(http.MaxBytesReader(nil, c.Body, limit), sum))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return invalid("%.100s cannot be the JSON %.100s", cmp.Or(mismatch.Field, "the body"), mismatch.Value)
+	} else if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return refuse(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
+	} else if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return refusal
+	} else if err != nil {
+		return invalid("the body is not the JSON that is expected: %.200s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return invalid("the body goes on after its JSON object")
+	}
+	sum.Sum(c.bodyHash[:0])
+	return nil
+}
+
+func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }
+
+// number reads a query parameter that is zero if absent, and never negative.
+func (c *call) number(name string, most float64) (float64, error) {
+	text := cmp.Or(c.parameter(name), "0")
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(n) || n < 0 || n > most {
+		return 0, invalid("%s is %.40q, but must be a number from 0 to %.0f", name, text, most)
+	}
+	return n, nil
+}
+
+// paging reads where a page of a list starts, and its size.
+func (c *call) paging() (after string, size int, err error) {
+	limit, err := c.number("limit", maxPageSize)
+	return c.parameter("after"), cmp.Or(int(limit), defaultPageSize), err
+}
+
+func timeOf(unix int64) time.Time {
+	if unix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(unix, 0).UTC()
+}
+
+// lifeInterval is well within the silence after which a client tries another gateway.
+const lifeInterval = 400 * time.Millisecond
+
+// showLife sends interim answers until stop is called, if the client has asked for them.
+// So it can tell long work, or a slow link, from a frozen gateway. Nothing else may use the response meanwhile.
+func (c *call) showLife() (stop func()) {
+	if c.Header.Get(client.LifeHeader) == "" {
+		return func() {}
+	}
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stopping:
+				return
+			case <-time.After(lifeInterval):
+				c.response.WriteHeader(http.StatusProcessing)
+			}
+		}
+	}()
+	return func() {
+		close(stopping)
+		<-stopped
+	}
+}

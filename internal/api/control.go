@@ -1,0 +1,252 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// maxListed bounds a job's labels, and the analysts that it is shared with, since every list of jobs carries them.
+const maxListed = 100
+
+func (s *server) changeJob(c *call, change client.Change) (any, error) {
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	job, err := s.ownJob(c)
+	if err != nil {
+		return nil, err
+	}
+	if change.Complete && job.view.Members == nil {
+		return nil, invalid("only a study or a sweep can be complete")
+	}
+	configure := configuration(job, change)
+	if change.Timeout != "" {
+		if configure.TimeoutMs, err = parseTimeout(change.Timeout); err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(checkSettings(configure.Settings), s.checkAnalysts(change.Share)); err != nil {
+		return nil, err
+	}
+	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 {
+		return s.withReceipt(job), nil
+	}
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
+}
+
+func configuration(job snapshot, change client.Change) *schema.Configure {
+	settings := job.record.Settings
+	var fields []string
+	if change.Name != nil {
+		settings.Name, fields = *change.Name, append(fields, "name")
+	}
+	if change.Paused != nil {
+		settings.Paused, fields = *change.Paused, append(fields, "paused")
+	}
+	if change.Priority != nil {
+		settings.Priority, fields = *change.Priority, append(fields, "priority")
+	}
+	if len(change.AddLabels)+len(change.RemoveLabels) > 0 {
+		settings.Labels, fields = editSet(settings.Labels, change.AddLabels, change.RemoveLabels), append(fields, "labels")
+	}
+	if len(change.Share)+len(change.Unshare) > 0 {
+		settings.SharedWith, fields = editSet(settings.SharedWith, change.Share, change.Unshare), append(fields, "shared_with")
+	}
+	if change.Complete {
+		fields = append(fields, "complete")
+	}
+	configure := &schema.Configure{Job: job.id, Settings: settings, Fields: fields}
+	if job.view.Members != nil {
+		configure.Share, configure.Unshare = editSet(nil, change.Share, nil), editSet(nil, change.Unshare, nil)
+	}
+	return configure
+}
+
+// editSet returns a sorted set.
+func editSet(set, add, remove []string) []string {
+	set = slices.Concat(set, add)
+	slices.Sort(set)
+	slices.Sort(remove)
+	return slices.DeleteFunc(slices.Compact(set), func(word string) bool {
+		_, removed := slices.BinarySearch(remove, word)
+		return removed
+	})
+}
+
+func checkSettings(settings *schema.Settings) error {
+	if max(len(settings.Labels), len(settings.SharedWith)) > maxListed {
+		return invalid("a job can have at most %d labels, and be shared with at most as many analysts", maxListed)
+	}
+	for _, label := range settings.Labels {
+		if label == "" {
+			return invalid("a label cannot be empty")
+		}
+		if err := checkText("a label", label); err != nil {
+			return err
+		}
+	}
+	return checkText("name", settings.Name)
+}
+
+// checkText holds all that people name to the job file's rule for a name.
+func checkText(what, text string) error { return invalidIf(jobfile.CheckLabel(what, text)) }
+
+// checkAnalysts refuses a misspelt name, which would otherwise share a job with whoever takes it later.
+func (s *server) checkAnalysts(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return s.check(func(l *ledger.Ledger) error {
+		for _, name := range names {
+			if account := l.Account(name); account == nil || account.Role != schema.Role_ROLE_ANALYST {
+				return invalid("there is no analyst %.80q", name)
+			}
+		}
+		return nil
+	})
+}
+
+// command commits a command for a job, and answers with that job, or with the one that the command has made.
+func (s *server) command(c *call, job uint64, command *schema.Command) (any, error) {
+	outcome, err := s.do(c, command)
+	if err != nil {
+		return nil, err
+	}
+	return s.answerJob(c, cmp.Or(outcome.Job, job))
+}
+
+func (s *server) cancelJob(c *call, job snapshot) (any, error) {
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Cancel{Cancel: job.id}})
+}
+
+func (s *server) sealJob(c *call, job snapshot) (any, error) {
+	if job.view.State == client.Screened {
+		if err := s.check(func(l *ledger.Ledger) error { return checkOpenJobs(l, job.view.Analyst, 1) }); err != nil {
+			return nil, err
+		}
+	}
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Seal{Seal: job.id}})
+}
+
+func (s *server) deleteJob(c *call, job snapshot) (any, error) {
+	_, err := s.do(c, &schema.Command{Op: &schema.Command_Delete{Delete: job.id}})
+	return struct{}{}, err
+}
+
+func (s *server) extendJob(c *call, extension client.Extension) (any, error) {
+	return s.withFiles(c, func() (any, error) { return s.extend(c, extension) })
+}
+
+func (s *server) extend(c *call, extension client.Extension) (any, error) {
+	parent, err := s.ownJob(c)
+	if err != nil {
+		// A retry must find its job, though the base may have been deleted since the first try.
+		if earlier, _ := read(s, func(l *ledger.Ledger) (uint64, error) {
+			return earlierExtension(l, c, extension), nil
+		}); earlier != 0 {
+			return s.answerJob(c, earlier)
+		}
+		return nil, err
+	}
+	if err := parent.refuseSet(); err != nil {
+		return nil, err
+	}
+	terms, order := *parent.contract, parent.record.Order
+	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
+	settings := &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns}
+	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings})
+}
+
+func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id uint64) {
+	base, err := ledger.ParseJobName(c.PathValue("job"))
+	j := l.JobByKey(c.account.Name, extension.Key)
+	if err != nil || j == nil || j.Deleted() || j.Order().Extends != base || j.Contract().Shards != extension.Shards {
+		return 0
+	}
+	return j.ID()
+}
+
+// A stop that names no shards must keep at least one in leastKept of those that are done.
+const leastKept = 4
+
+func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
+	return s.withFiles(c, func() (any, error) { return s.stop(c, stop) })
+}
+
+func (s *server) stop(c *call, stop client.Stop) (any, error) {
+	job, err := s.ownJob(c)
+	if err != nil {
+		return nil, err
+	}
+	if job.view.Members != nil {
+		return s.stopSet(c, job.id, stop)
+	}
+	// A screened job loses its result while it is being sealed. A stop from before that must not cancel it when repeated.
+	repeated, err := read(s, func(l *ledger.Ledger) (bool, error) {
+		return l.JobByKey(job.record.Order.Analyst, rerunKey(job, stop.Shards)) != nil, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if (repeated || job.record.Result != nil) && stop.Shards > 0 && stop.Shards < job.contract.Shards {
+		return s.runAgainShorter(c, job, stop.Shards)
+	}
+	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
+	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+		request.Searched, request.Slots = d.SearchedThrough(job.id), uint32(d.Slots(job.id))
+		if stop.Shards > 0 {
+			return nil
+		}
+		return checkLoss(l.Job(job.id))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Stop{Stop: request}})
+}
+
+// checkLoss keeps one slow, early shard from costing nearly all of a job's work, since a stop cannot be undone.
+func checkLoss(j *ledger.Job) error {
+	if !j.Unfinished() {
+		return nil
+	}
+	if first := j.SettledPrefix(); first < j.Screened()/leastKept {
+		return refuse(http.StatusConflict, "job %s has done %d shards, but not shard %d, so nearly all would be lost. Say how many first shards to keep, such as --shards %[2]d: any gaps among them are run",
+			ledger.JobName(j.ID()), j.Screened(), first)
+	}
+	return nil
+}
+
+func rerunKey(job snapshot, shards uint64) string {
+	return fmt.Sprintf("stop:%s:%d", job.view.ID, shards)
+}
+
+// runAgainShorter is for a job that ended before it could be stopped. It has dropped the values that a shorter one needs.
+func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, error) {
+	terms, order := *job.contract, job.record.Order
+	terms.Shards, order.Key, order.Extends = shards, rerunKey(job, shards), 0
+	// The key of a deleted job is spent, so each rerun that was deleted gives the next one its key.
+	err := s.check(func(l *ledger.Ledger) error {
+		for j := l.JobByKey(order.Analyst, order.Key); j != nil && j.Deleted(); j = l.JobByKey(order.Analyst, order.Key) {
+			order.Key = rerunKey(job, shards) + ":after:" + ledger.JobName(j.ID())
+		}
+		if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
+			order.Assurance = earlier.Order().Assurance // the longer job may have been sealed since
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	settings := job.record.Settings
+	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
+	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings, Afresh: order.Set != 0})
+}

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+var errMisremembered = refuse(http.StatusServiceUnavailable, "the leader's record of a job contradicts that job's seal, as after a fault of its memory: "+
+	"if this lasts, an operator must restart it")
+
+// A recollection is what a leader's memory has of a sealed job. It is compared with other coordinators' only
+// now and then, but the seal is signed. So no result hash is shown that the seal does not bear out.
+type recollection struct {
+	job              uint64
+	contract, result contract.Hash
+	seal             []byte
+}
+
+// recall takes the hashes from the view that is to be shown.
+func recall(j *ledger.Job, view client.Job) recollection {
+	return recollection{j.ID(), view.ContractHash, view.ResultHash, bytes.Clone(j.Result().GetSeal())}
+}
+
+func (r recollection) sound() bool {
+	if len(r.seal) == 0 || r.result == (contract.Hash{}) {
+		return true // it is not sealed, or has been deleted
+	}
+	seal, err := bundle.Verify(r.seal)
+	return err == nil && seal.Job == ledger.JobName(r.job) && seal.Contract == r.contract && seal.Result == r.result
+}
+
+// checkMemory is slow, so it must not run under the ledger's lock.
+func (s *server) checkMemory(recalled ...recollection) error {
+	for _, r := range recalled {
+		if !r.sound() {
+			s.node.CompareJob(r.job)
+			return errMisremembered
+		}
+	}
+	return nil
+}

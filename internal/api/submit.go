@@ -1,0 +1,190 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
+const maxOpenJobs = 1000
+
+// filesRules is the version of the rules from which a job may keep files, or read them.
+const filesRules = 5
+
+// hintRules is the version of the rules from which the log can hold a hint of a job's cost.
+const hintRules = 5
+
+// submitJob checks everything before its one command, so a refusal leaves no half-made job.
+func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
+	terms, badTerms := outline(submission)
+	order, badOrder := orderFor(submission)
+	settings := &schema.Settings{Name: submission.Name, Labels: editSet(nil, submission.Labels, nil), Priority: submission.Priority}
+	err := cmp.Or(badTerms, badOrder, checkSettings(settings))
+	if err != nil {
+		return nil, err
+	}
+	if terms.KeepsFiles() {
+		if order.FileBytes, err = c.number("file_bytes", sandbox.MaxOutBytes); err != nil {
+			return nil, err
+		}
+	}
+	if settings.Columns, err = columnsFor(submission, terms); err != nil {
+		return nil, err
+	}
+	if order.ConcatBytes, err = expectedConcatBytes(c, terms); err != nil {
+		return nil, err
+	}
+	if order.ShardSeconds, err = c.number("shard_seconds", maxShardSeconds); err != nil {
+		return nil, err
+	}
+	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
+		return nil, err
+	}
+	keepers, err := s.addKeptInputs(c, submission.KeptInputs, terms, order)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(s.addSources(c, order, submission.Sources, keepers...), s.addPlace(c, order, submission)); err != nil {
+		return nil, err
+	}
+	return s.withFiles(c, func() (any, error) {
+		if err := s.findFiles(c, submission.Kernel, terms, order); err != nil {
+			return nil, err
+		}
+		return s.submit(c, terms, &schema.Submit{Order: order, Settings: settings, Afresh: submission.Afresh && order.Set != 0})
+	})
+}
+
+func isGone(err error) bool {
+	return errors.Is(err, ledger.ErrFilesGone) || errors.Is(err, replica.ErrNotFound) || errors.Is(err, objects.ErrNotFound)
+}
+
+// findFiles completes a contract and its order from the files that the caller has uploaded.
+func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contract, order *schema.Order) (err error) {
+	if err := s.sizeFiles(c, kernel, terms); err != nil {
+		return err
+	}
+	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, kernel); err != nil {
+		return err
+	}
+	order.Packs, err = s.findPacks(c, terms)
+	return err
+}
+
+// sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
+func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
+	return s.check(func(l *ledger.Ledger) error {
+		var missing []contract.Hash
+		sizeOf := func(hash contract.Hash) uint64 {
+			blob := s.files.Held(l, c.account.Name, hash)
+			if blob == nil && !slices.Contains(missing, hash) {
+				missing = append(missing, hash)
+			}
+			return blob.GetSize()
+		}
+		if sizeOf(kernel) > contract.MaxKernelBytes {
+			return invalid("kernel: it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
+		}
+		for i, input := range terms.Inputs {
+			if input.Kind != contract.Kept {
+				terms.Inputs[i].Size = sizeOf(input.Hash)
+			}
+		}
+		if len(missing) == 0 {
+			return nil
+		}
+		return missingFiles(missing)
+	})
+}
+
+func missingFiles(missing []contract.Hash) error {
+	refusal := refuse(http.StatusConflict, "upload the job's files first: %d are missing, such as %v", len(missing), missing[0])
+	refusal.Missing = missing
+	return refusal
+}
+
+func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit) (any, error) {
+	order := submit.Order
+	if err := cmp.Or(invalidIf(terms.Validate()), checkText("key", order.Key)); err != nil {
+		return nil, err
+	}
+	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
+	var release func()
+	err := s.check(func(l *ledger.Ledger) (err error) {
+		if l.RulesVersion() < hintRules {
+			order.ShardSeconds = 0
+		}
+		release, err = s.letIn(l, terms, submit)
+		submit.LostPacks = s.lostPacks(l, order)
+		return err
+	})
+	if release != nil {
+		defer release()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.command(c, 0, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
+}
+
+// lostPacks returns those that a submission may replace. An extension's packs are its base's, and may be lost too.
+func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
+	const most = 100_000 // which fit in a log entry
+	if order.Extends != 0 || s.node.Objects().Inventory.Counts().Lost == 0 {
+		return nil
+	}
+	lost := l.LostPacks(s.files.IsLost)
+	if slices.ContainsFunc(order.Packs, func(id uint64) bool { return slices.Contains(lost, id) }) {
+		return nil // found only just now
+	}
+	return lost[:min(len(lost), most)]
+}
+
+// letIn refuses a job that there is no room for. See [server.bookRoom] for release, which is nil if nothing was booked.
+func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schema.Submit) (release func(), err error) {
+	order := submit.Order
+	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
+		if earlier.State() == schema.State_STATE_DELETED {
+			return nil, refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
+		}
+		return nil, nil
+	}
+	if (terms.KeepsFiles() || terms.ReadsKeptFiles()) && l.RulesVersion() < filesRules {
+		return nil, refuse(http.StatusConflict, "the pool cannot keep files yet: an operator must finish upgrading the coordinators")
+	}
+	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
+		return nil, err
+	}
+	if err := checkMayReadFiles(l, order.Analyst, order.KeptBy...); err != nil {
+		return nil, err
+	}
+	return s.bookJobs(l, order.Analyst, room.Request{Jobs: 1, Need: room.NeedOf(terms, order)})
+}
+
+// bookJobs is [server.bookRoom] for some new jobs, which it also refuses if their analyst would have too many.
+func (s *server) bookJobs(l *ledger.Ledger, analyst string, request room.Request) (release func(), err error) {
+	if err := checkOpenJobs(l, analyst, request.Jobs); err != nil {
+		return nil, err
+	}
+	return s.bookRoom(l, analyst, request)
+}
+
+// checkOpenJobs leaves out screened jobs, since the ledger bounds their votes by itself.
+func checkOpenJobs(l *ledger.Ledger, analyst string, more int) error {
+	if open := l.UnfinishedJobs(analyst); open+more > maxOpenJobs {
+		return refuse(http.StatusConflict, "you have %d jobs that are running, paused or out of time, and %d is the limit: wait for or cancel some", open, maxOpenJobs)
+	}
+	return nil
+}

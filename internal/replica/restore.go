@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+// Restore fills the empty folder of one stopped coordinator. It keeps every entry
+// of the salvage, committed or not. That stages a new group, with a seat for each of
+// cfg.Peers, whose first entries are first. The others start empty, and join after [Node.Confirm].
+func Restore(cfg Config, from Salvage, first ...[]byte) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	openStore := func(dir string, create bool) (Store, error) { return openPebble(cfg, dir, create, func(error) {}) }
+	return RestoreIn(Env{OpenStore: openStore, Rand: newRand()}, cfg, from, first...)
+}
+
+// RestoreIn is [Restore] with a simulator's store and dice.
+func RestoreIn(env Env, cfg Config, from Salvage, first ...[]byte) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	entries, former, err := from.entries()
+	if err != nil {
+		return err
+	}
+	return from.Store.withRecords(func(chunks *chunkReader) error {
+		return cfg.restore(env, from.Store.at, former, chunks, append(entries, first...))
+	})
+}
+
+// BeginRestore marks an empty folder, so that no coordinator starts on it until a restore has succeeded.
+// Call it before anything that may fail, such as opening the backup. [Restore] does so too.
+func BeginRestore(cfg Config) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	lock, err := cfg.beginRestore()
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+func (c Config) beginRestore() (lock io.Closer, err error) {
+	if stores, _ := c.storeNumbers(); len(stores) > 0 && !c.restoring() {
+		return nil, c.errNotEmpty()
+	}
+	if lock, err = c.lockDir(); err != nil {
+		return nil, err
+	}
+	if c.restoring() {
+		err = c.clearUnfinishedRestore()
+	} else if err = c.checkBlank(); err == nil {
+		err = c.markRestoring(0)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func (c Config) checkBlank() error {
+	_, found, err := c.openLog()
+	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil || c.hasRest() {
+		return c.errNotEmpty()
+	}
+	return err
+}
+
+func (c Config) hasRest() bool {
+	files, _ := c.FS.List(c.FS.PathJoin(c.Dir, c.RestFolder))
+	return c.RestFolder != "" && len(files) > 0
+}
+
+func (c Config) restore(env Env, at checkpoint, former map[string]string, chunks *chunkReader, entries [][]byte) error {
+	lock, err := c.beginRestore()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	log, _, err := c.openLog()
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	at.Applied.Term = max(at.Applied.Term, at.KnownIn) + 1
+	at.KnownIn = at.Applied.Term
+	s := state{
+		Group: newID(env.Rand), ID: newID(env.Rand), Store: newID(env.Rand), AdmittedAt: at.Applied.Index,
+		Term: at.Applied.Term, Commit: at.Applied.Index,
+	}
+	at.Roster = c.restoredRoster(at, former, s.ID)
+	if err := c.markRestoring(s.Store); err != nil {
+		return err
+	}
+	if err := c.restoreStore(env, s.Store, at, chunks, entries); err != nil {
+		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
+	}
+	if err := restoreLog(log, s, at.Applied, entries); err != nil {
+		return err
+	}
+	return c.unmarkRestoring()
+}
+
+// restoringFile is in a folder from before a restore's first record until after its
+// last. No coordinator starts there meanwhile. It has the number of the store that the
+// restore writes, or zero while there is none, since an operator may put other data back beside it.
+const restoringFile = "RESTORING"
+
+func (c Config) restoring() bool {
+	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, restoringFile))
+	return err == nil
+}
+
+func (c Config) markRestoring(store uint64) error {
+	file, err := c.FS.OpenReadWrite(c.FS.PathJoin(c.Dir, restoringFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(appendWords(nil, store), 0)
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(c.FS, c.Dir))
+}
+
+// checkOnlyRestored fails if a marked folder holds data that its restore did not write.
+func (c Config) checkOnlyRestored() error {
+	file, err := c.FS.Open(c.FS.PathJoin(c.Dir, restoringFile))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var own uint64
+	_ = binary.Read(file, binary.LittleEndian, &own) // it may be empty
+	stores, err := c.storeNumbers()
+	if slices.ContainsFunc(stores, func(number uint64) bool { return number != own }) || own == 0 && c.checkBlank() != nil {
+		return fmt.Errorf("%s is marked by a restore that did not finish, but holds other data: move that away, or if you have put it back to use it, delete %s", c.Dir, restoringFile)
+	}
+	return err
+}
+
+func (c Config) unmarkRestoring() error {
+	return errors.Join(c.FS.Remove(c.FS.PathJoin(c.Dir, restoringFile)), wal.SyncDir(c.FS, c.Dir))
+}
+
+// clearUnfinishedRestore leaves the mark: without it the folder would pass for that of a new pool.
+func (c Config) clearUnfinishedRestore() error {
+	if err := c.checkOnlyRestored(); err != nil {
+		return err
+	}
+	stores, err := c.storeNumbers()
+	for _, number := range stores {
+		err = errors.Join(err, c.FS.RemoveAll(c.storeDir(number)))
+	}
+	if c.hasRest() {
+		err = errors.Join(err, c.FS.RemoveAll(c.FS.PathJoin(c.Dir, c.RestFolder)))
+	}
+	if err = errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir)); err != nil {
+		return err
+	}
+	return c.markRestoring(0)
+}
+
+func (c Config) errNotEmpty() error {
+	return fmt.Errorf("%s holds a coordinator's data: move it away first", c.Dir)
+}
+
+func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
+	if err := log.Reset(base, encodeState(s, nil)); err != nil {
+		return err
+	}
+	entries := make([]*pb.Entry, len(data))
+	for i := range data {
+		entries[i] = &pb.Entry{Index: new(base.Index + 1 + uint64(i)), Term: &base.Term, Data: data[i]}
+	}
+	return log.Append(entries, encodeState(s, nil))
+}
+
+func (c Config) restoredRoster(from checkpoint, former map[string]string, id uint64) Roster {
+	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces}
+	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
+	for name, address := range c.Peers {
+		if name != c.Name {
+			roster = roster.withSeat(Seat{Name: name, Address: address})
+		}
+	}
+	return roster
+}
+
+func (c Config) restoreStore(env Env, number uint64, at checkpoint, chunks *chunkReader, entries [][]byte) error {
+	store, err := env.OpenStore(c.storeDir(number), true)
+	if err != nil {
+		return err
+	}
+	if err = c.fillStore(store, at, c.copyOf(chunks)); err == nil && c.RestoreRest != nil {
+		err = c.RestoreRest(machineReader{store}, at.Applied.Index, entries)
+	}
+	return errors.Join(err, store.Close())
+}

@@ -1,0 +1,14 @@
+# Two kinds of damage on most disks stop the pool
+
+**Found by** the pool simulator, at seed 437 of 4,000. It is open.
+
+**How it shows.** On two of three coordinators, a hole takes the log's copy of the checkpoint, and then the store breaks. Both give up their votes, and the pool waits for a restore from its data folders. The simulator saw no loss.
+
+**Cause.** A member without a store learns its roster from that copy, and `bootWithoutStore` gives up if there is none. Yet both members still have their id, term, vote and every entry, so no promise is at risk.
+The daily check passes over such a hole, since it has cost no entry. The next segment or the next start with a sound store writes the copy again.
+
+**What failed.** Commit ca97c770 had the simulator leave such disks alone. A second reading found that the test had been right, and that the change would also hide any other bug that loses the copy. It was undone.
+
+**What is left to try.** The member could take a checkpoint from a sound peer, if its own log holds that entry. The check could also write a lost copy again, which only narrows the window. Neither has been built.
+
+**Test.** `TestKnownBug_twice_damaged_disks_wait_for_a_restore`.
