@@ -23,6 +23,11 @@ func (c *Contract) Version() int {
 	return 1
 }
 
+// VersionOf returns the version that an encoded contract says it has, or -1 if it is none that this program knows.
+func VersionOf(encoded []byte) int {
+	return slices.IndexFunc(magics, func(magic string) bool { return magic != "" && bytes.HasPrefix(encoded, []byte(magic)) })
+}
+
 // Encode returns the contract's only encoding. Every number is 8 big-endian
 // bytes, and a text is its length in bytes followed by those bytes.
 //
@@ -70,7 +75,7 @@ func Decode(encoded []byte) (*Contract, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("the contract has %d bytes, over the limit of %d", len(encoded), MaxEncodedBytes)
 	}
-	version := slices.IndexFunc(magics, func(magic string) bool { return magic != "" && bytes.HasPrefix(encoded, []byte(magic)) })
+	version := VersionOf(encoded)
 	if version < 0 {
 		return nil, fmt.Errorf("not a version 1, 2 or 3 contract: it starts with %.20q", encoded)
 	}

@@ -20,9 +20,6 @@ import (
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
 const maxOpenJobs = 1000
 
-// filesRules is the version of the rules from which a job may keep files, or read them.
-const filesRules = 5
-
 // hintRules is the version of the rules from which the log can hold a hint of a job's cost.
 const hintRules = 5
 
@@ -160,9 +157,6 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 			return nil, refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
 		}
 		return nil, nil
-	}
-	if (terms.KeepsFiles() || terms.ReadsKeptFiles()) && l.RulesVersion() < filesRules {
-		return nil, refuse(http.StatusConflict, "the pool cannot keep files yet: an operator must finish upgrading the coordinators")
 	}
 	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
 		return nil, err

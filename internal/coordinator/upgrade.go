@@ -11,10 +11,11 @@ import (
 // supportedRules returns the newest version of the rules that every coordinator is known to support.
 // One that is down may be lost for good, and only a leader can remove it, so it cannot hold the rules below the oldest.
 func (c *Core) supportedRules() uint32 {
-	if c.log.Status().AllSupport(schema.Version) {
-		return schema.Version
+	status, version := c.log.Status(), uint32(schema.Version)
+	for version > schema.OldestVersion && !status.AllSupport(version) {
+		version--
 	}
-	return schema.OldestVersion
+	return version
 }
 
 // checkPeers refuses to take part in a pool that coordinators of a release before 0.5.0 still run.

@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -58,6 +60,32 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 	}
 	if err := r.core.mayLog(encodeCommand(newer, time.Unix(1, 0))); err != nil || r.core.Ledger().RulesVersion() != schema.Version {
 		t.Errorf("the rules are at %d, and a newer command gave %v", r.core.Ledger().RulesVersion(), err)
+	}
+}
+
+func TestAContractIsLoggedOnlyOnceEveryCoordinatorReadsIt(t *testing.T) {
+	r := newRig(t, 1, 1)
+	log := &mixedLog{r, schema.OldestVersion}
+	r.core = NewCore(r.core.config)
+	r.core.SetLog(log)
+	r.core.Lead()
+	for _, release := range []struct {
+		rules          uint32
+		newestContract int
+	}{{4, 2}, {5, 3}, {schema.Version, math.MaxInt}} {
+		log.other = release.rules
+		for range 3 * memberTicks {
+			r.tick()
+		}
+		if got := r.core.Ledger().RulesVersion(); got != release.rules {
+			t.Fatalf("beside version %d the rules are at %d", release.rules, got)
+		}
+		for _, terms := range []contract.Contract{{}, {Inputs: []contract.Input{{Kind: contract.Folder}}}, {Table: &contract.Table{}}, {ScratchBytes: 1}} {
+			submit := &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Contract: terms.Encode()}}}}
+			if err := r.core.mayLog(encodeCommand(submit, time.Unix(1, 0))); (err == nil) != (terms.Version() <= release.newestContract) {
+				t.Errorf("under rules %d, a contract of version %d gave %v", release.rules, terms.Version(), err)
+			}
+		}
 	}
 }
 

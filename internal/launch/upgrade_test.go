@@ -55,7 +55,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
 	keeping := kernels.Job{Shards: 60, FileBytes: 20_000}
-	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "cannot keep files yet") {
+	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "must finish upgrading") {
 		t.Errorf("under the old rules, a job that keeps files gave %+v", result)
 	}
 	p.runALittle(long)

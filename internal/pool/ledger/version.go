@@ -32,6 +32,9 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateSweeps()
 		l.migratePairs()
 	}
+	if l.pool.Rules == 5 && version >= 6 {
+		l.pool.Rules = 6
+	}
 }
 
 // VersionNeeded returns the version of contract that an agent or a keeper must say that it reads, or zero if all of them do.

@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
 // A layout lists a message's fields by number. With it an encoding can be walked
@@ -19,6 +21,7 @@ type field struct {
 	message  *layout
 	enum     protoreflect.EnumDescriptor
 	floating bool
+	contract bool   // its bytes are an encoded contract
 	since    uint32 // the first version of the rules whose commands may hold it
 }
 
@@ -43,6 +46,7 @@ func layoutOf(message protoreflect.MessageDescriptor) *layout {
 		d := message.Fields().Get(i)
 		f := &field{FieldDescriptor: d, enum: d.Enum(), floating: d.Kind() == protoreflect.DoubleKind || d.Kind() == protoreflect.FloatKind}
 		f.since = firstVersionWith(l.name, int32(d.Number()))
+		f.contract = d.Kind() == protoreflect.BytesKind && d.Name() == "contract"
 		if d.Message() != nil {
 			f.message = layoutOf(d.Message())
 		}
@@ -75,8 +79,8 @@ func (l *layout) next(data []byte) (number protowire.Number, f *field, value, re
 }
 
 // CheckCommand names the first thing in an encoded [Command] that a version of the rules
-// does not know: a command, a field at any depth, or a value of an enum. Protobuf would
-// pass over it, and the command would then mean less here than to its author.
+// does not know: a command, a field at any depth, a value of an enum, or a version of contract.
+// Protobuf would pass over it, and the command would then mean less here than to its author.
 func CheckCommand(encoded []byte, version uint32) error {
 	return layouts["Command"].check(encoded, max(version, OldestVersion))
 }
@@ -94,6 +98,8 @@ func (l *layout) check(data []byte, version uint32) error {
 			err = f.message.check(value, version)
 		case f.enum != nil:
 			err = checkEnum(f.enum, value, version)
+		case f.contract && version < firstVersionReading(contract.VersionOf(value)):
+			err = fmt.Errorf("a contract of version %d", contract.VersionOf(value))
 		}
 		if err != nil {
 			return err

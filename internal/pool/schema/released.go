@@ -7,16 +7,36 @@ import (
 )
 
 // firstVersionWith returns the version of the rules from which a command may hold a field, or a value of an enum.
-// A coordinator of the last release stops at what is new, so that may not be logged until the pool has raised its rules.
+// A coordinator of an earlier release stops at what is new, so that may not be logged until the pool has raised its rules.
 func firstVersionWith(name protoreflect.Name, number int32) uint32 {
-	if slices.Contains(released[name], number) {
-		return OldestVersion
+	return firstVersion(func(r release) bool { return slices.Contains(r.added[name], number) })
+}
+
+// firstVersionReading is [firstVersionWith] for a version of contract.
+// A coordinator that cannot read a job's contract refuses the job, which the others have taken.
+func firstVersionReading(contractVersion int) uint32 {
+	return firstVersion(func(r release) bool { return contractVersion <= r.newestContract })
+}
+
+func firstVersion(knows func(release) bool) uint32 {
+	if at := slices.IndexFunc(releases, knows); at >= 0 {
+		return releases[at].rules
 	}
 	return Version
 }
 
-// released lists all that a command of [OldestVersion] can hold. Whatever is not here is new in [Version].
-var released = map[protoreflect.Name][]int32{
+// A release says what the commands of one released version of the rules can hold.
+type release struct {
+	rules          uint32
+	newestContract int
+	// added has the fields, and the values of enums, that the release before lacks.
+	added map[protoreflect.Name][]int32
+}
+
+// releases starts at [OldestVersion]. Whatever is in none of them is new in [Version].
+var releases = []release{{rules: 4, newestContract: 2, added: addedUpTo4}, {rules: 5, newestContract: 3, added: addedIn5}}
+
+var addedUpTo4 = map[protoreflect.Name][]int32{
 	"Account":       {1, 2, 3, 4, 5, 6, 20},
 	"AddBatch":      {1, 2},
 	"ArchivedVotes": {1, 2},
@@ -62,4 +82,33 @@ var released = map[protoreflect.Name][]int32{
 	"Votes":         {1, 2},
 	"Vouch":         {1, 2},
 	"Witness":       {1, 2},
+}
+
+var addedIn5 = map[protoreflect.Name][]int32{
+	"AddCrate":     {1, 2, 3, 4},
+	"Assurance":    {3},
+	"Cell":         {1, 2, 3, 4, 5, 6, 7},
+	"Cells":        {1, 2, 3, 4},
+	"CheckKind":    {0, 1},
+	"Checked":      {1, 2, 3, 4, 5, 6, 7},
+	"Close":        {230, 231},
+	"Command":      {200, 220, 221, 240, 241, 320, 321, 322, 323, 324, 325, 326, 360, 361},
+	"Configure":    {240, 241},
+	"Dissent":      {1, 2, 3, 4, 5},
+	"Fork":         {1, 2},
+	"LoseCrates":   {1, 2, 3},
+	"OpenSet":      {1, 2},
+	"Order":        {240, 241, 242, 243, 310, 360, 361, 380},
+	"Reading":      {1, 2},
+	"Referral":     {1, 2, 3, 4},
+	"RoomDecision": {1, 2},
+	"Searched":     {1, 2},
+	"Sender":       {1, 2, 3},
+	"Set":          {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12},
+	"SetKind":      {0, 1},
+	"Span":         {1, 2},
+	"StopSet":      {1, 2, 3, 4},
+	"Submit":       {240},
+	"Vote":         {15, 220, 230, 320, 321, 322},
+	"Widening":     {1, 2, 3, 4, 5, 6},
 }
