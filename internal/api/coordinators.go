@@ -47,9 +47,9 @@ func (s *server) changeMembers(c *call, request string, change func(*replica.Hos
 }
 
 func (s *server) addCoordinator(c *call, added client.NewCoordinator) (any, error) {
-	return s.changeMembers(c, fmt.Sprintf("add coordinator %.80q at %.300q", added.Name, added.Address), func(host *replica.Host) error {
+	return s.changeMembers(c, fmt.Sprintf("add coordinator %.80q at %.300q", added.Name, added.Address), func(*replica.Host) error {
 		defer c.showLife()()
-		return host.AddMember(c.Context(), added.Name, added.Address)
+		return s.node.AddMember(c.Context(), added.Name, added.Address)
 	})
 }
 

@@ -319,12 +319,7 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
-		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
-			c.members, c.why = members, status.Why
-			for _, l := range c.links {
-				l.frame().Leadership = c.leadership(l.cell)
-			}
-		}
+		c.tellMembers(status)
 		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
 			c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
 		}
@@ -343,6 +338,16 @@ func (c *Core) Tick() {
 func (c *Core) Spent(inTick, besides time.Duration) {
 	for r := range c.reigns() {
 		r.dispatcher.Spent(inTick, besides)
+	}
+}
+
+// tellMembers tells the gateways of a change in the coordinators, or in why this one does not lead.
+func (c *Core) tellMembers(status replica.Status) {
+	if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
+		c.members, c.why = members, status.Why
+		for _, l := range c.links {
+			l.frame().Leadership = c.leadership(l.cell)
+		}
 	}
 }
 

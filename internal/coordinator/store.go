@@ -63,6 +63,13 @@ func (c *Coordinator) group() objects.Group {
 	return group
 }
 
+// AddMember makes a seat for a coordinator, and tells the gateways at once. It may vote within
+// milliseconds, and a gateway that knew only the leader would lose the pool with that leader.
+func (c *Coordinator) AddMember(ctx context.Context, name, address string) error {
+	defer c.locked(func() { c.core.tellMembers(c.host.Status()) })
+	return c.host.AddMember(ctx, name, address)
+}
+
 // RemoveMember takes a coordinator out of the pool, once the rest hold its objects.
 // With acceptLoss, one that is down is taken to hold none.
 func (c *Coordinator) RemoveMember(ctx context.Context, name string, acceptLoss bool) error {

@@ -35,3 +35,7 @@ func (g *Gateway) DownloadsOf(id uint64) func() int {
 
 // SetUpstream has answer stand in for the connection over which requests reach the leader.
 func (g *Gateway) SetUpstream(answer http.RoundTripper) { g.upstream.RegisterProtocol("https", answer) }
+
+func (g *Gateway) ConfirmLeader() { g.confirmLeader() }
+
+func (g *Gateway) KnownCoordinators() []string { return g.pool.Addresses() }

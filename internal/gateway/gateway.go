@@ -81,6 +81,9 @@ type Gateway struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
+	// noting is held while a list of coordinators goes to the directory, so that an older one never follows a newer. Take it before mu.
+	noting sync.Mutex
+
 	mu          sync.Mutex
 	dialers     map[string]context.CancelFunc // by address
 	dialling    sync.WaitGroup

@@ -7,7 +7,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -239,5 +242,28 @@ func TestAnAnswerToTheGatewaysHangingUpIsNotPassedOn(t *testing.T) {
 	go func() { <-leader.asked; _ = l.conn.CloseNow() }()
 	if got := r.get("/api/jobs/1"); got.status != http.StatusBadGateway {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestConfirmingALeaderNeverBringsBackAnOlderListOfCoordinators(t *testing.T) {
+	r, first, l := withLeader(t)
+	var confirming sync.WaitGroup
+	t.Cleanup(confirming.Wait)
+	confirming.Go(func() {
+		for t.Context().Err() == nil {
+			r.gateway.ConfirmLeader()
+		}
+	})
+	addresses := []string{first.address}
+	for i := range 10 {
+		added := r.newCoordinator(fmt.Sprint("c", i+2))
+		addresses = append(addresses, added.address)
+		l.send(&wire.ToGateway{Leadership: &wire.Leadership{Leading: true, Term: 1, Coordinators: addresses}})
+		for known, began := false, time.Now(); len(added.links) == 0; runtime.Gosched() {
+			knew := known
+			if known = slices.Contains(r.gateway.KnownCoordinators(), added.address); knew && !known || time.Since(began) > patience {
+				t.Fatalf("the gateway forgot coordinator %d", i+2)
+			}
+		}
 	}
 }

@@ -118,6 +118,8 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	if news.Leading && (!l.leading || l.term != news.Term) { // before it gets any request or agent from here
 		g.pool.Show(l.ctx, g.toKeepers, l.address)
 	}
+	g.noting.Lock()
+	defer g.noting.Unlock()
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
 	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(line, news.Term) {
 		g.pool.HearFollower(news.Coordinators)
@@ -134,6 +136,8 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 
 // confirmLeader tells the directory that the pool is still led, or by whom it is now that a refusal has lapsed.
 func (g *Gateway) confirmLeader() {
+	g.noting.Lock()
+	defer g.noting.Unlock()
 	var coordinators []string
 	var line timeline.Timeline
 	g.mu.Lock()
