@@ -1,8 +1,11 @@
 package compute
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -21,12 +24,44 @@ func KeepIn(dir string) KeepFunc {
 			return err
 		}
 		draft := filepath.Join(folder, "."+name+"."+strconv.Itoa(os.Getpid()))
-		if err := os.WriteFile(draft, file, 0o644); err != nil {
-			_ = os.Remove(draft)
-			return err
+		for {
+			if err := os.WriteFile(draft, file, 0o644); err != nil {
+				_ = os.Remove(draft)
+				return err
+			}
+			// The draft is gone if another part of a replay has just prepared the same folder.
+			if err := os.Rename(draft, filepath.Join(folder, name)); !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
 		}
-		return os.Rename(draft, filepath.Join(folder, name))
 	}
+}
+
+var draftName = regexp.MustCompile(`^\.\d+\.\d+$`)
+
+// ShardOfFile returns the shard whose file [KeepIn] gives a name, if there is one.
+func ShardOfFile(name string) (shard uint64, ok bool) {
+	shard, err := strconv.ParseUint(name, 10, 64)
+	return shard, err == nil && strconv.FormatUint(shard, 10) == name
+}
+
+// PrepareFolder sees to it that nothing else passes for an output's files, once [KeepIn] has written them.
+// It removes the drafts that a killed command left. It refuses a folder with a longer job's files, which may be their only copy.
+func PrepareFolder(dir, output string, shards uint64) error {
+	folder := filepath.Join(dir, output)
+	entries, err := os.ReadDir(folder)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if shard, ok := ShardOfFile(entry.Name()); ok && shard >= shards {
+			return fmt.Errorf("%q has another job's files, such as %d, where this job's end at %d: remove that folder, or choose another", folder, shard, shards-1)
+		}
+		if draftName.MatchString(entry.Name()) {
+			_ = os.Remove(filepath.Join(folder, entry.Name())) // its writer may still be at work, and then renames it
+		}
+	}
+	return err
 }
 
 func (r *Runner) keep(shard uint64, files [][]byte) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 )
 
 // clutter is what file browsers leave in folders. With it, two copies of a folder would make two contracts.
@@ -59,6 +60,7 @@ func FromBytes(data []byte) *Content {
 
 // FromPath returns a file, or a folder with all files in and below it. It follows links.
 func FromPath(root string) (*Content, error) {
+	root = syspath.Clean(root)
 	info, err := statInput(root)
 	if err != nil {
 		return nil, err
@@ -105,6 +107,15 @@ func (c *Content) checkBytes(input contract.Input) error {
 
 func (c *Content) errChanged() error {
 	return fmt.Errorf("%q changed while it was being read: try again once nothing is writing to it", c.root)
+}
+
+// Paths yields where each of its files is on disk, if [FromPath] found them.
+func (c *Content) Paths(yield func(string) bool) {
+	for _, file := range c.files {
+		if c.root == "" || !yield(filepath.Join(c.root, file.Path)) {
+			return
+		}
+	}
 }
 
 // Size returns the size of all files together.

@@ -117,19 +117,20 @@ func wholeFiles(fetch func(ctx context.Context, file uint64) ([]byte, error)) Ke
 // A KeptFolder is the path of a folder that has each of an output's files under its index.
 type KeptFolder string
 
-func (f KeptFolder) path(file uint64) string {
+// Path returns where one of the files is.
+func (f KeptFolder) Path(file uint64) string {
 	return filepath.Join(string(f), strconv.FormatUint(file, 10))
 }
 
 // Read is a [KeptReadFunc].
 func (f KeptFolder) Read(_ context.Context, file uint64, p []byte, within uint64) error {
-	return readFile(f.path(file), p, int64(within))
+	return readFile(f.Path(file), p, int64(within))
 }
 
 // Digests is a [DigestsFunc].
 func (f KeptFolder) Digests(ctx context.Context, start, end uint64) (digests []contract.Digest, err error) {
 	for file := start; file < end && ctx.Err() == nil; file++ {
-		d, err := digestOfFile(f.path(file))
+		d, err := digestOfFile(f.Path(file))
 		if err != nil {
 			return nil, err
 		}

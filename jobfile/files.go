@@ -3,7 +3,9 @@ package jobfile
 import (
 	"fmt"
 	"io"
+	"iter"
 	"os"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -42,6 +44,31 @@ func (j *Job) Chunk(input int, chunk inputs.Chunk) ([]byte, error) {
 
 // Inputs returns every input by name, and fails if one is a folder, or no longer what the contract says.
 func (j *Job) Inputs() (map[string][]byte, error) { return j.Local.Load() }
+
+// Paths yields each file on this machine that the job was made from, or that its shards read.
+func (j *Job) Paths(yield func(string) bool) {
+	lists := []iter.Seq[string]{slices.Values(j.loadedFrom)}
+	for i, input := range j.Contract.Inputs {
+		lists = append(lists, j.Local.Contents[i].Paths, j.InputResults[input.Name].paths(input.Source.Shards))
+	}
+	for _, list := range lists {
+		for path := range list {
+			if !yield(path) {
+				return
+			}
+		}
+	}
+}
+
+// paths yields a result's export and its kept files, as far as it names those.
+func (r Result) paths(shards uint64) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		more := r.Export == "" || yield(r.Export)
+		for shard := uint64(0); more && r.Files != "" && shard < shards; shard++ {
+			more = yield(r.folder().Path(shard))
+		}
+	}
+}
 
 // describeInputs finds every input before it reads any, so that a mistake does not cost minutes.
 func (j *Job) describeInputs(spec Spec) (err error) {

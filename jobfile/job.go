@@ -91,6 +91,9 @@ type Job struct {
 	// SealedAs has the job that each of their exports names, and Sources those that were fetched from a pool.
 	SealedAs map[string]string
 	Sources  []Source
+
+	// loadedFrom has the paths of the job file, and of its kernel, table and templates.
+	loadedFrom []string
 }
 
 // ErrScratchNeedsWorkdir refuses a limit that would have no effect.

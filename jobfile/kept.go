@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -30,7 +31,7 @@ func keptContent(r Result, export *bundle.Export, fetch FetchKept) (*inputs.Cont
 	case r.Files == "":
 		return inputs.NewKept(input, inputs.Kept{Listing: func(context.Context, uint64) ([]byte, error) { return nil, errNoFolder }}), nil
 	}
-	folder := inputs.KeptFolder(filepath.Join(r.Files, r.Output))
+	folder := r.folder()
 	if info, err := os.Stat(string(folder)); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("there is no folder %q: files must name the folder that --files was given", folder)
 	}
@@ -46,6 +47,10 @@ func keptContent(r Result, export *bundle.Export, fetch FetchKept) (*inputs.Cont
 		})
 	}
 	return inputs.NewKept(input, inputs.Kept{Listing: tree.Listing, Read: folder.Read}), err
+}
+
+func (r Result) folder() inputs.KeptFolder {
+	return inputs.KeptFolder(filepath.Join(syspath.Clean(r.Files), r.Output))
 }
 
 var errNoFolder = errors.New("its files are not on this machine: make them with `tidepool replay EXPORT --files FOLDER`, and add files = \"FOLDER\" to the input")

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
@@ -54,43 +55,55 @@ func (l Loader) load(text []byte, path string) (*Job, error) {
 		return nil, ErrSweep
 	}
 	file.Fetch, file.FetchKept = l.Fetch, l.FetchKept
-	return file.job(filepath.Dir(path))
+	return file.job()
 }
 
 // A file is a job file as it was written. Its kernel's and inputs' paths may still be relative.
 type file struct {
 	Spec
+	path          string
 	kernelPath    string
 	tablePath     string
 	templatePaths map[string]string
 	sweep         []map[string]string
+	loadedFrom    []string
 }
 
-func (f file) job(dir string) (job *Job, err error) {
-	if f.Kernel, err = readFile(resolve(dir, f.kernelPath), contract.MaxKernelBytes); err != nil {
+// read returns a file that the job file names.
+func (f *file) read(path string, limit uint64) ([]byte, error) {
+	path = syspath.Beside(f.path, path)
+	f.loadedFrom = append(f.loadedFrom, path)
+	return readFile(path, limit)
+}
+
+func (f file) job() (job *Job, err error) {
+	if f.Kernel, err = f.read(f.kernelPath, contract.MaxKernelBytes); err != nil {
 		return nil, fmt.Errorf("kernel: %w", err)
 	}
 	for name, path := range f.InputPaths {
-		f.InputPaths[name] = resolve(dir, path)
+		f.InputPaths[name] = syspath.Beside(f.path, path)
 	}
-	if err := f.readTable(dir); err != nil {
+	if err := f.readTable(); err != nil {
 		return nil, err
 	}
-	return New(f.Spec)
+	if job, err = New(f.Spec); err == nil {
+		job.loadedFrom = append(f.loadedFrom, f.path)
+	}
+	return job, err
 }
 
 // readTable reads the templates too.
-func (f *file) readTable(dir string) (err error) {
+func (f *file) readTable() (err error) {
 	f.Templates = map[string][]byte{}
 	for _, name := range slices.Sorted(maps.Keys(f.templatePaths)) {
-		if f.Templates[name], err = readFile(resolve(dir, f.templatePaths[name]), contract.MaxTemplateBytes); err != nil {
+		if f.Templates[name], err = f.read(f.templatePaths[name], contract.MaxTemplateBytes); err != nil {
 			return fmt.Errorf("input %q: %w", name, err)
 		}
 	}
 	if f.tablePath == "" {
 		return nil
 	}
-	if f.Table, err = readFile(resolve(dir, f.tablePath), maxTableBytes); err != nil {
+	if f.Table, err = f.read(f.tablePath, maxTableBytes); err != nil {
 		return fmt.Errorf("table: %w", err)
 	}
 	if len(f.sweep) == 0 {
@@ -136,8 +149,8 @@ func parseFile(text []byte, path string) (f file, err error) {
 		WholeInputs:  top.flag("whole_inputs"),
 	}
 	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
-	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), filepath.Dir(path))
-	f.kernelPath, f.sweep = top.text("kernel"), readSweep(top)
+	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), path)
+	f.path, f.kernelPath, f.sweep = path, top.text("kernel"), readSweep(top)
 	return f, err
 }
 
@@ -146,13 +159,6 @@ func decodeTOML(text []byte) (values map[string]any, err error) {
 		return nil, errors.New(escape(err.Error())) // it may quote a key
 	}
 	return values, nil
-}
-
-func resolve(dir, path string) string {
-	if filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(dir, path)
 }
 
 func readSeed(t table) string {
@@ -221,7 +227,7 @@ func readSize(t table, key string, parse func(string) (uint64, bool), form strin
 	return size
 }
 
-func readInputs(t table, dir string) (paths, templates map[string]string, results map[string]Result) {
+func readInputs(t table, jobFile string) (paths, templates map[string]string, results map[string]Result) {
 	paths, templates, results = map[string]string{}, map[string]string{}, map[string]Result{}
 	for _, name := range t.keys() {
 		keys, isTable := t.values[name].(map[string]any)
@@ -231,7 +237,7 @@ func readInputs(t table, dir string) (paths, templates map[string]string, result
 			templates[name] = t.table(name).text("template")
 			continue
 		case keys["result"] != nil || keys["export"] != nil || keys["job"] != nil || keys["output"] != nil && keys["files"] != nil:
-			results[name] = readResult(t.table(name), dir)
+			results[name] = readResult(t.table(name), jobFile)
 			continue
 		case isTable:
 			t.refuse(name, `a path (put a name with a dot in quotes: "terrain.asc" = …)`)

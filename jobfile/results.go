@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -92,14 +93,14 @@ func (j *Job) resultContent(input string, r Result, s Spec) (_ *inputs.Content, 
 	return bundle.ResultFolder(r.Contract, r.Root)
 }
 
-func readResult(t table, dir string) Result {
+func readResult(t table, jobFile string) Result {
 	r := Result{Output: t.text("output")}
 	if t.values["output"] == "" {
 		t.refuse("output", "the name of an output")
 	}
 	if t.values["files"] != nil {
 		t.require("output")
-		r.Files = resolve(dir, t.text("files"))
+		r.Files = syspath.Beside(jobFile, t.text("files"))
 	}
 	if t.values["job"] != nil {
 		t.allow("job", "output", "files")
@@ -118,6 +119,6 @@ func readResult(t table, dir string) Result {
 	if r.Hash, err = contract.ParseHash(t.text("result")); err != nil {
 		t.refuse("result", "a result hash of 64 lower-case hex digits")
 	}
-	r.Export = resolve(dir, t.text("export"))
+	r.Export = syspath.Beside(jobFile, t.text("export"))
 	return r
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -46,11 +45,11 @@ func (l Loader) LoadSweep(path string) ([]Variant, error) {
 			return nil, errors.New("it has no [sweep]: `tidepool run` or `tidepool submit` takes a single job")
 		}
 		file.Fetch, file.FetchKept = l.Fetch.remembering(), l.FetchKept
-		return file.variants(filepath.Dir(path))
+		return file.variants()
 	})
 }
 
-func (f file) variants(dir string) (variants []Variant, err error) {
+func (f file) variants() (variants []Variant, err error) {
 	texts := slices.Concat(f.Args, slices.Collect(maps.Values(f.InputPaths)), slices.Collect(maps.Values(f.templatePaths)), []string{f.kernelPath, f.tablePath})
 	for _, name := range slices.Sorted(maps.Keys(f.sweep[0])) {
 		if !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, "{"+name+"}") }) {
@@ -59,7 +58,7 @@ func (f file) variants(dir string) (variants []Variant, err error) {
 	}
 	byFiles := map[string]*Job{}
 	for i, parameters := range f.sweep {
-		job, err := f.filled(parameters).jobSharing(byFiles, dir)
+		job, err := f.filled(parameters).jobSharing(byFiles)
 		if err != nil {
 			return nil, fmt.Errorf("variant %d (%s): %w", i+1, strings.Join(Assignments(parameters), ", "), err)
 		}
@@ -93,14 +92,14 @@ func (f file) filled(parameters map[string]string) file {
 }
 
 // jobSharing reads and hashes files once for all the variants that differ only in their arguments.
-func (f file) jobSharing(byFiles map[string]*Job, dir string) (job *Job, err error) {
+func (f file) jobSharing(byFiles map[string]*Job) (job *Job, err error) {
 	var columns []string // which the arguments choose
 	if f.tablePath != "" {
 		contract.EachPlaceholder([]byte(strings.Join(f.Args, " ")), func(name []byte, _, _ int) { columns = append(columns, string(name)) })
 	}
 	files := fmt.Sprintf("%q %q %q %q %q", f.kernelPath, f.InputPaths, f.tablePath, f.templatePaths, columns)
 	if byFiles[files] == nil {
-		byFiles[files], err = f.job(dir)
+		byFiles[files], err = f.job()
 		return byFiles[files], err
 	}
 	job = new(*byFiles[files])

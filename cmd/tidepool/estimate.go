@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -25,7 +26,7 @@ func newEstimateCommand() *cobra.Command {
 				}
 				return estimateStudy(cmd, pool, args[0])
 			}
-			file, jobs, err := loadFirstVariant(cmd, args[0])
+			file, jobs, shards, err := loadFirstVariant(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -50,22 +51,24 @@ func newEstimateCommand() *cobra.Command {
 					warnOfSameness(cmd, fmt.Sprint(tried.shards, " shards that were tried"))
 				}
 			}
-			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), tried.request(file, jobs, jobs*file.Contract.Shards)))
+			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), tried.request(file, jobs, shards)))
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")
 	return cmd
 }
 
-// loadFirstVariant lets one job stand for all of a sweep's.
-func loadFirstVariant(cmd *cobra.Command, path string) (file *jobfile.Job, jobs uint64, err error) {
-	if file, err = loader(cmd).Load(path); !errors.Is(err, jobfile.ErrSweep) {
-		return file, 1, err
+// loadFirstVariant lets one job stand for all of a sweep's, and counts the shards of all.
+func loadFirstVariant(cmd *cobra.Command, path string) (file *jobfile.Job, jobs, shards uint64, err error) {
+	if file, err = loader(cmd).Load(path); err == nil {
+		return file, 1, file.Contract.Shards, nil
+	} else if !errors.Is(err, jobfile.ErrSweep) {
+		return nil, 0, 0, err
 	}
 	variants, err := loader(cmd).LoadSweep(path)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
-	return variants[0].Job, uint64(len(variants)), nil
+	return variants[0].Job, uint64(len(variants)), shardsUpTo(variants, contract.MaxShards), nil
 }
 
 func writeEstimate(w io.Writer, e client.Estimate) {

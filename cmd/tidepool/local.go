@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
@@ -50,6 +51,7 @@ func (f *localFlags) register(cmd *cobra.Command) {
 		return err
 	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		f.files = syspath.Clean(f.files)
 		if !slices.Contains(sandbox.AllEngines(), sandbox.Engine(f.engine)) {
 			return fmt.Errorf("there is no engine %q: choose from %v", f.engine, sandbox.AllEngines())
 		}
@@ -60,10 +62,28 @@ func (f *localFlags) register(cmd *cobra.Command) {
 	}
 }
 
+// prepareFiles checks the folder for --files, before any shard has run.
+func (f *localFlags) prepareFiles(source jobSource) (err error) {
+	switch {
+	case f.files == "":
+		return nil
+	case !source.contract.KeepsFiles():
+		return errors.New(`--files needs a job that has an output with reduce = "files"`)
+	case source.file != nil:
+		err = checkNoneRead(source.file, f.files)
+	}
+	for _, output := range source.contract.Outputs {
+		if err == nil && output.Reduce == contract.Files {
+			err = compute.PrepareFolder(f.files, output.Name, source.contract.Shards)
+		}
+	}
+	return err
+}
+
 // load compiles a job file's kernel, or an export's.
 func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) {
-	if f.files != "" && !source.contract.KeepsFiles() {
-		return nil, errors.New(`--files needs a job that has an output with reduce = "files"`)
+	if err := f.prepareFiles(source); err != nil {
+		return nil, err
 	}
 	switch {
 	case source.export != nil:

@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 )
 
 // saveKeptFiles writes each as folder/NAME/INDEX. It fetches none that is there already, so it goes on after an interruption.
@@ -52,6 +53,12 @@ func saveKeptFiles(cmd *cobra.Command, job client.Job, folder string) error {
 }
 
 func fetchKeptFiles(cmd *cobra.Command, job client.Job, names []string, folder string) error {
+	folder = syspath.Clean(folder)
+	for _, name := range names {
+		if err := compute.PrepareFolder(folder, name, job.Shards); err != nil {
+			return err
+		}
+	}
 	pool, err := connect()
 	if err != nil {
 		return err

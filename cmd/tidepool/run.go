@@ -60,6 +60,9 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 		root, err = runner.Job(cmd.Context())
 		return root, cmp.Or(err, job.Local.CheckUnchanged())
 	}
+	if err := checkNotRead(job, exportPath); err != nil {
+		return nil, err
+	}
 	// The path is tried first, so that a bad one does not cost a whole run. That leaves no draft, which might lie in an input's folder.
 	if _, err := atomicfile.Stream(exportPath, 0o644, func(io.Writer) error { return errOnlyTried }); !errors.Is(err, errOnlyTried) {
 		return nil, err

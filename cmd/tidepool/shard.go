@@ -16,6 +16,8 @@ import (
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
+	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -54,7 +56,7 @@ func newShardCommand() *cobra.Command {
 			if err := native.load(cmd, runner.Contract); err != nil {
 				return err
 			}
-			return runShard(cmd, runner, shard, keep, native)
+			return runShard(cmd, source.file, runner, shard, keep, native)
 		})
 	cmd.Long = "Shard runs one shard of a job file (*.toml), an export or one of your jobs, here and exactly as any agent would. Shards count from 0."
 	local.register(cmd)
@@ -66,9 +68,12 @@ func newShardCommand() *cobra.Command {
 }
 
 // keepFile saves one of a shard's files. The kernel chose its name, so that may be none on this system, or lead elsewhere.
-func keepFile(folder *os.Root, name string, data []byte) error {
+func keepFile(job *jobfile.Job, folder *os.Root, name string, data []byte) error {
 	if _, err := filepath.Localize(name); err != nil || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("the shard's file %q is not kept, since no file should have that name here", name)
+	}
+	if err := checkNotRead(job, filepath.Join(syspath.Clean(folder.Name()), name)); err != nil {
+		return err
 	}
 	if err := folder.MkdirAll(filepath.Dir(name), 0o777); err != nil {
 		return err
@@ -76,7 +81,7 @@ func keepFile(folder *os.Root, name string, data []byte) error {
 	return folder.WriteFile(name, data, 0o666)
 }
 
-func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep string, native nativeCheck) error {
+func runShard(cmd *cobra.Command, file *jobfile.Job, runner *compute.Runner, shard uint64, keep string, native nativeCheck) error {
 	c, opts := runner.Contract, sandbox.RunOptions{Timeout: runner.Timeout}
 	var keepErr error
 	if keep != "" {
@@ -88,7 +93,7 @@ func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64, keep str
 			return err
 		}
 		defer folder.Close()
-		opts.Files = func(name string, data []byte) { keepErr = cmp.Or(keepErr, keepFile(folder, name, data)) }
+		opts.Files = func(name string, data []byte) { keepErr = cmp.Or(keepErr, keepFile(file, folder, name, data)) }
 	}
 	compared := verdicts{}
 	if native.files != nil {

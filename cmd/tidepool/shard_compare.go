@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/compare"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 )
 
 // A nativeCheck sets a shard's outputs against the files of the model's native build.
@@ -47,7 +48,7 @@ func (n *nativeCheck) load(cmd *cobra.Command, c *contract.Contract) (err error)
 	}
 	n.files = map[string][]byte{}
 	for _, output := range c.Outputs {
-		if n.files[output.Name], err = os.ReadFile(filepath.Join(n.folder, output.Name)); err != nil {
+		if n.files[output.Name], err = os.ReadFile(filepath.Join(syspath.Clean(n.folder), output.Name)); err != nil {
 			return fmt.Errorf("--compare needs the native build's file for each output: %w", err)
 		}
 	}

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func newSweepCommand() *cobra.Command {
@@ -50,7 +53,7 @@ func newSweepSubmitCommand() *cobra.Command {
 			return cli.Print(cmd, sweepJobs{id, variants}, func(w io.Writer) {
 				writeField(w, "sweep", id)
 				writeField(w, "set", variants[0].Set)
-				writeField(w, "variants", fmt.Sprintf("%d of %s shards each", len(variants), count(variants[0].Shards)))
+				writeField(w, "variants", describeLengths(files))
 				writeField(w, "next", "tidepool sweep table "+id+" --wait")
 			})
 		})
@@ -59,6 +62,14 @@ func newSweepSubmitCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Labels, "label", nil, "a label for each variant's job (repeatable)")
 	flags.Int32Var(&options.Priority, "priority", 0, "of your own jobs, the highest runs first")
 	return cmd
+}
+
+func describeLengths(files []jobfile.Variant) string {
+	first := files[0].Contract.Shards
+	if slices.ContainsFunc(files, func(v jobfile.Variant) bool { return v.Contract.Shards != first }) {
+		return fmt.Sprintf("%d, with %s shards in all", len(files), count(shardsUpTo(files, contract.MaxShards)))
+	}
+	return fmt.Sprintf("%d of %s shards each", len(files), count(first))
 }
 
 func newSweepTableCommand() *cobra.Command {

@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -31,15 +33,20 @@ func newSweepRunCommand() *cobra.Command {
 			if err := table.check(terms); err != nil {
 				return err
 			}
-			if _, err := os.Stat(filepath.Dir(table.path)); err != nil {
+			if _, err := os.Stat(filepath.Dir(syspath.Clean(table.path))); err != nil {
 				return err // now, so that a bad path does not cost a whole run
 			}
-			if shards > terms.Shards {
-				return fmt.Errorf("the sweep has only %d shards", terms.Shards)
-			} else if shards == 0 {
-				shards = terms.Shards
+			longest := uint64(0)
+			for _, file := range files {
+				if err := checkNotRead(file.Job, table.path); err != nil {
+					return err
+				}
+				longest = max(longest, file.Contract.Shards)
 			}
-			variants, err := runSweep(cmd, &local, files, shards)
+			if shards > longest {
+				return fmt.Errorf("the sweep has only %d shards", longest)
+			}
+			variants, err := runSweep(cmd, &local, files, cmp.Or(shards, longest))
 			if err != nil {
 				return err
 			}
@@ -56,10 +63,11 @@ type localVariant struct {
 	jobfile.Variant
 	folder *reduce.Folder
 	failed error
-	varies bool
+	// compared is set once two of its shards have been compared, and varies if any two differed.
+	compared, varies bool
 }
 
-// runSweep gives each variant the same block in turn, so that it can stop after any round.
+// runSweep gives each variant that is long enough the same block in turn, so that it can stop after any round.
 // A round is at most a quarter of what came before it, once that fills the cores.
 func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, shards uint64) ([]client.Variant, error) {
 	variants := make([]*localVariant, len(files))
@@ -68,10 +76,15 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 	}
 	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
 	defer bar.Close()
-	each, done := uint64(len(files)), uint64(0)
+	done := uint64(0)
 	for done < shards {
-		block := reduce.Largest(done, shards, uint8(bits.Len64(max(done/8, uint64(runtime.GOMAXPROCS(0))))))
-		err := runRound(cmd.Context(), local, variants, block, func(ran uint64) { bar.Set(done*each+ran, shards*each, "") })
+		unfinished, end := slices.DeleteFunc(slices.Clone(variants), func(v *localVariant) bool { return v.Contract.Shards <= done }), shards
+		for _, v := range unfinished {
+			end = min(end, v.Contract.Shards)
+		}
+		block := reduce.Largest(done, end, uint8(bits.Len64(max(done/8, uint64(runtime.GOMAXPROCS(0))))))
+		before, total := shardsUpTo(files, done), shardsUpTo(files, shards)
+		err := runRound(cmd.Context(), local, unfinished, block, func(ran uint64) { bar.Set(before+ran, total, "") })
 		if cmd.Context().Err() != nil && err != nil && done > 0 {
 			cmd.PrintErrf("stopped early: each variant keeps its first %s shards\n", count(done))
 			break
@@ -86,17 +99,25 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 	results := make([]client.Variant, len(variants))
 	warned := false
 	for i, v := range variants {
-		job, err := v.result(done)
+		job, err := v.result(min(done, v.Contract.Shards))
 		if err != nil {
 			return nil, err
 		}
-		if job.Err() == nil && done > 1 && !v.varies && !warned {
+		if job.Err() == nil && v.compared && !v.varies && !warned {
 			warned = true
 			warnOfSameness(cmd, fmt.Sprintf("shards of variant %d", i+1))
 		}
 		results[i] = client.Variant{Number: i + 1, Parameters: v.Parameters, Job: job}
 	}
 	return results, nil
+}
+
+// shardsUpTo counts the shards of all variants that come before an end.
+func shardsUpTo(files []jobfile.Variant, end uint64) (shards uint64) {
+	for _, file := range files {
+		shards += min(end, file.Contract.Shards)
+	}
+	return shards
 }
 
 // runRound adds the block to every variant, or after an error to none.
@@ -112,6 +133,7 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 		}
 		runner.Progress = func(ran uint64) { progress(uint64(i)*block.Size() + ran) }
 		errs[i] = runner.Blocks(ctx, []reduce.Block{block}, func(_ int, value *reduce.Value) error { values[i] = value; return nil })
+		v.compared = v.compared || block.Size() > 1
 		v.varies = v.varies || block.Size() > 1 && !runner.AllSame()
 		runner.Close()
 		if errs[i] != nil && !isJobsFault(errs[i]) {

@@ -67,14 +67,18 @@ func (t *sweepTable) print(cmd *cobra.Command, id string, c *contract.Contract, 
 	if err != nil {
 		return err
 	}
-	return judgeSweep(cmd, variants)
+	return judgeSweep(cmd, c, variants)
 }
 
-func judgeSweep(cmd *cobra.Command, variants []client.Variant) error {
+func judgeSweep(cmd *cobra.Command, c *contract.Contract, variants []client.Variant) error {
 	if slices.ContainsFunc(variants, func(v client.Variant) bool { return !v.State.Ended() }) {
 		cmd.PrintErrln("warning: these values are provisional, and each variant's cover only the shards beside them")
 	} else if slices.ContainsFunc(variants, func(v client.Variant) bool { return v.Err() == nil && v.Shards != variants[0].Shards }) {
-		cmd.PrintErrln("warning: the variants differ in their shards: `tidepool sweep stop` cuts all to the fewest")
+		advice := "`tidepool sweep stop` cuts all to the fewest"
+		if c.Table != nil { // where that would drop cases
+			advice = "their sums cover different numbers of rows"
+		}
+		cmd.PrintErrln("warning: the variants differ in their shards:", advice)
 	}
 	for _, v := range variants {
 		if err := faultOf(v.Job); err != nil {

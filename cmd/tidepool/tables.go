@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/sheet"
 )
 
@@ -37,6 +38,7 @@ func quantilesFlag(cmd *cobra.Command, shares *[]float64) {
 
 // saveTables writes a file for each output, and one more for each histogram's quantiles.
 func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []float64) error {
+	folder = syspath.Clean(folder)
 	var paths []string
 	var sheets []sheet.Sheet
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {

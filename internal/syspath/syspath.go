@@ -5,6 +5,7 @@
 package syspath
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,12 +17,15 @@ func Beside(file, path string) string {
 		return Clean(path)
 	}
 	folder, _ := filepath.Split(file)
-	return Clean(folder + path)
+	return Clean(cmp.Or(folder+path, "."))
 }
 
 // Clean is [filepath.Clean], but follows the links that come before a "..". Package filepath cannot
-// change what its result names. A path that leads nowhere before its last ".." is returned as it is.
+// change what its result names. A path that is empty, or leads nowhere before its last "..", is returned as it is.
 func Clean(path string) string {
+	if path == "" {
+		return path
+	}
 	names := strings.Split(filepath.ToSlash(path), "/")
 	for i, name := range slices.Backward(names) {
 		if name != ".." {
