@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -113,4 +115,21 @@ func TestCatchingUpReadsLittleAtATime(t *testing.T) {
 	if most.Load() > 6 {
 		t.Errorf("it read %d entries in one step", most.Load())
 	}
+}
+
+func TestADrainGoesOnIfTheSuccessorMissesItsCall(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, crashable)
+	g.start(g.members...)
+	g.converge()
+	drained := g.leader()
+	var missed atomic.Bool
+	drained.intercept(func(_ string, message Message, send func()) {
+		if message.Raft.GetType() != pb.MsgTimeoutNow || missed.Swap(true) {
+			send()
+		}
+	})
+	ctx, giveUp := context.WithTimeout(t.Context(), time.Minute)
+	defer giveUp()
+	must(t, drained.host().TransferLeadership(ctx))
 }

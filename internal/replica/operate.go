@@ -44,7 +44,11 @@ func (h *Host) TransferLeadership(ctx context.Context) error {
 	if !h.node.HandOver() && h.Status().Role == Leader {
 		return fmt.Errorf("%w: no other coordinator is ready to lead", ErrRefused)
 	}
-	for h.Status().Role == Leader {
+	for status := h.Status(); status.Role == Leader; status = h.Status() {
+		// It serves again if Raft has given up on the successor, who ignores the call while it has a change of roster to apply.
+		if !status.Idle {
+			h.node.HandOver()
+		}
 		if !wait.For(ctx, TickInterval) {
 			return ctx.Err()
 		}
