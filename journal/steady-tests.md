@@ -36,3 +36,19 @@ and the test did not look. It now does, and the old agent fails it every time.
 | Computing checks in the idle class, and real pools a few packages at a time | Chosen. 600 to 870 s on a machine whose load from other work was 200 to 400. |
 
 A run needs about 100 minutes of processor time, so 32 cores cannot do it in much under 200 s.
+
+## A second search
+
+Whole packages, and the scenarios, were later run in a loop on crowded cores.
+
+| Symptom | Cause | Whose fault |
+|---|---|---|
+| A pool that had just grown was lost with its founder | [Gateways heard of new coordinators late](bug-gateway-misses-new-coordinators.md) | Product |
+| A drain got no answer | [Nobody asked again](bug-drain-gets-no-answer.md) | Product |
+| The pools of the volunteers' tests fell silent | An agent inside the test's process lowered its priority, and every later pool inherited that | Test |
+| An agent needed minutes for seconds of work, or did not start | It ran at the lowest priority, in a test of something else | Test |
+| A node seemed to outlive `up` | It had been killed a minute before, and its process id was in use again | Test |
+| A scenario's pool did not start | Scenarios and `up` claimed ports in two ways, so both could take one. This cause was only inferred | Test |
+| A page did not open | The scenario gave `tidepool web` a fixed two seconds to listen | Test |
+| A job could not be paused | Its long shard had ended last, so it was sealed | Test |
+| Drains never gave the lead to one coordinator | The two others passed it between them | Test |

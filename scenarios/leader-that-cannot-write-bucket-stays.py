@@ -6,8 +6,8 @@ from harness.accounts import analyst, operator
 from harness.bucket import Bucket, use_bucket
 from harness.jobs import integer_job
 from harness.machines import volunteers
-from harness.nodes import THREE, boot, init
-from harness.script import CONTROL, Json, need, until, verdict
+from harness.nodes import THREE, boot, init, start
+from harness.script import CONTROL, Json, need, stop, until, verdict
 from harness.status import all_up, complaints, doctor, leader
 
 init()
@@ -15,16 +15,18 @@ use_bucket(*THREE)
 boot()
 volunteers(3)
 analyst.must("submit", integer_job("a"), "--wait")
-first = leader()
-Bucket.read_only.update(name for name in THREE if name != first and not CONTROL and not Bucket.read_only)
+reader = min(set(THREE) - {leader()})
+if not CONTROL:
+    Bucket.read_only.add(reader)
 time.sleep(12)
 print("with a read-only key on", Bucket.read_only, "doctor says:", doctor()["storage"])
-for _ in range(8):
-    if CONTROL or leader() in Bucket.read_only:
-        break
-    operator.must("pool", "drain", leader())
-    all_up(3)
-need(CONTROL or leader() in Bucket.read_only, "the lead did not move")
+if not CONTROL and (first := leader()) != reader:
+    (third,) = set(THREE) - {first, reader}
+    stop(third)  # or drains may pass the lead between those two for ever
+    operator.must("pool", "drain", first)
+    need(leader() == reader, "the lead did not move")
+    start(third)
+    need(all_up(3), f"{third} did not come back")
 answers: list[Json] = []
 
 

@@ -8,7 +8,7 @@ import time
 from harness.accounts import Account, analyst
 from harness.browser import Browser
 from harness.jobs import countdown_job
-from harness.network import address, port, relay
+from harness.network import address, await_listener, port, relay
 from harness.nodes import new_pool
 from harness.script import CONTROL, ENV, TIDEPOOL, give_up, spawn, until, verdict
 
@@ -39,7 +39,7 @@ browser = Browser()
 for attempt in range(4):
     made, web = analyst.insist("submit", countdown_job(f"secret{attempt}", 3))["job"], f"web{attempt}"
     spawn("web", TIDEPOOL, "web", "--port", port(web))
-    time.sleep(2)
+    await_listener(web)
     browser.open(f"http://{address(web)}/#job={made}")
     browser.sees("#sign-in:not([hidden])")
     browser.submit("#sign-in", TOKEN)

@@ -9,11 +9,20 @@ from harness.script import CONTROL, need, until, verdict
 from harness.status import reaches, seal_of, workers
 from harness.up import up
 
+
+def pause_after_long_shard(seed: int) -> str | None:
+    """Returns None if that shard ended last, as it may on a busy host, since the job is then sealed at once."""
+    job = submit(float_job("job", 5, seed=seed, slow=(0, 500_000_000)))
+    need(until(60, lambda: (seen := analyst.call("outputs", job)).get("provisional_shards") or seen.get("state") == "sealed"), "the long shard was not done")
+    if "error" not in analyst.call("job", "pause", job):
+        return job
+    need(analyst.call("status", job)["state"] == "sealed", "could not pause")
+    return None
+
+
 up()
 _, ids = fleet("first", 'agents = 3\nseed = 1\nshard_time = "2s"\n')
-source = submit(float_job("job", 5, slow=(0, 500_000_000)))
-need(until(60, lambda: analyst.call("outputs", source).get("provisional_shards")), "the long shard was not done")
-need("error" not in analyst.call("job", "pause", source), "could not pause")
+source = need(next(filter(None, map(pause_after_long_shard, (1, 3, 4, 5, 6))), None), "could not pause")
 need("error" not in analyst.call("job", "resume", source, "--timeout", "2h" if CONTROL else "100ms"), "could not resume")
 job = need(reaches(source, ["sealed"], 60), "the job did not seal")
 need("error" not in analyst.call("export", source, "-o", "job.zip"), "no export")

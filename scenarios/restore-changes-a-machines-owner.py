@@ -7,10 +7,10 @@ from typing import Any
 
 from harness.accounts import analyst, operator
 from harness.jobs import integer_job
-from harness.machines import agent
+from harness.machines import agent, join
 from harness.nodes import data, new_pool, start
-from harness.script import CONTROL, POOL, TIDEPOOL, WORK, need, spawn, stop, until, verdict
-from harness.status import agent_status, all_up, workers
+from harness.script import CONTROL, POOL, need, stop, until, verdict
+from harness.status import all_up, workers
 
 new_pool(["c1"])
 alice, bob = operator.must("invite", "create", "alice", "--uses", 2)["invitation"], operator.must("invite", "create", "bob")["invitation"]
@@ -26,8 +26,8 @@ for name, word in (("alice1", alice), ("bob1", bob)):
 need(connected(2), "the machines did not join")
 operator.must("backup", "pool.backup")
 for word in [alice] if CONTROL else [alice, group]:
-    spawn("alice2", TIDEPOOL, "join", word, "--foreground", "--dir", WORK / "alice2", "--cores", 1, "--busy-percent", 0, "--mains-only=false")
-    need(until(20, lambda: agent_status("alice2").get("state") in ("waiting", "working")) and connected(3), "the third machine did not join")
+    join("alice2", word)
+    need(connected(3), "the third machine did not join")
     time.sleep(1)
     stop("alice2")
     connected(2)

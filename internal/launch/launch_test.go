@@ -100,7 +100,8 @@ func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
 	}
 
 	_ = syscall.Kill(nodes[1].PID, syscall.SIGSTOP)
-	if err := stop(); err != nil || slices.ContainsFunc(nodes, alive) {
+	// The ids of those that were killed may belong to other processes by now.
+	if err := stop(); err != nil || slices.ContainsFunc(slices.Concat(nodes[1:3], nodes[5:]), alive) {
 		t.Fatalf("up ended with %v, or left a node running", err)
 	}
 	for _, n := range nodes[:4] { // another test's pool must not take the ports before this one resumes

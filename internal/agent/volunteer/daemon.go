@@ -54,6 +54,8 @@ type daemon struct {
 	unsaved  bool
 }
 
+var lowerPriority = priority.Lower
+
 func (d *daemon) open(ctx context.Context) (err error) {
 	fresh, instance := false, uint64(0)
 	if invite := d.options.Invite; invite != nil {
@@ -72,7 +74,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 		return err
 	}
 	if settings.LowPriority {
-		if err := priority.Lower(); err != nil {
+		if err := lowerPriority(); err != nil {
 			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
 		}
 	}

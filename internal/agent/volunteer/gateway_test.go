@@ -25,6 +25,9 @@ import (
 // patience only turns a hang into a failure.
 const patience = 2 * time.Minute
 
+// An agent in this process would lower it for good, and every pool that a later test starts would starve on a busy machine.
+func init() { lowerPriority = func() error { return nil } }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

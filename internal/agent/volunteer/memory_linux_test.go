@@ -65,6 +65,7 @@ outputs.x = { type = "f64", length = 1, reduce = "concat" }
 func runWithinCap(t *testing.T, path string, shards uint64) {
 	const capBytes, sandboxBytes = 512 << 20, 64 << 20
 	v, home := newVillage(t, 0), Home(t.TempDir())
+	must(0, home.saveSettings(Settings{LowPriority: false})) // at the lowest priority it would wait for all other tests to end
 	agent := v.start(home, nil, "join", v.invite("ann").Word, "--foreground", "--busy-percent", "0", "--mains-only=false", "--cores", "8", "--memory", "512MiB")
 	awaitStatus(t, home, Waiting, "")
 	family := must(process.NewProcess(int32(agent.Process.Pid)))
