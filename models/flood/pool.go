@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -78,27 +76,16 @@ func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 
 // open begins a run of the study's set, with the group and assurance that all its jobs have.
 func (p *Pool) open(ctx context.Context, first *Job) error {
-	dir := filepath.Dir(filepath.Dir(first.Path))
-	key, err := setKey(dir)
+	own, err := ownNote(ctx, p.Client, filepath.Dir(filepath.Dir(first.Path)))
 	if err != nil {
 		return err
 	}
 	set, err := p.Client.OpenSet(ctx, client.NewSet{
-		Kind: client.Study, Key: key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
-		Labels: []string{"flood"}, Jobs: looseJobs(dir),
+		Kind: client.Study, Key: own.Key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
+		Labels: []string{"flood"}, Jobs: own.Jobs,
 	})
 	p.set = set.ID
 	return worthRepeating(err)
-}
-
-// looseJobs returns those that release 0.5.0 or an earlier one submitted from a results folder. As members, they too are kept to the study's group.
-func looseJobs(dir string) (ids []string) {
-	folders, _ := os.ReadDir(dir)
-	for _, folder := range folders {
-		noted, _ := os.ReadFile(filepath.Join(dir, folder.Name(), "job.id"))
-		ids = append(ids, strings.Fields(string(noted))...)
-	}
-	return ids
 }
 
 func worthRepeating(err error) error {

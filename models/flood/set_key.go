@@ -1,61 +1,80 @@
 package flood
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/folderid"
 )
 
 // keyNoteFile, beside the jobs' folders, has the key of their set. It is written before the pool hears of that.
 const keyNoteFile = "set.key"
 
-// A keyNote says where it was written, since a new study often begins as a copy of another's folder. In the
+// A keyNote says which folder it was written in, since a new study often begins as a copy of another's folder. In the
 // original's set, the copy would be shown to all who may read that, and deleting either would delete both.
 type keyNote struct {
-	Key    string `json:"key"`
-	Host   string `json:"host"`
-	Folder string `json:"folder"`
+	Key string `json:"key"`
+	// FolderID is empty in a note of release 0.6.0.
+	FolderID string `json:"folder_id"`
+	// Jobs are those that this folder submitted before there were sets. As members, they too are kept to the study's group.
+	Jobs []string `json:"jobs,omitempty"`
 }
 
-// setKey returns the key of the set that has a folder's jobs. The folder keeps it if it is moved, and a copy gets its own.
-func setKey(folder string) (string, error) {
-	saved, err := readKeyNote(folder)
-	if err != nil {
-		return "", err
+// ownNote says what a folder owns on the pool. It keeps that if it is renamed, and a copy starts with nothing.
+func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, error) {
+	saved, unread := readKeyNote(folder)
+	here, unknown := folderid.Of(folder)
+	if err := errors.Join(unread, unknown); err != nil || saved.FolderID == here.Text {
+		return saved, err
 	}
-	here := keyNote{Key: saved.Key}
-	here.Host, _ = os.Hostname() // without one, the folder alone decides
-	if folder, err = filepath.Abs(folder); err != nil {
-		return "", err
+	note := keyNote{Key: rand.Text(), FolderID: here.Text}
+	if saved.FolderID == "" && !here.Born.IsZero() {
+		if err := note.inherit(ctx, pool, here.Born, saved.Key, looseJobs(folder)); err != nil {
+			return note, err
+		}
 	}
-	if here.Folder, err = filepath.EvalSymlinks(folder); err != nil {
-		return "", err
-	}
-	if saved.Key == "" || saved.isCopyAt(here) {
-		here.Key = rand.Text()
-	}
-	text, _ := json.Marshal(here)
-	return here.Key, atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
+	text, _ := json.Marshal(note)
+	return note, atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
 }
 
-// isCopyAt takes a folder for a copy unless it can see that the original is gone.
-func (n keyNote) isCopyAt(here keyNote) bool {
-	if isSameFolder(n.Folder, here.Folder) { // on any host, since a container has a new name each time
-		return false
+// inherit takes over the set and the jobs that an earlier release noted, but only those that are younger than the folder.
+// A folder that was made after them did not submit them, and so is a copy.
+func (n *keyNote) inherit(ctx context.Context, pool *client.Client, born time.Time, key string, jobs []string) (failure error) {
+	isOwn := func(found client.Job, err error) bool {
+		if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status != http.StatusNotFound) {
+			failure = err
+		}
+		return err == nil && born.Unix() <= found.Submitted.Unix()
 	}
-	original, err := readKeyNote(n.Folder)
-	return n.Host != here.Host || err != nil || original.Key == n.Key
+	if key != "" && isOwn(pool.FindSet(ctx, client.Study, key)) {
+		n.Key = key
+	}
+	for _, id := range jobs {
+		if failure == nil && isOwn(pool.Status(ctx, id)) {
+			n.Jobs = append(n.Jobs, id)
+		}
+	}
+	return failure
 }
 
-func isSameFolder(a, b string) bool {
-	first, errFirst := os.Stat(a)
-	second, errSecond := os.Stat(b)
-	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+// looseJobs returns those that release 0.5.0 or an earlier one noted in a results folder.
+func looseJobs(folder string) (ids []string) {
+	jobs, _ := os.ReadDir(folder)
+	for _, job := range jobs {
+		noted, _ := os.ReadFile(filepath.Join(folder, job.Name(), "job.id"))
+		ids = append(ids, strings.Fields(string(noted))...)
+	}
+	return ids
 }
 
 // readKeyNote returns the zero note for a folder that has none.

@@ -2,51 +2,92 @@ package flood
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/folderid"
 )
 
+// Folders are copied, renamed, deleted and run among four names, so copies often get a name that their original has had.
 func TestAMovedFolderKeepsItsSetAndACopyGetsItsOwn(t *testing.T) {
 	t.Parallel()
-	root := t.TempDir()
-	original, copied, moved := filepath.Join(root, "original"), filepath.Join(root, "copied"), filepath.Join(root, "moved")
-	do := func(err error) {
-		t.Helper()
+	type folder struct{ key string }
+	root, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	anyName := func() string { return filepath.Join(root, fmt.Sprint(random.IntN(4))) }
+	at, owners := map[string]*folder{}, map[string]*folder{}
+	for step := range 400 {
+		var err error
+		switch from, to, move := anyName(), anyName(), random.IntN(5); {
+		case len(at) == 0:
+			at[from], err = &folder{}, os.Mkdir(from, 0o755)
+		case at[from] == nil:
+		case move == 0:
+			delete(at, from)
+			err = os.RemoveAll(from)
+		case move <= 2 && at[to] == nil:
+			at[to], err = &folder{}, os.CopyFS(to, os.DirFS(from))
+		case move == 3 && at[to] == nil:
+			at[to], err = at[from], os.Rename(from, to)
+			delete(at, from)
+		default:
+			var note keyNote
+			note, err = ownNote(t.Context(), nil, from)
+			if f := at[from]; f.key != note.Key && (f.key != "" || owners[note.Key] != nil) {
+				t.Fatalf("step %d: a folder with the set %q now has %q, which is another's: %t", step, f.key, note.Key, owners[note.Key] != nil)
+			}
+			at[from].key, owners[note.Key] = note.Key, at[from]
+			time.Sleep(10 * time.Millisecond) // the file system dates its folders by the kernel's tick
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	keyOf := func(folder string) string {
-		t.Helper()
-		key, err := setKey(folder)
-		do(err)
-		return key
-	}
-	do(os.Mkdir(original, 0o755))
-	key := keyOf(original)
+}
 
-	do(os.CopyFS(copied, os.DirFS(original)))
-	if own := keyOf(copied); own == key || keyOf(copied) != own || keyOf(original) != key {
-		t.Error("a copy and its original do not each keep a set of their own")
+func TestALinkToAFolderIsThatFolder(t *testing.T) {
+	t.Parallel()
+	folder, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(folder, link); err != nil {
+		t.Skip(err)
 	}
+	own, _ := ownNote(t.Context(), nil, folder)
+	if linked, err := ownNote(t.Context(), nil, link); err != nil || linked.Key != own.Key {
+		t.Errorf("the link has the set %q, and the folder %q: %v", linked.Key, own.Key, err)
+	}
+}
 
-	do(os.Rename(original, moved))
-	if keyOf(moved) != key {
-		t.Error("a folder that was moved lost its set")
-	}
-	if link := filepath.Join(root, "link"); os.Symlink(moved, link) == nil && keyOf(link) != key {
-		t.Error("a link to a folder was taken for a copy")
-	}
-
-	noteElsewhere := func(folder string) {
-		text, _ := json.Marshal(keyNote{Key: key, Host: "another host", Folder: folder})
-		do(os.WriteFile(filepath.Join(moved, keyNoteFile), text, 0o644))
-	}
-	if noteElsewhere(moved); keyOf(moved) != key {
-		t.Error("a folder lost its set when its host was renamed")
-	}
-	if noteElsewhere(original); keyOf(moved) == key {
-		t.Error("a copy from another host joined its original's set")
+func TestAFolderOfAnEarlierReleaseOwnsOnlyWhatIsYoungerThanItself(t *testing.T) {
+	t.Parallel()
+	stored := fstest.MapFS{keyNoteFile: {Data: []byte(`{"key":"old","host":"h","folder":"/gone"}`)}, "flows/job.id": {Data: []byte("\n00000000000000aa")}}
+	for _, isCopy := range []bool{false, true} {
+		folder := t.TempDir()
+		id, err := folderid.Of(folder)
+		if err == nil && id.Born.IsZero() {
+			t.Skip("this file system does not date its folders")
+		}
+		submitted := id.Born.Truncate(time.Second)
+		if isCopy {
+			submitted = submitted.Add(-time.Second)
+		}
+		pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: submitted})
+		}))
+		if err := os.CopyFS(folder, stored); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			note, err := ownNote(t.Context(), pool, folder)
+			if err != nil || (note.Key == "old") == isCopy || slices.Contains(note.Jobs, "00000000000000aa") == isCopy {
+				t.Errorf("a folder (a copy: %t) owns %+v: %v", isCopy, note, err)
+			}
+		}
 	}
 }
