@@ -174,9 +174,6 @@ func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id
 	return j.ID()
 }
 
-// A stop that names no shards must keep at least one in leastKept of those that are done.
-const leastKept = 4
-
 func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
 	return s.withFiles(c, func() (any, error) { return s.stop(c, stop) })
 }
@@ -202,10 +199,14 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
 	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
 		request.Searched, request.Slots = d.SearchedThrough(job.id), uint32(d.Slots(job.id))
-		if stop.Shards > 0 {
+		switch j := l.Job(job.id); {
+		case stop.Shards >= job.contract.Shards || !j.Unfinished():
 			return nil
+		case stop.Shards > 0:
+			return l.CheckNoneRestsOn(j)
+		default:
+			return cmp.Or(l.CheckNoneRestsOn(j), checkLoss(j))
 		}
-		return checkLoss(l.Job(job.id))
 	})
 	if err != nil {
 		return nil, err
@@ -215,10 +216,7 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 
 // checkLoss keeps one slow, early shard from costing nearly all of a job's work, since a stop cannot be undone.
 func checkLoss(j *ledger.Job) error {
-	if !j.Unfinished() {
-		return nil
-	}
-	if first := j.SettledPrefix(); first < j.Screened()/leastKept {
+	if first := j.SettledPrefix(); first < j.Screened()/ledger.LeastKept {
 		return refuse(http.StatusConflict, "job %s has done %d shards, but not shard %d, so nearly all would be lost. Say how many first shards to keep, such as --shards %[2]d: any gaps among them are run",
 			ledger.JobName(j.ID()), j.Screened(), first)
 	}

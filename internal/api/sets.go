@@ -155,12 +155,15 @@ func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
 				request.Jobs = append(request.Jobs, &schema.Stop{Job: j.ID(), Searched: d.SearchedThrough(j.ID()), Slots: uint32(d.Slots(j.ID()))})
 			}
 		}
-		length, cuts, err := l.PlanStop(set, stop.Shards)
+		cuts, err := l.PlanStop(set, stop.Shards)
+		if err = cmp.Or(err, l.CheckCuts(set, cuts, stop.Shards > 0)); err != nil {
+			return err
+		}
 		var reruns room.Request
 		for _, cut := range cuts {
 			if cut.Rerun != nil && !cut.Rerun.Unfinished() {
 				terms := *cut.Rerun.Contract()
-				terms.Shards = length
+				terms.Shards = cut.Shards
 				reruns.Add(room.NeedOf(&terms, cut.Rerun.Order()))
 			}
 		}

@@ -338,48 +338,6 @@ func TestASweepIsSubmittedOnce(t *testing.T) {
 	r.stands("1 running 4/8, 2 sealed 4/4")
 }
 
-func TestStoppingASweepAtTheLengthOfABaseTakesThatBase(t *testing.T) {
-	r, _, second := sealedSweep(t)
-	r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
-	for range 2 {
-		r.does(r.stopAll(0))
-		r.stands("1 sealed 4/4, 2 sealed 4/4")
-	}
-}
-
-func TestStoppingASweepKeepsTheWorkOfTheExtensionThatHasComeFurthest(t *testing.T) {
-	r, first, second := sealedSweep(t)
-	r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
-	r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
-	r.add("1", "a", 200, extending(first))
-	r.add("2", "b", 200, extending(second))
-	for range 2 {
-		r.does(r.stopAll(0))
-		r.stands("1 running 10/10, 2 running 10/10")
-	}
-	r.does(r.stopAll(3))
-	r.stands("1 running 0/3, 2 running 0/3")
-}
-
-func TestARefusedStopCutsNoVariant(t *testing.T) {
-	r, first, _ := sealedSweep(t)
-	r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
-	r.refuses(r.stopAll(8), "has only 4 shards")
-	r.stands("1 running 12/100, 2 sealed 4/4")
-}
-
-func TestStoppingAStudyCutsOnlyItsUnfinishedJobs(t *testing.T) {
-	r := newSetRig(t)
-	r.open(&schema.Set{Kind: study})
-	r.mustComplete(r.add("flows", "a", 9), "")
-	r.compute(r.add("years", "b", 100), 7, "right")
-	r.compute(r.add("other years", "c", 100), 6, "right")
-	for range 2 {
-		r.does(r.stopAll(0))
-		r.stands("flows sealed 9/9, other years running 6/6, years running 6/6")
-	}
-}
-
 func TestAnUpgradeMakesASetOfEachStoredSweep(t *testing.T) {
 	r := newSetRig(t)
 	r.ledger.Pool().Rules = 4

@@ -7,8 +7,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A Cut is how one place of a set comes to a length. At most one of its first three is set.
+// A Cut is how one place of a set comes to a length. At most one of Kept, Stopped and Rerun is set.
 type Cut struct {
+	Shards uint64
 	// Kept has that length already.
 	Kept *Job
 	// Stopped is unfinished and longer, and hands its first blocks to a shorter job.
@@ -19,39 +20,112 @@ type Cut struct {
 	Cancelled []*Job
 }
 
-// PlanStop returns the length to which a set is cut, and how. If shards is zero, that is what its slowest place has done.
-// A sweep's variants all come to it. A study's jobs differ in their work, so only those that are unfinished and longer do.
-func (book *jobBook) PlanStop(s *Set, shards uint64) (length uint64, cuts []Cut, err error) {
+// ownLengthRules is the version from which a stop cuts each job of a study to its own length, and spares what other jobs rest on.
+const ownLengthRules = 6
+
+// LeastKept bounds the loss in a stop that names no shards: it must keep at least one in so many of those that are done.
+const LeastKept = 4
+
+// PlanStop says how a set is cut. If shards is zero, that goes by what its jobs have done.
+func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
+	if s.record.Kind == schema.SetKind_SET_KIND_STUDY && book.RulesVersion() >= ownLengthRules {
+		cuts, err = book.cutEachByItself(s, shards)
+	} else {
+		cuts, err = book.cutToOneLength(s, shards)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, cut := range cuts {
+		if cut.Rerun != nil {
+			if err := book.checkSources(cut.Rerun.record.Order); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(s.jobs)+len(cuts) > MaxSetJobs {
+		return nil, refuse("%s would have over %d jobs: delete some of its earlier ones", s.name(), MaxSetJobs)
+	}
+	return cuts, nil
+}
+
+// CheckCuts refuses a plan that would throw away more than its analyst can have meant. It is no rule of [Ledger.Apply],
+// so the leader can ask it under any version of the rules.
+func (book *jobBook) CheckCuts(s *Set, cuts []Cut, namesShards bool) error {
+	var done, kept uint64
+	for _, cut := range cuts {
+		var furthest uint64
+		for _, j := range cut.ends() {
+			if err := book.CheckNoneRestsOn(j); err != nil {
+				return err
+			}
+			furthest = max(furthest, j.Done())
+		}
+		done, kept = done+furthest, kept+min(furthest, cut.Shards)
+	}
+	if !namesShards && kept < done/LeastKept {
+		return refuse("the slowest job of %s has done only %d shards, so %d of the %d that are done would be lost: wait, or say with --shards how many to keep",
+			s.name(), cuts[0].Shards, done-kept, done)
+	}
+	return nil
+}
+
+// ends returns the jobs that the cut cancels.
+func (cut Cut) ends() []*Job {
+	if cut.Stopped == nil {
+		return cut.Cancelled
+	}
+	return append([]*Job{cut.Stopped}, cut.Cancelled...)
+}
+
+// cutEachByItself is for a study, whose jobs' shards have nothing in common. A job that another rests on stays whole.
+func (book *jobBook) cutEachByItself(s *Set, shards uint64) (cuts []Cut, err error) {
+	jobs := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !j.Unfinished() && !s.wasCut(j) })
+	if len(jobs) == 0 {
+		return nil, refuse("%s has no unfinished job", s.name())
+	}
+	for _, j := range slices.DeleteFunc(jobs, func(j *Job) bool { return !j.Unfinished() }) {
+		length := min(cmp.Or(shards, s.commonLength([]*Job{j})), j.contract.Shards)
+		switch {
+		case book.CheckNoneRestsOn(j) != nil:
+			length = j.contract.Shards
+		case length == 0:
+			return nil, refuse("job %s of %s has not finished any shard: wait, name a number of shards, or cancel that job", JobName(j.ID()), s.name())
+		}
+		cuts = append(cuts, book.planCut(s, j, length))
+	}
+	return cuts, nil
+}
+
+// cutToOneLength is for a sweep, whose variants are compared shard for shard. Version 5 cut a study's unfinished jobs so too.
+func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err error) {
 	isSweep := s.record.Kind == schema.SetKind_SET_KIND_SWEEP
 	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
 	switch {
 	case len(live) == 0 && isSweep:
-		return 0, nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
+		return nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
 	case len(live) == 0:
-		return 0, nil, refuse("%s has no unfinished job", s.name())
+		return nil, refuse("%s has no unfinished job", s.name())
 	}
-	if length = cmp.Or(shards, s.commonLength(live)); length == 0 {
-		return 0, nil, refuse("a job of %s has not finished any shard: wait, or name a number of shards", s.name())
+	length := cmp.Or(shards, s.commonLength(live))
+	if length == 0 {
+		return nil, refuse("a job of %s has not finished any shard: wait, or name a number of shards", s.name())
 	}
 	for _, j := range live {
 		if isSweep && j.contract.Shards < length {
-			return 0, nil, refuse("variant %s: job %s has only %d shards", j.record.Order.Place, JobName(j.ID()), j.contract.Shards)
+			return nil, refuse("variant %s: job %s has only %d shards", j.record.Order.Place, JobName(j.ID()), j.contract.Shards)
 		}
 		if isSweep || j.Unfinished() && j.contract.Shards >= length {
 			cuts = append(cuts, book.planCut(s, j, length))
 		}
 	}
-	for _, cut := range cuts {
-		if cut.Rerun != nil {
-			if err := book.checkSources(cut.Rerun.record.Order); err != nil {
-				return 0, nil, err
-			}
+	for _, j := range s.Current() {
+		failedLater := j.FirstShardsKept() && j.SettledPrefix() >= length && book.checkStop(j, length) == nil
+		if failedLater && book.RulesVersion() >= ownLengthRules {
+			cuts = append(cuts, Cut{Shards: length, Stopped: j})
 		}
 	}
-	if len(s.jobs)+len(cuts) > MaxSetJobs {
-		return 0, nil, refuse("%s would have over %d jobs: delete some of its earlier ones", s.name(), MaxSetJobs)
-	}
-	return length, cuts, nil
+	return cuts, nil
 }
 
 // commonLength keeps to the choice of an earlier stop, if some of the jobs have had one.
@@ -98,6 +172,7 @@ func (s *Set) lengthsOf(j *Job) (jobs []*Job) {
 }
 
 func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
+	cut.Shards = length
 	lengths := s.lengthsOf(current)
 	for _, j := range lengths {
 		if j.contract.Shards == length && cut.Kept != current && (j == current || current.Screening() || !j.Screening()) {
@@ -105,6 +180,9 @@ func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
 		}
 	}
 	for _, j := range lengths {
+		if book.RulesVersion() >= ownLengthRules && book.CheckNoneRestsOn(j) != nil {
+			continue
+		}
 		// A screened job that was run again shorter may be being sealed since, and is left to that.
 		if j.Unfinished() && j.contract.Shards > length && (j == current || j.record.Order.Extends != 0) {
 			cut.Cancelled = append(cut.Cancelled, j)
@@ -125,7 +203,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 	if s == nil {
 		return ErrNoSuchSet
 	}
-	length, cuts, err := l.PlanStop(s, request.Shards)
+	cuts, err := l.PlanStop(s, request.Shards)
 	if err != nil {
 		return err
 	}
@@ -148,9 +226,9 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 			}
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
-			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: length, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
+			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: cut.Shards, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
 		case cut.Rerun != nil && cut.Rerun.isLive() && l.checkSources(cut.Rerun.record.Order) == nil:
-			l.runAgainShorter(cut.Rerun, seed, length)
+			l.runAgainShorter(cut.Rerun, seed, cut.Shards)
 		}
 		for _, j := range cut.Cancelled {
 			if j.Unfinished() {

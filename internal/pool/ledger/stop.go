@@ -105,6 +105,19 @@ func (book *jobBook) checkStop(j *Job, shards uint64) error {
 		return refuse("job %s has only %d shards", name, j.contract.Shards)
 	case base != nil && shards <= base.contract.Shards:
 		return refuse("job %s must keep more than the %d shards of job %s, which it extends", name, base.contract.Shards, JobName(base.ID()))
+	case shards < j.contract.Shards && book.RulesVersion() >= ownLengthRules:
+		return book.CheckNoneRestsOn(j)
+	}
+	return nil
+}
+
+// CheckNoneRestsOn refuses to cut a job whose whole result another job has read, since that one could then never be sealed.
+func (book *jobBook) CheckNoneRestsOn(j *Job) error {
+	for _, dependant := range book.dependantsOf(j) {
+		if dependant.mayHaveResult() && !dependant.Deleted() {
+			return refuse("job %s cannot be cut short, since job %s rests on all of its shards: let it end, or cancel it if neither is needed",
+				JobName(j.ID()), book.SourceName(j.record.Order.Analyst, dependant.ID()))
+		}
 	}
 	return nil
 }

@@ -1,0 +1,143 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func TestStoppingASweepAtTheLengthOfABaseTakesThatBase(t *testing.T) {
+	r, _, second := sealedSweep(t)
+	r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
+	for range 2 {
+		r.does(r.stopAll(0))
+		r.stands("1 sealed 4/4, 2 sealed 4/4")
+	}
+}
+
+func TestStoppingASweepKeepsTheWorkOfTheExtensionThatHasComeFurthest(t *testing.T) {
+	r, first, second := sealedSweep(t)
+	r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
+	r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
+	r.add("1", "a", 200, extending(first))
+	r.add("2", "b", 200, extending(second))
+	for range 2 {
+		r.does(r.stopAll(0))
+		r.stands("1 running 10/10, 2 running 10/10")
+	}
+	r.does(r.stopAll(3))
+	r.stands("1 running 0/3, 2 running 0/3")
+}
+
+func TestARefusedStopCutsNoVariant(t *testing.T) {
+	r, first, _ := sealedSweep(t)
+	r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
+	r.refuses(r.stopAll(8), "has only 4 shards")
+	r.stands("1 running 12/100, 2 sealed 4/4")
+}
+
+func TestStoppingAStudyCutsOnlyItsUnfinishedJobs(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	r.mustComplete(r.add("flows", "a", 9), "")
+	r.compute(r.add("years", "b", 100), 7, "right")
+	r.compute(r.add("other years", "c", 100), 6, "right")
+	for range 2 {
+		r.does(r.stopAll(0))
+		r.stands("flows sealed 9/9, other years running 6/6, years running 7/7")
+	}
+}
+
+func TestAStopSparesWhatLaterJobsRestOn(t *testing.T) {
+	for _, shards := range []uint64{0, 5} {
+		r := newSetRig(t)
+		r.open(&schema.Set{Kind: study, Assurance: screening})
+		floods := r.screen(r.add("floods", "a", 40), "water")
+		years := r.screen(r.add("years", "b", 40, reading(floods, "water")), "loss")
+		r.does(r.seal(r.set))
+		r.compute(floods, 8, "right")
+		r.compute(years, 8, "right")
+		r.refuses(r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: floods, NewId: r.newID(), Shards: shards}}}).Err, "rests on all of its shards")
+		r.does(r.stopAll(shards))
+		r.mustComplete(floods, "water")
+		r.mustComplete(r.ledger.Job(years).StoppedAs(), "less loss")
+	}
+}
+
+// screen ends a screening job on as few votes as it takes.
+func (r *setRig) screen(job uint64, root string) uint64 {
+	r.t.Helper()
+	r.mustComplete(job, root)
+	if j := r.ledger.Job(job); j.Sealed() || j.Accepted() == j.Contract().Shards {
+		r.t.Fatalf("job %d has no votes left to buy", job)
+	}
+	return job
+}
+
+func TestASweepIsNotCutToAlmostNothingUnasked(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2})
+	r.compute(r.add("1", "a", 100), 80, "right")
+	r.compute(r.add("2", "b", 100), 2, "right")
+	s := r.ledger.Set(r.set)
+	cuts, err := r.ledger.PlanStop(s, 0)
+	r.does(err)
+	r.refuses(r.ledger.CheckCuts(s, cuts, false), "78 of the 82 that are done would be lost")
+	r.does(r.ledger.CheckCuts(s, cuts, true))
+}
+
+func TestStoppingASweepCutsAVariantThatFailedAtALaterShard(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2})
+	r.compute(r.add("1", "a", 100), 9, "right")
+	failing := r.add("2", "b", 100)
+	r.compute(failing, 7, "right")
+	r.failAt(failing, 7)
+	r.stands("1 running 9/100, 2 failed 7/100")
+	r.does(r.stopAll(5))
+	r.stands("1 running 5/5, 2 running 5/5")
+}
+
+func TestNoStopOfAStudyFailsAJobOrShrinksWhatItHasDone(t *testing.T) {
+	stops := 0
+	for seed := range uint64(300) {
+		r, random := newSetRig(t), rand.New(rand.NewPCG(seed, 1))
+		for range 10 + seed%40 {
+			_ = r.randomStep(random, study)
+		}
+		s := r.ledger.Set(r.set)
+		if s == nil {
+			continue
+		}
+		done := map[*ledger.Job]uint64{}
+		for _, j := range s.Current() {
+			if j.Unfinished() {
+				r.compute(j.ID(), 1+random.Uint64N(j.Contract().Shards), "right")
+				done[j] = j.Done()
+			}
+		}
+		if r.stopAll(0) != nil {
+			continue
+		}
+		for j, shards := range done {
+			if shorter := r.ledger.Job(j.StoppedAs()); shorter != nil {
+				j, stops = shorter, stops+1
+			}
+			if j.State() == schema.State_STATE_FAILED || j.Contract().Shards < shards {
+				t.Errorf("seed %d: a job that had done %d shards is %v with %d", seed, shards, j.State(), j.Contract().Shards)
+			}
+		}
+	}
+	if stops < 10 {
+		t.Errorf("only %d jobs were cut", stops)
+	}
+}
+
+func (r *setRig) failAt(job, shard uint64) {
+	for _, name := range []string{"ann", "bob", "cy"} {
+		failure := &schema.Failure{Shard: &shard, Text: []byte("it trapped")}
+		r.count(&schema.Vote{Worker: uint32(r.ids[name]), Job: job, Start: shard, Failure: failure, Drawn: r.ledger.Pool().Applied})
+	}
+}
