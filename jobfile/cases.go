@@ -6,6 +6,10 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -13,16 +17,18 @@ import (
 // maxTableBytes holds two million rows of 250 characters.
 const maxTableBytes = 512 << 20
 
-// meantAsColumn matches a name in braces that is more likely a slip than text to be kept.
-var meantAsColumn = regexp.MustCompile(`^[\pL_]([\pL\pN_ ()%/.-]{0,60}[\pL\pN_)%])?$`)
+// likeAHeading matches a word or a few. A byte of another encoding counts as a letter.
+var likeAHeading = regexp.MustCompile(`^[\pL_\x{fffd}]([\pL\pM\pN_\x{fffd} ()%/.-]{0,60}[\pL\pM\pN_\x{fffd})%])?$`)
 
 // withTable returns the spec with its table as an input, and the contract's account of that. Only the columns that
 // the job uses are in either. So no volunteer sees the others, and neither they nor the way the file was saved change a hash.
 func (s Spec) withTable() (Spec, *contract.Table, error) {
-	if s.Table == nil {
+	if s.Table == nil && len(s.TextColumns) > 0 {
+		return s, nil, errors.New("text_columns needs one")
+	} else if s.Table == nil {
 		return s, nil, nil
 	}
-	sheet, err := openSheet(s.Table)
+	sheet, err := s.openSheet()
 	if err != nil {
 		return s, nil, err
 	}
@@ -31,13 +37,13 @@ func (s Spec) withTable() (Spec, *contract.Table, error) {
 		return s, nil, err
 	}
 	table := &contract.Table{Columns: slices.Sorted(maps.Keys(used))}
-	var places []int
+	var columns []*column
 	for _, name := range table.Columns {
-		places = append(places, used[name])
+		columns = append(columns, used[name])
 	}
 	var rows contract.Encoder
 	ends := []int{0}
-	err = sheet.eachRow(places, func(cells []string) error {
+	err = sheet.eachRow(columns, func(cells []string) error {
 		start := len(rows)
 		for _, cell := range cells {
 			rows.Text(cell)
@@ -62,22 +68,13 @@ func (s Spec) withTable() (Spec, *contract.Table, error) {
 	return s, table, err
 }
 
-// usedColumns returns the place in the sheet of each name that the arguments and templates have in braces.
-func (s Spec) usedColumns(sheet *sheet) (used map[string]int, err error) {
-	used = map[string]int{}
-	search := func(where string, text []byte) {
+// placeholders returns the names that the arguments and templates have in braces, and where each first comes.
+func (s Spec) placeholders() (names []string, where map[string]string) {
+	where = map[string]string{}
+	search := func(place string, text []byte) {
 		contract.EachPlaceholder(text, func(name []byte, _, _ int) {
-			if _, known := used[string(name)]; known || err != nil || len(name) > contract.MaxNameBytes {
-				return
-			}
-			switch places := sheet.find(string(name)); {
-			case len(places) == 1:
-				used[string(name)] = places[0]
-			case len(places) > 1:
-				err = fmt.Errorf("two of its columns are called %q", name)
-			case meantAsColumn.Match(name):
-				err = fmt.Errorf("%s has {%s}, but the table's first row names only %.40q. To keep that text as it is, write {{}%[2]s}",
-					where, name, sheet.header[:min(len(sheet.header), 20)])
+			if where[string(name)] == "" && len(name) <= contract.MaxNameBytes {
+				names, where[string(name)] = append(names, string(name)), place
 			}
 		})
 	}
@@ -85,14 +82,68 @@ func (s Spec) usedColumns(sheet *sheet) (used map[string]int, err error) {
 		search("args", []byte(arg))
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Templates)) {
-		text := s.Templates[name]
-		if slices.Contains(text, 0) {
+		search(fmt.Sprintf("the template %q", name), s.Templates[name])
+	}
+	return names, where
+}
+
+func (s Spec) openSheet() (*sheet, error) {
+	names, _ := s.placeholders()
+	return openSheet(s.Table, names)
+}
+
+// usedColumns returns the column of each name that the arguments and templates have in braces.
+func (s Spec) usedColumns(sheet *sheet) (map[string]*column, error) {
+	for _, name := range slices.Sorted(maps.Keys(s.Templates)) {
+		if slices.Contains(s.Templates[name], 0) {
 			return nil, fmt.Errorf("the template %q is not plain text: save it as UTF-8", name)
 		}
-		search(fmt.Sprintf("the template %q", name), text)
 	}
-	if err == nil && len(used) == 0 {
-		err = fmt.Errorf("it changes nothing: put a column's name in braces, such as {%s}, in args or in a template", escape(sheet.header[len(sheet.header)-1]))
+	var textPlaces []int
+	for _, name := range s.TextColumns {
+		if textPlaces = append(textPlaces, sheet.find(name)...); sheet.find(name) == nil {
+			return nil, fmt.Errorf("text_columns has %.40q, which is none of its columns", name)
+		}
 	}
-	return used, err
+	used := map[string]*column{}
+	names, where := s.placeholders()
+	for _, name := range names {
+		switch places := sheet.find(name); {
+		case !utf8.ValidString(name) && sheet.mayBeMeant(name):
+			return nil, fmt.Errorf("%s has %q in braces, with letters of another encoding: save it as UTF-8", where[name], name)
+		case len(places) == 1:
+			used[name] = &column{heading: sheet.header[places[0]], place: places[0], anyText: slices.Contains(textPlaces, places[0]), knownNames: map[string]bool{}}
+		case len(places) > 1:
+			return nil, fmt.Errorf("two of its columns are called %q", name)
+		case !utf8.ValidString(sheet.headingLike(name)):
+			return nil, fmt.Errorf("its heading %.40q has letters of another encoding: save the file as UTF-8", sheet.headingLike(name))
+		case sheet.mayBeMeant(name):
+			return nil, fmt.Errorf("%s has {%s}, but the table's first row names only %.40q. To keep that text as it is, write {{}%[2]s}",
+				where[name], escape(name), sheet.header[:min(len(sheet.header), 20)])
+		}
+	}
+	if len(used) == 0 {
+		return nil, fmt.Errorf("it changes nothing: put a column's name in braces, such as {%s}, in args or in a template", escape(sheet.header[len(sheet.header)-1]))
+	}
+	return used, nil
+}
+
+// mayBeMeant reports whether a name in braces is more likely a column's, or a slip, than text to be kept.
+func (s *sheet) mayBeMeant(name string) bool {
+	return likeAHeading.MatchString(name) || s.find(name) != nil || s.headingLike(name) != ""
+}
+
+// headingLike returns one that differs from a name only in case, spaces and what is not ASCII, or else "".
+func (s *sheet) headingLike(name string) string {
+	name = asciiPart(name)
+	for _, heading := range s.header {
+		if name != "" && strings.EqualFold(asciiPart(heading), name) {
+			return heading
+		}
+	}
+	return ""
+}
+
+func asciiPart(text string) string {
+	return strings.Join(strings.FieldsFunc(norm.NFC.String(text), func(r rune) bool { return r <= ' ' || r >= utf8.RuneSelf }), "")
 }

@@ -28,6 +28,8 @@ func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 	for _, text := range []string{
 		wide, "\ufeff" + strings.ReplaceAll(cleanTable, "\n", "\r\n"), strings.ReplaceAll(cleanTable, "\n", "\r"), strings.TrimSpace(cleanTable),
 		"storm;rain;notes, if any\nÉlise;1,5;\n" + bob + ";0,125;\xe9\n",
+		"storm,rain,source (gauge; radar)\nÉlise,1.5,a; b\n" + bob + ",0.125,c\n",
+		"storm,rain,note\n\ufeffÉlise,1.5,\"wet\nand cold\"\n" + bob + ",0.125,\n",
 		"sep=|\nstorm|rain\nÉlise|1.5\n" + bob + "|0.125\n",
 		",,\n Rain , Storm ,,\n1.5, Élise,,\n\n0.125, " + bob + ",,\n,,,\n",
 		"\"\",\"storm\",\"rain\"\n\"1\",\"Élise\",1.5\n\"2\"," + bob + ",0.125\n",
@@ -40,24 +42,36 @@ func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 
 func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"\n":                             "it is empty",
-		"rain\n":                         "no rows",
-		"PK\x03\x04":                     "workbook",
-		"Storms of 2026\nrain\n1\n":      `args has {rain}, but the table's first row names only ["Storms of 2026"]`,
-		"rain,rain\n1,2\n":               "two of its columns",
-		"id,rain\n1,2\n3\n":              "row 3 has 1 cells",
-		"rain\n1\n1,5\n":                 "row 3 has 2 cells",
-		"rain\n\"1,250\"\n":              `row 2, column "rain": a model could misread "1,250"`,
-		"id\train\n1\t2,5\n":             `could misread "2,5"`,
-		"id;rain\n1;1.250,5\n":           `could misread "1.250,5"`,
-		"id;rain\n1;1\u00a0250\n":        "could misread",
-		"id;rain\n1;1.250\n2;0,5\n":      "the point in row 2 may mark thousands",
-		"id;rain\n1;800\n2;1.250\n":      "the point in row 3 may mark thousands",
-		"id,rain\na,1\nb,2\nTotal,3\n\n": "row 4 looks like a row of totals",
-		"rain\n1\n#DIV/0!\n":             `row 3, column "rain": "#DIV/0!" is`,
-		"id;rain\n1;#N/A\n":              "a spreadsheet's error",
-		"rain\n\xe9\n":                   "save the file as UTF-8",
-		"rain\n1\n\"2\n3\n":              "row 3: ",
+		"\n":                                            "it is empty",
+		"rain\n":                                        "no rows",
+		"PK\x03\x04":                                    "workbook",
+		"Storms of 2026\nrain\n1\n":                     `args has {rain}, but the table's first row names only ["Storms of 2026"]`,
+		"rain,rain\n1,2\n":                              "two of its columns",
+		"id,rain\n1,2\n3\n":                             "row 3 has 1 cells",
+		"rain\n1\n1,5\n":                                "row 3 has 2 cells",
+		"rain\n\"1,250\"\n":                             `row 2, column "rain": a model could misread "1,250"`,
+		"id\train\n1\t2,5\n":                            `could misread "2,5"`,
+		"id;rain\n1;1.250,5\n":                          `could misread "1.250,5"`,
+		"id;rain\n1;1\u00a0250\n":                       "could misread",
+		"id;rain\n1;1.250\n2;0,5\n":                     "the point in row 2 may mark thousands",
+		"id;rain\n1;800\n2;1.250\n":                     "the point in row 3 may mark thousands",
+		"id,rain\na,1\nb,2\nTotal,3\n\n":                "row 4 looks like a row of totals",
+		"rain\n1\n#DIV/0!\n":                            `row 3, column "rain": "#DIV/0!" is`,
+		"id;rain\n1;#N/A\n":                             "a spreadsheet's error",
+		"rain\n\xe9\n":                                  "save the file as UTF-8",
+		"rain\n1\n\"2\n3\n":                             "row 3: ",
+		"rain\nmm\n40\n":                                `row 2, column "rain": "mm" is no number`,
+		"rain\nm3\n40\n":                                "is no number",
+		"rain\ndry\ndry\ndry\n40\n":                     "is no number",
+		"rain\n4 cm\nabout 50\n60\n":                    "is no number",
+		"rain\n12k\n40\n":                               "is no number",
+		"rain\n12a\n4.5\n":                              "is no number",
+		"rain\nwet\n\ufeffrain\ndry\n":                  "row 3 repeats the header",
+		"rain,id\n1,a\n2,b\n1.5,Total\n":                "row 4 looks like a row of totals",
+		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n": "row 4 looks like a row of totals",
+		"id,rain\n1,40\n2,60\n,100\n":                   "row 4 looks like a row of totals",
+		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":  "row 7 looks like a row of totals",
+		"rain,from\n1,gauge\n2,\"\n4,\"\n":              "row 3: a quote mark joins",
 	} {
 		if _, err := rowsOf(text, "{rain}"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
@@ -68,6 +82,58 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 	}
 	if _, err := rowsOf(cleanTable, "{{}rain}", `{"a": 1}`); err == nil || !strings.Contains(err.Error(), "changes nothing") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
+	for _, cell := range []string{
+		"12 500", "1.250.000", "12,5%", "5 %", "1.250,00 €", "1,250 m3", "$12", "R$ 5", "EUR 1.250,00", "(40)", "40-", "−3", "1'250", "1,25,000",
+		"#NV", "#N/B", "#¡DIV/0!", "#ЗНАЧ!", "Err:502", "Fehler:502", "####",
+	} {
+		for _, separator := range []string{",", ";", "\t"} {
+			for _, other := range []string{"900", cell} {
+				text := strings.ReplaceAll("id|rain\na|\""+cell+"\"\nb|\""+other+"\"\n", "|", separator)
+				if _, err := rowsOf(text, "{rain}"); err == nil || !strings.Contains(err.Error(), `row 2, column "rain"`) {
+					t.Errorf("%q gave %v", text, err)
+				}
+				spec, _, err := Spec{Table: []byte(text), Args: []string{"{rain}"}, TextColumns: []string{"rain"}}.withTable()
+				if err != nil || !bytes.Contains(spec.Inputs[contract.TableInput], []byte(cell)) {
+					t.Errorf("as text, %q gave %v", text, err)
+				}
+			}
+		}
+	}
+}
+
+func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
+	for _, cells := range []string{
+		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "10|20|30",
+		"10 min|6h", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north",
+	} {
+		text, want := "id,x\n", contract.Encoder{}
+		for cell := range strings.SplitSeq(cells, "|") {
+			text += "summer,\"" + cell + "\"\n"
+			want.Text(cell)
+		}
+		if got, err := rowsOf(text, "{x}"); err != nil || !bytes.HasSuffix(got, want) {
+			t.Errorf("%s gave %q, %v", cells, got, err)
+		}
+	}
+	if _, err := rowsOf("season,x\nwinter,10\nspring,20\nsummer,30\n", "{x}"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnAccentedPlaceholderIsFilledOrRefused(t *testing.T) {
+	for _, heading := range []string{"débit", "de\u0301bit", "d\xe9bit"} {
+		for _, name := range []string{"débit", "de\u0301bit", "d\xe9bit"} {
+			for _, unit := range []string{"", " [mm]"} {
+				_, table, err := Spec{Table: []byte("id," + heading + unit + "\na,1\n"), Templates: map[string][]byte{"t": []byte("{id} {" + name + unit + "}")}}.withTable()
+				if isUTF8 := !strings.Contains(heading+name, "\xe9"); isUTF8 && (err != nil || len(table.Columns) != 2) || !isUTF8 && (err == nil || !strings.Contains(err.Error(), "UTF-8")) {
+					t.Errorf("%q for %q gave %v, %v", name+unit, heading, table, err)
+				}
+			}
+		}
 	}
 }
 

@@ -55,6 +55,8 @@ type Spec struct {
 	// in Templates, which are further inputs. Shards is then by default the number of rows.
 	Table     []byte
 	Templates map[string][]byte
+	// TextColumns names those of the table in which the model reads any text, even among numbers.
+	TextColumns []string
 	// Fetch is needed for results that are named by their jobs.
 	Fetch Fetch
 	// FetchKept is needed only to read such a job's files on this machine.

@@ -109,7 +109,7 @@ func (f *file) readTable() (err error) {
 	if len(f.sweep) == 0 {
 		return nil
 	}
-	sheet, unreadable := openSheet(f.Table) // which [New] reports
+	sheet, unreadable := f.openSheet() // which [New] reports
 	for _, name := range slices.Sorted(maps.Keys(f.sweep[0])) {
 		if unreadable == nil && sheet.find(name) != nil {
 			return fmt.Errorf("sweep.%s is also a column of the table: rename one", name)
@@ -125,7 +125,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "workdir", "sweep")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "text_columns", "workdir", "sweep")
 	top.require("kernel", "seed")
 	if f.tablePath = top.text("table"); f.tablePath == "" {
 		top.refuse("table", "the path of a CSV file")
@@ -144,6 +144,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		Seed:         readSeed(top),
 		Shards:       top.count("shards", contract.MaxShards),
 		MemoryBytes:  readSize(limits, "memory", ParseMemory, MemoryForm),
+		TextColumns:  top.texts("text_columns"),
 		Workdir:      top.flag("workdir"),
 		ScratchBytes: readSize(limits, "scratch", ParseScratch, ScratchForm),
 		WholeInputs:  top.flag("whole_inputs"),

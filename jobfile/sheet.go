@@ -10,10 +10,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidepool-compute/tidepool/internal/csvrow"
 )
 
 // A sheet is a table as a spreadsheet saves it. Its first row that is not blank is the header.
@@ -26,16 +28,10 @@ type sheet struct {
 	hasDecimalPoint bool
 }
 
-var (
-	separatorLine = regexp.MustCompile(`^"?sep=([,;\t|])"?\n`)
-	totalLabel    = regexp.MustCompile(`(?i)^(grand )?totals?:?$`)
-	formulaError  = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?])$`)
-	withPoint     = regexp.MustCompile(`^[-+]?\d*\.\d+$`)
-	withComma     = regexp.MustCompile(`^[-+]?\d[\d.]*,[\d.,]*\d([eE][-+]?\d+)?$`)
-	grouped       = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?|([ '’\x{a0}\x{202f}]\d{3})+([.,]\d+)?)$`)
-)
+var separatorLine = regexp.MustCompile(`^"?sep=([,;\t|])"?\n`)
 
-func openSheet(text []byte) (*sheet, error) {
+// openSheet splits a table at the separator that gives it most of the wanted columns, since a heading may hold the others.
+func openSheet(text []byte, wanted []string) (*sheet, error) {
 	if bytes.HasPrefix(text, []byte("PK\x03\x04")) || bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")) {
 		return nil, errors.New("it is a workbook: save its sheet as CSV")
 	}
@@ -51,19 +47,42 @@ func openSheet(text []byte) (*sheet, error) {
 	if stated := separatorLine.FindSubmatch(text); stated != nil {
 		separators, text = string(stated[1]), text[len(stated[0])-1:]
 	}
-	s := new(sheet)
+	best, bestFit := rune(separators[len(separators)-1]), []int(nil)
 	for _, separator := range separators {
-		s.Reader = csv.NewReader(bytes.NewReader(text))
-		s.Comma, s.FieldsPerRecord, s.TrimLeadingSpace = separator, -1, separator != '\t'
-		if s.header, err = s.next(); len(s.header) > 1 {
-			break
+		if fit := fitOf(text, separator, wanted); slices.Compare(fit, bestFit) > 0 {
+			best, bestFit = separator, fit
 		}
 	}
-	if errors.Is(err, io.EOF) {
+	return splitSheet(text, best)
+}
+
+// fitOf ranks a separator by the wanted columns that it gives, and then by the shape of the first two rows.
+func fitOf(text []byte, separator rune, wanted []string) []int {
+	s, err := splitSheet(text, separator)
+	if err != nil || len(s.header) == 1 && separator != ',' {
+		return nil
+	}
+	found := len(slices.DeleteFunc(slices.Clone(wanted), func(name string) bool { return s.find(name) == nil }))
+	if len(s.header) == 1 {
+		return []int{found, 0}
+	}
+	if row, _ := s.next(); !csvrow.Fits(row, len(s.header)) {
+		return []int{found, 1}
+	}
+	return []int{found, 2}
+}
+
+func splitSheet(text []byte, separator rune) (s *sheet, err error) {
+	s = &sheet{Reader: csv.NewReader(bytes.NewReader(text))}
+	s.Comma, s.FieldsPerRecord, s.TrimLeadingSpace = separator, -1, separator != '\t'
+	if s.header, err = s.next(); errors.Is(err, io.EOF) {
 		err = errors.New("it is empty")
 	}
 	for err == nil && s.header[len(s.header)-1] == "" {
 		s.header = s.header[:len(s.header)-1]
+	}
+	for i, heading := range s.header {
+		s.header[i] = norm.NFC.String(heading)
 	}
 	s.ReuseRecord = true
 	return s, err
@@ -75,25 +94,33 @@ func (s *sheet) next() ([]string, error) {
 		row, err := s.Read()
 		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("row %d: %w", broken.StartLine, broken.Err)
+		} else if err != nil {
+			return nil, err
+		}
+		if err := csvrow.CheckQuotes(row, cmp.Or(len(s.header), len(row)), s.Comma); err != nil {
+			return nil, fmt.Errorf("row %d: %w", s.line(), err)
 		}
 		for i := range row {
-			row[i] = strings.TrimSpace(row[i])
+			row[i] = strings.TrimSpace(strings.TrimPrefix(row[i], "\ufeff")) // which files keep when they are joined
 		}
-		if err != nil || !isBlank(row) {
-			return row, err
+		if !csvrow.IsBlank(row) {
+			return row, nil
 		}
 	}
 }
 
-func isBlank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" })
+// line returns the number of the latest row.
+func (s *sheet) line() int {
+	line, _ := s.FieldPos(0)
+	return line
 }
 
 // find returns the places of the columns with a name, or else of those that differ from it only in case.
 func (s *sheet) find(name string) []int {
 	var exact, alike []int
+	name = norm.NFC.String(strings.TrimSpace(name))
 	for i, column := range s.header {
-		if name = strings.TrimSpace(name); column == name && name != "" {
+		if column == name && name != "" {
 			exact = append(exact, i)
 		} else if strings.EqualFold(column, name) && name != "" {
 			alike = append(alike, i)
@@ -105,31 +132,22 @@ func (s *sheet) find(name string) []int {
 	return exact
 }
 
-// eachRow calls use with the cells at some places of each row. It must not keep the slice.
-func (s *sheet) eachRow(places []int, use func(cells []string) error) error {
-	cells := make([]string, len(places))
-	line, label := 0, "" // of the latest row
+// eachRow calls use with each row's cells in some columns. It must not keep the slice, and must drop all after an error.
+func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error {
+	cells, sums, line := make([]string, len(columns)), totals{sums: make([]runningSum, len(columns))}, 0
 	for {
 		row, err := s.next()
-		switch ended := errors.Is(err, io.EOF); {
-		case ended && s.pointRow > 0 && !s.hasDecimalPoint:
-			return fmt.Errorf("in a file with semicolons, the point in row %d may mark thousands: write numbers without such marks, or save the file with commas", s.pointRow)
-		case ended && totalLabel.MatchString(label):
-			return fmt.Errorf("row %d looks like a row of totals: remove it, or if it is a case, move it up or rename it", line)
-		case ended:
-			return nil
-		case err != nil:
+		if errors.Is(err, io.EOF) {
+			return cmp.Or(sums.checkLast(line), s.checkColumns(columns))
+		} else if err != nil {
 			return err
 		}
-		line, _ = s.FieldPos(0)
-		label = cmp.Or(row...)
-		if len(row) < len(s.header) || !isBlank(row[len(s.header):]) {
-			return fmt.Errorf("row %d has %d cells, but the header has %d. Put a cell that holds %q in quotes", line, len(row), len(s.header), s.Comma)
+		line = s.line()
+		if err := s.readRow(row, columns, cells); err != nil {
+			return err
 		}
-		for i, place := range places {
-			if cells[i], err = s.clean(row[place], line); err != nil {
-				return fmt.Errorf("row %d, column %.40q: %w", line, s.header[place], err)
-			}
+		if err := sums.add(line, row, cells); err != nil {
+			return err
 		}
 		if err := use(cells); err != nil {
 			return fmt.Errorf("row %d: %w", line, err)
@@ -137,31 +155,44 @@ func (s *sheet) eachRow(places []int, use func(cells []string) error) error {
 	}
 }
 
-// clean gives a number its decimal point, or refuses it if that is unclear. Most models would read "1,5" as 1, and say nothing.
-// Spreadsheets separate cells by semicolons just where they write a decimal comma.
-func (s *sheet) clean(cell string, line int) (string, error) {
-	if !utf8.ValidString(cell) {
-		return "", fmt.Errorf("%.40q has letters of another encoding: save the file as UTF-8", cell)
+// readRow fills in cells with those that a model gets.
+func (s *sheet) readRow(row []string, columns []*column, cells []string) error {
+	line := s.line()
+	if !csvrow.Fits(row, len(s.header)) {
+		return fmt.Errorf("row %d has %d cells, but the header has %d. Put a cell that holds %q in quotes", line, len(row), len(s.header), s.Comma)
 	}
-	if strings.HasPrefix(cell, "#") && formulaError.MatchString(cell) {
-		return "", fmt.Errorf("%.40q is a spreadsheet's error, which a model could read as 0", cell)
+	if slices.EqualFunc(row[:len(s.header)], s.header, func(cell, heading string) bool { return strings.EqualFold(norm.NFC.String(cell), heading) }) {
+		return fmt.Errorf("row %d repeats the header: remove it", line)
 	}
-	if s.Comma != ';' && !strings.ContainsAny(cell, ",'’\u00a0\u202f") {
-		return cell, nil
+	for i, column := range columns {
+		// Spreadsheets separate cells by semicolons just where they write a decimal comma.
+		cell, kind := readCell(row[column.place], s.Comma == ';')
+		if err := column.add(line, cell, kind); err != nil {
+			return err
+		}
+		switch cells[i] = cell; {
+		case s.Comma != ';' || !strings.Contains(cell, "."):
+		case cell != row[column.place]:
+			s.commaRow = line
+		case column.anyText:
+		case mayBeThousands.MatchString(cell):
+			s.pointRow = line
+		case kind == numberCell:
+			s.hasDecimalPoint = true
+		}
 	}
-	isDecimal := withComma.MatchString(cell) && strings.Count(cell, ",") == 1 && !strings.Contains(cell, ".")
-	switch isGrouped := grouped.MatchString(cell); {
-	case s.Comma == ';' && isDecimal:
-		cell, s.commaRow = strings.Replace(cell, ",", ".", 1), line
-	case isGrouped && strings.Trim(cell, "+-0123456789") == ".":
-		s.pointRow = line
-	case isDecimal || isGrouped:
-		return "", fmt.Errorf("a model could misread %q: write numbers with a decimal point, and with no mark between thousands", cell)
-	case withPoint.MatchString(cell):
-		s.hasDecimalPoint = true
+	return nil
+}
+
+func (s *sheet) checkColumns(columns []*column) (err error) {
+	switch {
+	case s.pointRow > 0 && s.commaRow > 0:
+		return fmt.Errorf("row %d has a decimal comma, so the point in row %d may mark thousands: write numbers without such marks", s.commaRow, s.pointRow)
+	case s.pointRow > 0 && !s.hasDecimalPoint:
+		return fmt.Errorf("in a file with semicolons, the point in row %d may mark thousands: write numbers without such marks, or save the file with commas", s.pointRow)
 	}
-	if s.commaRow > 0 && s.pointRow > 0 {
-		return "", fmt.Errorf("row %d has a decimal comma, so the point in row %d may mark thousands: write numbers without such marks", s.commaRow, s.pointRow)
+	for _, column := range columns {
+		err = cmp.Or(err, column.check())
 	}
-	return cell, nil
+	return err
 }
