@@ -140,7 +140,7 @@ func (c *column) check() error {
 	if stray.line == 0 && c.hasFraction {
 		stray = c.firstID
 	}
-	if stray.line == 0 || c.names > c.numbers {
+	if stray.line == 0 || c.numbers == 0 || c.names > c.numbers {
 		return nil
 	}
 	return c.refuse(stray.line, "%.40q is no number, but the column holds numbers: correct it, or remove the row%s", stray.text, orAsText)
