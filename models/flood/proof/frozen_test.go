@@ -140,6 +140,7 @@ func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 		1: unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip"),
 		2: frozenExports(t, 2).Get("maps.zip"),
 		3: frozenExports(t, 3).Get("coast.zip"),
+		4: frozenExports(t, 4).Get("pool.zip"), // which the release's own program made on a pool
 	} {
 		parts := exporttest.Unpack(t, export)
 		site := studyAndResultsOf(parts)

@@ -31,6 +31,7 @@ var Methods = []Method{
 	{1, "0.3.0", "3330458799a8e465dd2296e19a91608aac0564d2b6870feb926abfb3ea093c90", "9ee8d5f"},
 	{2, "0.4.0", "a1628b112b282ccfb32ec3607609d324dfbc07b39e0f6a28500c5ce7e82df448", "9783640"},
 	{3, "0.5.0", "68b5a19cb2258fa042d5ced98f88e4e1d62b99fe633f188f20dfe1ee41c1c9dc", "1e91748"},
+	{4, "0.6.0", "4dcd517334c47a00d315cf625e84d7f4900b5c541be62601085f6662e5ce9a9a", "49182ae"},
 }
 
 // The folders that a program sees: one that it reads, and one that it may write.
