@@ -163,6 +163,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	if err != nil {
 		return outcome{err: err, final: true}
 	}
+	if c.config.CoordinatorPin == "" { // outside a tunnel, no sign of life comes while the body is in buffers on its way
+		silence += min(time.Duration(message.ContentLength/slowestLink), bulkSilence/time.Second) * time.Second
+	}
 	response, err := c.send(message)
 	if err != nil {
 		if wrapped, ok := errors.AsType[*url.Error](err); ok {

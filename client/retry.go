@@ -27,6 +27,8 @@ const (
 	livelySilence = 4 * time.Second
 	// bulkSilence allows for a pool that must first read or store gigabytes.
 	bulkSilence = 30 * time.Second
+	// slowestLink is the bytes a second at which a body must travel while nothing shows that it does.
+	slowestLink = 8 << 10
 	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
 	busyPatience = 5 * time.Minute
 	// renewedPatience is what is left of five seconds after a gateway has given up on a frozen leader.

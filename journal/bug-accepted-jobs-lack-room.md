@@ -33,7 +33,14 @@ Each had the leader take the size of decided blocks, and book more room or fail 
 
 One part stayed. The applied log kept 128 MiB, four times the reserve of such a disk, and so stopped the pool by itself. It now keeps less on a disk under 4 GiB that runs short, where a coordinator that was away then needs a snapshot sooner. `TestTheLogKeepsLessOfASmallDiskThatRunsShort` fails without that.
 
-## Why it is still listed
+## A minority's disk still filled
 
 With [booking as a job goes](booking-room.md), the script passed several times, with 24 MiB or more free. Then it ran beside two dozen other scenarios, and one of the three disks had nothing free after the fourth round. Twelve of the sixteen jobs had been sealed, and the others waited with the right reason.
-The cause is not known. The leader goes by the disks that a majority needs, so a coordinator that lags in compacting its store may be left out of the count. The script keeps its limits, and passes on most runs.
+
+**Cause.** The leader goes by the disks that a majority needs, and takes the others to be much the same. They were not. Measuring each folder as the script ran showed 87, 79 and 22 MiB free at one moment, with equal objects: the logs had 55 to 94 MiB, and the stores 19 to 73.
+The log is dropped in files of 32 MiB, and the store is flushed after 64 MiB, which members do in turn on purpose. Each step was as large as that disk's whole reserve.
+
+To go by the fullest disk was not built, since one full disk must not stop the pool.
+
+**Fix** (`replica/flush.go`). On a disk under 4 GiB, both steps shrink with the disk. The script is unchanged. On three crowded cores its least free room was 22 and 29 MiB in two runs before, and 61 to 76 MiB in five runs after, of all three sizes. No run of these reached zero, so the margin is the evidence.
+The cost is more flushes on such a disk. `TestASmallDisksLogGrowsAndShrinksInSmallSteps` checks the log's files.

@@ -129,19 +129,22 @@ func (n *Network) Ready(ctx context.Context, gateway string) bool {
 // Fetch implements [Dialer].
 func (n *Network) Fetch(ctx context.Context, gateway string, pass Pass, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
 	known, suffix, _ := pass.Kept.locate(hash)
-	body, size, err := get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+known.String()+suffix, pass.Token, offset)
-	if !errors.Is(err, errUnknownToken) || len(pass.Secret) == 0 {
-		return body, size, err
+	plain, size, err := get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+known.String()+suffix, pass.Token, offset)
+	if err == nil {
+		return plain, size, nil
+	} else if !errors.Is(err, errUnknownToken) || len(pass.Secret) == 0 {
+		return nil, 0, err
 	}
 	// A load balancer or DNS has led to another gateway than the session's. Any of them serves a cache.
-	if body, size, err = getEncrypted(ctx, n.client, "https://"+gateway, pass, hash, offset); errors.Is(err, ErrNoBlob) {
+	body, size, err := getEncrypted(ctx, n.client, "https://"+gateway, pass, hash, offset)
+	if errors.Is(err, ErrNoBlob) {
 		err = errUnknownToken // that one may be cut off, and the next request may reach another
 	}
 	return body, size, err
 }
 
 // get returns a file's bytes from offset on, and the size of all of it.
-func get(ctx context.Context, client *http.Client, address, token string, offset int64) (io.ReadCloser, int64, error) {
+func get(ctx context.Context, client *http.Client, address, token string, offset int64) (*fileBody, int64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, 0, err
@@ -160,7 +163,8 @@ func get(ctx context.Context, client *http.Client, address, token string, offset
 		return nil, 0, withoutRequest(err)
 	}
 	if response.StatusCode == wanted && response.ContentLength >= 0 {
-		return response.Body, offset + response.ContentLength, nil
+		fetchedIn, _ := time.ParseDuration(response.Header.Get(wire.FetchedHeader))
+		return &fileBody{response.Body, response.Body, max(fetchedIn, 0)}, offset + response.ContentLength, nil
 	}
 	response.Body.Close()
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
@@ -174,6 +178,14 @@ func get(ctx context.Context, client *http.Client, address, token string, offset
 		return nil, 0, errNoResume
 	}
 	return nil, 0, fmt.Errorf("%s answered %s", request.Host, response.Status)
+}
+
+// A fileBody is the body of an answer that has a file.
+type fileBody struct {
+	io.Reader
+	io.Closer
+	// fetchedIn is the answer's [wire.FetchedHeader], or zero.
+	fetchedIn time.Duration
 }
 
 type socketConn struct{ socket *websocket.Conn }

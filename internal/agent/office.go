@@ -81,8 +81,6 @@ func getEncrypted(ctx context.Context, client *http.Client, url string, pass Pas
 	if err != nil {
 		return nil, 0, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{cipher.StreamReader{S: pass.Secret.Stream(key, offset), R: body}, body}, size, nil
+	body.Reader = cipher.StreamReader{S: pass.Secret.Stream(key, offset), R: body.Reader}
+	return body, size, nil
 }

@@ -27,7 +27,11 @@ type raced struct {
 func (r *raced) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
 	began := time.Now()
 	body, size, err := r.source.FetchBlob(ctx, hash, offset)
-	if r.waited += time.Since(began); err != nil {
+	took := time.Since(began)
+	if answer, ok := body.(*fileBody); ok { // the gateway will have the file by the time that it is raced
+		took -= min(answer.fetchedIn, took)
+	}
+	if r.waited += took; err != nil {
 		return nil, 0, err
 	}
 	return &racedBody{body, r, ctx, hash}, size, nil

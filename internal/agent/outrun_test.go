@@ -50,6 +50,50 @@ func (f *pacedFile) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, ContentLength: size, Body: body}, nil
 }
 
+// A lateCache begins each answer late, and passes on how much of that time the gateway took.
+type lateCache struct {
+	pacedFile
+	late, fetchedIn time.Duration
+}
+
+func (c *lateCache) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(c.late)
+	response, err := c.pacedFile.RoundTrip(r)
+	response.Header = http.Header{wire.FetchedHeader: {c.fetchedIn.String()}}
+	return response, err
+}
+
+func TestACacheIsNotBlamedForTheGatewaysOwnWait(t *testing.T) {
+	plain, secret := noise(64<<10), wire.CacheSecret("secret")
+	hash, sealed := contract.HashOf(plain), make([]byte, len(plain))
+	secret.Stream(hash, 0).XORKeyStream(sealed, plain)
+	for name, c := range map[string]struct {
+		period, late, fetchedIn time.Duration
+		stillUsed               bool
+	}{
+		"a cold gateway":                     {late: 10 * time.Second, fetchedIn: 10 * time.Second, stillUsed: true},
+		"a cache that begins late":           {late: 10 * time.Second},
+		"a slow cache with an old long wait": {period: 3 * time.Second, fetchedIn: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cache := &lateCache{pacedFile{data: sealed, period: c.period}, c.late, c.fetchedIn}
+				office := &OfficeCache{url: "http://cache", client: &http.Client{Transport: cache}, log: slog.New(slog.DiscardHandler)}
+				shard := Shard{Job: &Job{frame: &wire.Job{CacheSecret: secret}}, Blobs: &pacedFile{data: plain, period: time.Millisecond}, Office: office}
+				for range 10 {
+					d := download{path: filepath.Join(t.TempDir(), "part"), hash: hash, maxBytes: 1 << 20, reserve: func(uint64) error { return nil }}
+					if err := d.run(t.Context(), origin{Shard: shard, turns: make(chan struct{}, 1)}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if office.usable() != c.stillUsed {
+					t.Errorf("the cache is in use: %v", office.usable())
+				}
+			})
+		})
+	}
+}
+
 func TestASlowCacheIsGoneRoundOnlyIfTheGatewayIsFaster(t *testing.T) {
 	plain, secret := noise(1<<20), wire.CacheSecret("secret")
 	hash, sealed := contract.HashOf(plain), make([]byte, len(plain))

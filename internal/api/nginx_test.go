@@ -7,15 +7,12 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -121,21 +118,20 @@ func TestTheGuidesProxyRefusesHTTP10AndGetsPastAFrozenGateway(t *testing.T) {
 }
 
 func TestSignsOfLifeLeaveNoDeadConnectionBehindTheGuidesProxy(t *testing.T) {
-	p, address := startPool(t, smallPool(0)), must(loopback.FreeAddress())
+	p, address := startPool(t, launch.Options{Coordinators: 3}), must(loopback.FreeAddress())
 	lines := strings.Replace(nginxLines("operating.md", p.Analyst.Gateways...), "443 ssl", address, 1)
 	runNginx(t, regexp.MustCompile(`(ssl_certificate|proxy_ssl_verify|proxy_ssl_trusted).*;`).ReplaceAllString(lines, ""), address)
 	front := http.Client{Timeout: pooltest.Patience, Transport: new(http.Transport)}
 	defer front.CloseIdleConnections()
-	// The first call's body ends only once the pool has shown life.
-	body, slowly := io.Pipe()
-	go func() { _, _ = io.WriteString(slowly, `{"chunks": [`+strings.Repeat(" ", 64<<10)) }()
-	endBody := sync.OnceFunc(func() { _, _ = io.WriteString(slowly, "]}"); slowly.Close() })
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { go endBody(); return nil },
-	})
-	ask := func(method, path string, body io.Reader) (closed bool) {
-		request := must(http.NewRequestWithContext(ctx, method, "http://"+address+client.Prefix+path, body))
-		request.Header = http.Header{"Authorization": {"Bearer " + p.Analyst.Token}, client.LifeHeader: {"yes"}}
+	// The first call is long, since it waits for a frozen coordinator.
+	leader := p.leader()
+	frozen := p.Nodes[slices.IndexFunc(p.Nodes, func(n launch.Node) bool { return n.Role == "coordinator" && n.Name != leader })].PID
+	must(0, syscall.Kill(frozen, syscall.SIGSTOP))
+	t.Cleanup(func() { _ = syscall.Kill(frozen, syscall.SIGCONT) })
+	awaitStopped(t, frozen)
+	ask := func(path string) (closed bool) {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+client.Prefix+path, nil))
+		request.Header = http.Header{"Authorization": {"Bearer " + p.Operator.Token}, client.LifeHeader: {"yes"}}
 		response, err := front.Do(request)
 		if err != nil {
 			t.Fatal(err)
@@ -146,10 +142,10 @@ func TestSignsOfLifeLeaveNoDeadConnectionBehindTheGuidesProxy(t *testing.T) {
 		}
 		return response.Close
 	}
-	if !ask(http.MethodPost, "/blobs/missing", body) {
+	if !ask("/diagnosis") {
 		t.Fatal("the connection is kept, though nginx may read no further request from it")
 	}
-	ask(http.MethodGet, "/me", nil)
+	ask("/me")
 }
 
 func TestAnOfficeBehindNginxFetchesAnInputOnce(t *testing.T) {

@@ -34,6 +34,7 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	}
 	e, r := g.newExchange(w, r)
 	defer e.finish()
+	began := time.Now()
 	hash, l := g.awaitCached(r.Context(), wire.CacheName(name))
 	if l == nil || l.secret == nil {
 		g.denyBlob(e, http.StatusNotFound)
@@ -55,6 +56,7 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	}
 	defer file.Close()
 	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	w.Header().Set(wire.FetchedHeader, time.Since(began).Round(time.Millisecond).String())
 	g.sendBlob(e, r, contract.Hash(l.secret.Name(key)), &encrypted{plain: file, secret: l.secret, hash: key, stream: l.secret.Stream(key, 0)})
 }
 

@@ -20,6 +20,8 @@ type exchange struct {
 	limits  *limits
 	in, out pace
 	stalled atomic.Bool // the request's body did
+	// bodyEnded is set once no more of the request's body is to come. The server has then lifted the read deadline.
+	bodyEnded atomic.Bool
 	// showedLife is set once an interim 102 has been sent.
 	showedLife atomic.Bool
 
@@ -31,6 +33,7 @@ type exchange struct {
 // newExchange returns the writer and the request to use in place of w and r. The caller must call finish.
 func (g *Gateway) newExchange(w http.ResponseWriter, r *http.Request) (*exchange, *http.Request) {
 	e := &exchange{ResponseWriter: w, control: http.NewResponseController(w), limits: &g.limits}
+	e.bodyEnded.Store(r.ContentLength == 0)
 	if r.ContentLength != 0 {
 		r = r.WithContext(r.Context()) // a copy: the server looks at the type of its own body
 		r.Body = &exchangeBody{ReadCloser: r.Body, exchange: e}
@@ -53,8 +56,12 @@ func (e *exchange) Write(p []byte) (int, error) {
 
 // WriteHeader may pass on a coordinator's sign of life, long after the server's own time-out. nginx takes
 // that for the start of an answer which lasts until the connection ends, and reads no further request, so it must end.
+// It also stops sending the request's body, so no sign passes before that has come.
 func (e *exchange) WriteHeader(status int) {
 	if status == http.StatusProcessing {
+		if !e.bodyEnded.Load() {
+			return
+		}
 		e.showedLife.Store(true)
 	} else if status >= http.StatusOK && e.showedLife.Load() {
 		e.Header().Set("Connection", "close")
@@ -117,18 +124,16 @@ func (e *exchange) finish() {
 type exchangeBody struct {
 	io.ReadCloser
 	exchange *exchange
-	// ended is set once the server has lifted the read deadline, as it does at the body's end.
-	ended atomic.Bool
 }
 
 func (b *exchangeBody) Read(p []byte) (int, error) {
 	e := b.exchange
-	if !b.ended.Load() {
+	if !e.bodyEnded.Load() {
 		e.allow(e.control.SetReadDeadline, e.limits.readStall)
 	}
 	n, err := e.in.time(func() (int, error) { return b.ReadCloser.Read(p) })
 	if err != nil {
-		b.ended.Store(true)
+		e.bodyEnded.Store(true)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		e.stalled.Store(true)
@@ -137,6 +142,6 @@ func (b *exchangeBody) Read(p []byte) (int, error) {
 }
 
 func (b *exchangeBody) Close() error {
-	b.ended.Store(true)
+	b.exchange.bodyEnded.Store(true)
 	return b.ReadCloser.Close()
 }

@@ -267,3 +267,33 @@ func TestConfirmingALeaderNeverBringsBackAnOlderListOfCoordinators(t *testing.T)
 		}
 	}
 }
+
+func TestSignsOfLifePassOnlyOnceTheBodyHasCome(t *testing.T) {
+	r, c, _ := withLeader(t)
+	sent := make(chan bool, 1)
+	c.HandleFunc("/api/", func(w http.ResponseWriter, request *http.Request) {
+		w.WriteHeader(http.StatusProcessing)
+		sent <- true
+		_, _ = io.Copy(io.Discard, request.Body)
+		w.WriteHeader(http.StatusProcessing)
+	})
+	conn := must(tls.Dial("tcp", r.address, pki.ClientTLS(r.authority.Pin())))
+	defer conn.Close()
+	half := strings.Repeat("x", 100_000)
+	fmt.Fprint(conn, "PUT /api/file HTTP/1.1\r\nHost: pool\r\nContent-Length: 200000\r\n\r\n", half)
+	receive(t, sent)
+	must(0, conn.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
+	if early, _ := io.ReadAll(conn); len(early) > 0 {
+		t.Fatalf("after %q nginx would send no more of the body", early)
+	}
+	must(0, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	fmt.Fprint(conn, half)
+	got := string(must(io.ReadAll(conn)))
+	interim, final, answered := strings.Cut(got, "HTTP/1.1 200 OK")
+	if !strings.HasPrefix(interim, "HTTP/1.1 102") || !answered {
+		t.Errorf("got %q", got)
+	}
+	if !strings.Contains(final, "\r\nConnection: close\r\n") {
+		t.Errorf("the answer that follows a sign of life leaves its connection open: %q", final)
+	}
+}

@@ -76,6 +76,17 @@ type Sizes struct {
 
 var defaultSizes = Sizes{Segment: 32 << 20, Cache: 64 << 20, Keep: 128 << 20, Hold: 8 << 30, Flush: 64 << 20}
 
+// on has the log and the store of a disk under 4 GiB grow and shrink in smaller steps. Members take
+// those steps at different times, and the leader goes by a majority's room. So one step must be well within the reserve.
+func (s Sizes) on(usage vfs.DiskUsage, unknown error) Sizes {
+	const diskShare, least = 64, 1 << 20
+	if unknown == nil {
+		s.Flush = int(min(uint64(s.Flush), max(usage.TotalBytes/diskShare, least)))
+		s.Segment = min(s.Segment, s.Flush/2)
+	}
+	return s
+}
+
 // SizesKeeping returns the usual sizes, but for how much applied log is kept.
 func SizesKeeping(bytes int) Sizes {
 	sizes := defaultSizes
@@ -141,7 +152,11 @@ func (c Config) withDefaults() (Config, error) {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	if c.Sizes == (Sizes{}) {
-		c.Sizes = defaultSizes
+		usage, unknown := c.FS.GetDiskUsage(c.Dir)
+		if unknown != nil { // the folder may be yet to make
+			usage, unknown = c.FS.GetDiskUsage(c.FS.PathDir(c.Dir))
+		}
+		c.Sizes = defaultSizes.on(usage, unknown)
 	}
 	if c.Dir == "" {
 		return c, errors.New("a coordinator needs a data folder")

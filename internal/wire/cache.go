@@ -13,6 +13,10 @@ import (
 // gives it to anyone, and it never changes. So any HTTP cache can stand in between.
 const CachePath = "/cached/"
 
+// FetchedHeader says how long the gateway took to get such a file, as in "2.5s". A cache
+// passes it on, so that an agent does not blame the cache for that time.
+const FetchedHeader = "Tidepool-Fetched-In"
+
 // A CacheSecret gives each file its name and its key. Jobs that are shown to the same
 // machines have the same secret, so a cache keeps a chunk once for all of them.
 //

@@ -271,3 +271,10 @@ func objectIn(message *schema.Relay) (object *schema.Object) {
 	}
 	return object
 }
+
+// In this seed, two of three members each lost their log's copy of the checkpoint, and then their store.
+func TestTwiceDamagedDisksNeedNoRestore(t *testing.T) {
+	if violation := Run(437, Options{NoFiles: true}).Violation; violation != nil {
+		t.Error(violation.What)
+	}
+}

@@ -78,6 +78,30 @@ func TestDamageCostsOnlyTheEntriesBeforeIt(t *testing.T) {
 	}
 }
 
+func TestDamageThatCostsNoEntryLeavesTheNote(t *testing.T) {
+	survived := 0
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		l, m := randomLog(t, random)
+		note := strings.Repeat("newest", 100)
+		l.SetNote([]byte(note))
+		must(t, l.Rotate([]byte(m.state)))
+		m = m.steps(t, random, l, 100, random.Uint64N(8))
+		spoil(t, random, l)
+		must(t, l.Append(nil, []byte(m.state))) // damage to the last batch may have cost a promise
+		_, found, err := Open(l.fs, "/log", small)
+		if must(t, err); found.Damage != nil || found.Shortened != nil {
+			continue
+		}
+		if survived++; string(found.Note) != note {
+			t.Fatalf("seed %d: the note is %.20q", seed, found.Note)
+		}
+	}
+	if survived < 100 {
+		t.Errorf("only %d logs lost no entry", survived)
+	}
+}
+
 func TestATrimmedLogOpensWhateverItsCheckHadFound(t *testing.T) {
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -24,7 +24,7 @@ const (
 	kindState                // the caller's state; ends a batch, which counts only if whole
 	kindSynced               // empty; proves that the batch before it reached the disk
 	kindContinued            // empty; proves that a later segment was made
-	kindNote                 // the caller's note, after the header
+	kindNote                 // the caller's note, after the header and in some batches
 	kindEnd                  // u64 index, u64 term of the last entry; starts a batch that has no entries
 )
 

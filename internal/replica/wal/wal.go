@@ -46,6 +46,8 @@ type Log struct {
 	file   vfs.File
 	out    framer
 	note   []byte
+	// repeatsNote says that the next batch must have the note too.
+	repeatsNote bool
 
 	mu          sync.Mutex
 	base        Position // the entry before slots[0]

@@ -21,6 +21,10 @@ func (l *Log) Append(entries []*pb.Entry, state []byte) error {
 	if len(entries) == 0 {
 		l.out.addEnd(l.end())
 	}
+	if replaces := len(entries) > 0 && entries[0].GetIndex() <= l.last(); l.note != nil && (l.repeatsNote || replaces) {
+		l.out.add(kindNote, l.note)
+		l.repeatsNote = len(entries) == 0
+	}
 	l.out.add(kindState, state)
 	end := l.out.end()
 	if err := l.sync(); err != nil {
@@ -68,6 +72,8 @@ func (l *Log) Rotate(state []byte) error {
 }
 
 // SetNote keeps a few bytes with the log, from its next new segment on. It is for the writer.
+// Each batch repeats them until one with entries has, and so does one that replaces entries.
+// So damage that costs no entry, and spares the last batch, cannot take them.
 func (l *Log) SetNote(note []byte) { l.note = note }
 
 // Reset empties the log, so that it goes on after base.
@@ -152,6 +158,7 @@ func (l *Log) create(h header, last Position, state []byte) (err error) {
 	l.header, l.out = h, framer{buf: l.out.buf[:0]}
 	l.out.add(kindHeader, h.encode())
 	l.out.salt = h.salt()
+	l.repeatsNote = true
 	if l.note != nil {
 		l.out.add(kindNote, l.note)
 	}
