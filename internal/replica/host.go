@@ -183,6 +183,7 @@ func (h *Host) Close() error {
 		closed := make(chan error, 1)
 		go func() {
 			h.busy.Wait()
+			h.node.writeLastNote()
 			err := h.node.Close()
 			close(h.ended)
 			h.finishRequests()

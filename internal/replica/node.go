@@ -77,11 +77,12 @@ type Node struct {
 	differences    int           // times since boot that its state was not the majority's
 
 	// The peers.
-	peers      []*peer // by name
-	marks      []Mark
-	marksDirty bool
-	newest     Roster // the newest heard of, which may be ahead of applied.Roster
-	note       Note   // as Config.OnNote last got it
+	peers       []*peer // by name
+	marks       []Mark
+	marksDirty  bool
+	newest      Roster // the newest heard of, which may be ahead of applied.Roster
+	note        Note
+	writtenNote Note // as Config.OnNote last got it
 
 	// Raft, which runs only while the disk is fit.
 	raft         *raft.RawNode
@@ -117,7 +118,7 @@ func NewNode(cfg Config, machine Machine, env Env) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, note: cfg.Noted, openStores: map[uint64]bool{}, writeDue: idle}
+	n := &Node{cfg: cfg, env: env, note: cfg.Noted, writtenNote: cfg.Noted, openStores: map[uint64]bool{}, writeDue: idle}
 	n.runner = runner{n: n, machine: machine}
 	n.nonce = n.newID()
 	if err := n.boot(); err != nil {

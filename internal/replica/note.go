@@ -11,23 +11,54 @@ type Note struct {
 	Epoch uint64
 }
 
-// keepNote waits for a commit, since a group without one may yet prove stillborn, and be founded again.
+func (a Note) equal(b Note) bool {
+	return a.Group == b.Group && a.Epoch == b.Epoch && maps.Equal(a.Members, b.Members)
+}
+
+// mayNote waits for a commit, since a group without one may yet prove stillborn, and be founded again.
 // A disk in doubt may know less than was noted before, and neither a restore that is held back nor a disk from before a restore is the pool.
-func (n *Node) keepNote() {
+func (n *Node) mayNote() bool {
 	if n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.newest.Restored {
+		return false
+	}
+	return n.state.Group == n.note.Group || n.cfg.Timeline().Continues(n.note.Epoch)
+}
+
+func (n *Node) keepNote() {
+	if !n.mayNote() {
 		return
 	}
-	line := n.cfg.Timeline()
-	if n.state.Group != n.note.Group && !line.Continues(n.note.Epoch) {
-		return
-	}
-	note := Note{n.state.Group, n.newest.addresses(), max(n.note.Epoch, line.Epoch)}
-	if note.Group == n.note.Group && note.Epoch == n.note.Epoch && maps.Equal(note.Members, n.note.Members) {
+	note := Note{n.state.Group, n.newest.addresses(), max(n.note.Epoch, n.cfg.Timeline().Epoch)}
+	if note.equal(n.note) {
 		return
 	}
 	if n.note = note; n.cfg.OnNote != nil {
-		n.addChore(func() error { n.cfg.OnNote(note); return nil })
+		n.addChore(func() error { n.writeNote(); return nil })
 	}
+}
+
+// writeNote belongs to the chore lane, while that runs.
+func (n *Node) writeNote() {
+	n.mu.Lock()
+	note, written := n.note, n.writtenNote
+	n.mu.Unlock()
+	if n.cfg.OnNote != nil && !note.equal(written) {
+		n.cfg.OnNote(note)
+		n.do(func() { n.writtenNote = note })
+	}
+}
+
+// writeLastNote passes on what has changed since the last tick, once the lanes have ended.
+func (n *Node) writeLastNote() {
+	n.do(n.keepNote)
+	n.writeNote()
+}
+
+// owesNote reports that nothing outside the folder names this group and its epoch yet. Emptied now, the member
+// could join the pool that a restore replaced, so it neither starts to serve nor counts as ready.
+func (n *Node) owesNote() bool {
+	outdated := n.writtenNote.Group != n.state.Group || n.writtenNote.Epoch < n.cfg.Timeline().Epoch
+	return n.cfg.OnNote != nil && outdated && n.mayNote()
 }
 
 // mayJoin keeps another pool's leader from emptying a disk that holds anything.

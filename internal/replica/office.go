@@ -82,7 +82,7 @@ func (n *Node) settled() bool {
 }
 
 func (n *Node) mayServe() bool {
-	return !n.office.serving && !n.applied.Roster.Restored && n.differences == 0 && n.harm() != Broken && n.settled()
+	return !n.office.serving && !n.applied.Roster.Restored && n.differences == 0 && n.harm() != Broken && n.settled() && !n.owesNote()
 }
 
 // startServing goes through the machine lane, so that Lead comes after the last Follow.

@@ -109,6 +109,8 @@ func (n *Node) Status() Status {
 		s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
 	case s.Behind:
 		s.Role, s.Why = Follower, "it is catching up with "+leader.name
+	case n.owesNote():
+		s.Role, s.Idle, s.Why = Follower, true, "it is noting which pool it belongs to"
 	default:
 		s.Role = Follower
 	}
