@@ -205,7 +205,7 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 		case stop.Shards > 0:
 			return l.CheckNoneRestsOn(j)
 		default:
-			return cmp.Or(l.CheckNoneRestsOn(j), checkLoss(j))
+			return cmp.Or(l.CheckNoneRestsOn(j), checkLoss(l, j))
 		}
 	})
 	if err != nil {
@@ -215,8 +215,8 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 }
 
 // checkLoss keeps one slow, early shard from costing nearly all of a job's work, since a stop cannot be undone.
-func checkLoss(j *ledger.Job) error {
-	if first := j.SettledPrefix(); first < j.Screened()/ledger.LeastKept {
+func checkLoss(l *ledger.Ledger, j *ledger.Job) error {
+	if first := l.KeptShards(j); first < j.Screened()/ledger.LeastKept {
 		return refuse(http.StatusConflict, "job %s has done %d shards, but not shard %d, so nearly all would be lost. Say how many first shards to keep, such as --shards %[2]d: any gaps among them are run",
 			ledger.JobName(j.ID()), j.Screened(), first)
 	}

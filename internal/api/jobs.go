@@ -158,7 +158,7 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 	case client.Failed:
 		job.WorkKept = j.WorkKept()
 		if j.FirstShardsKept() {
-			job.KeptShards = j.SettledPrefix()
+			job.KeptShards = l.KeptShards(j)
 		}
 		job.Failure, job.Log, _ = strings.Cut(string(j.Failure().Text), "\n")
 		if j.Failure().Shard != nil {

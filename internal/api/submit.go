@@ -20,6 +20,9 @@ import (
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
 const maxOpenJobs = 1000
 
+// maxFailedJobs bounds those that stay there for the shards before their failure. The pool never drops those by itself.
+const maxFailedJobs = 3000
+
 // hintRules is the version of the rules from which the log can hold a hint of a job's cost.
 const hintRules = 5
 
@@ -179,6 +182,9 @@ func (s *server) bookJobs(l *ledger.Ledger, analyst string, request room.Request
 func checkOpenJobs(l *ledger.Ledger, analyst string, more int) error {
 	if open := l.UnfinishedJobs(analyst); open+more > maxOpenJobs {
 		return refuse(http.StatusConflict, "you have %d jobs that are running, paused or out of time, and %d is the limit: wait for or cancel some", open, maxOpenJobs)
+	}
+	if failed := l.JobsKeepingShards(analyst); more > 0 && failed >= maxFailedJobs {
+		return refuse(http.StatusConflict, "you have %d failed jobs that keep their first shards, and %d is the limit: stop or delete some", failed, maxFailedJobs)
 	}
 	return nil
 }

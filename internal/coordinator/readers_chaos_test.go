@@ -48,29 +48,35 @@ func TestEveryReaderEndsAndItsSourcesKeepTheirFiles(t *testing.T) {
 }
 
 func TestNoReaderWaitsForFilesThatCannotComeBack(t *testing.T) {
-	for name, strand := range map[string]func(f *filesRig, source, reader *ledger.Job) *ledger.Job{
-		"its source ran out of time, and was deleted": func(f *filesRig, source, reader *ledger.Job) *ledger.Job {
+	for name, strand := range map[string]func(f *filesRig, source, reader *ledger.Job) string{
+		"its source ran out of time, and was deleted": func(f *filesRig, source, reader *ledger.Job) string {
 			f.fail(source, new(uint64))
 			f.delete(source)
-			return reader
+			return string(reader.Failure().GetText())
 		},
-		"it was stopped after a failure": func(f *filesRig, source, reader *ledger.Job) *ledger.Job {
+		"it was stopped after a failure": func(f *filesRig, source, reader *ledger.Job) string {
 			f.fail(reader, nil)
 			f.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: source.ID()}})
-			f.do(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: reader.ID(), NewId: f.lastID + 1, Shards: 900}}})
-			return f.core.ledger.Job(f.lastID + 1)
+			var refusal error
+			stop := &schema.Stop{Job: reader.ID(), NewId: f.lastID + 1, Shards: 900}
+			f.core.Propose(&schema.Command{Op: &schema.Command_Stop{Stop: stop}}, func(outcome ledger.Outcome) { refusal = outcome.Err })
+			f.commit()
+			return fmt.Sprint(refusal)
 		},
 	} {
 		f := newFilesRig(t, 1, 1, 2, 3)
 		source := f.submit(50, &schema.Order{Assurance: schema.Assurance_ASSURANCE_SCREENING})
 		f.wantEndedWithItsFiles(source)
-		f.do(f.readerOf(source, 1000, schema.Assurance_ASSURANCE_SCREENING))
+		read := f.readerOf(source, 1000, schema.Assurance_ASSURANCE_SCREENING)
+		read.GetSubmit().Order.Analyst = "colleague" // or the pool would refuse to end its source
+		f.do(read)
 		reader := f.core.ledger.Job(f.lastID)
 		f.until("some were done", func() bool { return reader.SettledPrefix() > 0 })
 		f.do(&schema.Command{Op: &schema.Command_Seal{Seal: source.ID()}})
-		if reader = strand(f, source, reader); !strings.Contains(string(reader.Failure().GetText()), "no longer has them") {
+		if reason := strand(f, source, reader); !strings.Contains(reason, "no longer has them") || reader.Unfinished() {
 			t.Errorf("%s, and it is %v", name, reader.State())
 		}
+		f.delete(reader) // which has kept its first shards
 		f.wantNothingKept()
 	}
 }

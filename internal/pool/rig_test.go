@@ -52,13 +52,16 @@ func (r *rig) dropIndex() { delete(r.store, "C") }
 
 var testKernel = contract.HashOf([]byte("kernel"))
 
-func newRig(t testing.TB, rules ledger.Rules) *rig {
+func newRig(t testing.TB, rules ledger.Rules) *rig { return newRigAt(t, rules, schema.Version) }
+
+// newRigAt founds a pool under a version of the rules.
+func newRigAt(t testing.TB, rules ledger.Rules, version uint32) *rig {
 	rules.Cache = ledger.Cache{}
 	r := &rig{
 		t: t, rules: rules, ledger: ledger.New(rules), store: memory{}, tuning: dispatch.DefaultTuning(),
 		ids: map[string]ledger.WorkerID{}, holds: map[ledger.WorkerID][]dispatch.Lease{}, issued: map[ledger.WorkerID][]dispatch.Lease{},
 	}
-	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Rules: schema.Version, Secret: make([]byte, ledger.SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
+	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Rules: version, Secret: make([]byte, ledger.SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
 	r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
 	return r
 }

@@ -34,6 +34,9 @@ func (book *jobBook) forgetOldestSealed() {
 			j.record.Recounts = []*schema.Recount{{Archive: true, Since: book.index}}
 			book.recounting = enlist(book.recounting, j)
 			book.saveJob(j)
+		case book.RulesVersion() >= 6:
+			book.dropVotes(j)
+			book.needingLess = append(book.needingLess, j)
 		default:
 			book.dropVotes(j)
 			if j.Deleted() {
@@ -80,6 +83,9 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 		j.record.Archived, j.record.SearchedThrough = true, r.Since
 	}
 	book.dropVotes(j) // the search finds again whatever a catch has reopened meanwhile
+	if j.Dispute() != nil && book.RulesVersion() >= 6 {
+		book.needingLess = append(book.needingLess, j)
+	}
 }
 
 // addBackers adds the workers that a block's answer rested on at the part's log index.

@@ -163,6 +163,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 	if l.indexed {
 		for _, j := range l.jobs {
 			j.listed = j.listing()
+			l.relistVoters(j)
 		}
 	}
 	for _, w := range l.inMemory {

@@ -87,6 +87,9 @@ func (book *fileBook) hasReport(hash []byte) bool {
 func (l *Ledger) cancel(j *Job) error {
 	switch {
 	case j.Unfinished():
+		if err := l.checkWaiters(j, nil); err != nil {
+			return err
+		}
 		l.end(j, schema.State_STATE_CANCELLED)
 	case j.record.State == schema.State_STATE_CANCELLED:
 	default:

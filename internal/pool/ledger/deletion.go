@@ -35,21 +35,25 @@ func (l *Ledger) delete(j *Job) error {
 func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 	for _, reader := range book.readersOf(j) {
 		switch {
-		case !reader.Open() || reader.FirstShardsKept() || deleted != nil && book.SetOf(reader) == deleted:
+		case !reader.Open() || deleted != nil && book.SetOf(reader) == deleted:
+		case reader.FirstShardsKept() && book.RulesVersion() < 6, reader.Deleted() && book.RulesVersion() >= 6:
+		case reader.record.Order.Extends == j.ID() && reader.FirstShardsKept():
+			return refuse("job %s extends job %s, and has kept its first shards: stop or delete it first", JobName(reader.ID()), JobName(j.ID()))
 		case reader.record.Order.Extends == j.ID():
 			return refuse("job %s extends job %s, and is not sealed yet", JobName(reader.ID()), JobName(j.ID()))
+		case book.RulesVersion() >= 6: // which look further than its own readers
 		case j.isScreened() && reader.Unfinished() && !reader.Screening() && reader.record.Order.Analyst == j.record.Order.Analyst:
 			return refuse("job %s waits for job %s to be sealed: cancel it first", JobName(reader.ID()), JobName(j.ID()))
 		}
 	}
-	return nil
+	return book.checkWaiters(j, deleted)
 }
 
 func (l *Ledger) deleteAll(jobs []*Job) {
 	var freed files
 	for _, j := range jobs {
 		for _, reader := range l.readersOf(j) {
-			if reader.FirstShardsKept() && reader.record.Order.Extends == j.ID() { // its first shards are this job's
+			if reader.FirstShardsKept() && reader.record.Order.Extends == j.ID() { // it goes too, or the rules are older than 6
 				l.dropKeptWork(reader)
 			}
 		}
@@ -73,17 +77,26 @@ func (l *Ledger) deleteAll(jobs []*Job) {
 // buryNeedless buries those of the jobs that are deleted, and that no other needs.
 func (l *Ledger) buryNeedless(jobs []*Job) {
 	deleted := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.record.Deleted })
-	needed, held := l.upholders(deleted), map[*Job]bool{}
+	finder := l.newNeedFinder()
 	for _, j := range deleted {
-		if j.record.Deleted && j.contract.KeepsFiles() {
-			if l.isHeldForReaders(j, held) {
-				l.noteEnded(j)
-				continue
-			}
+		if j.hasVotes() {
+			finder.upholdsAResult(j) // before any burial, which may end a mender
+		}
+	}
+	for _, j := range deleted {
+		if !j.record.Deleted {
+			continue // it was listed twice
+		}
+		needs := finder.needsOf(j)
+		if needs.Outputs {
+			l.noteEnded(j)
+			continue
+		}
+		if j.contract.KeepsFiles() {
 			l.dropResult(j)
 			l.saveJob(j)
 		}
-		if j.record.Deleted && (!needed[j.ID()] || !j.hasVotes()) { // it may be listed twice
+		if !needs.Votes {
 			l.end(j, schema.State_STATE_DELETED)
 			l.bury(j)
 		}
@@ -94,13 +107,17 @@ func (l *Ledger) buryNeedless(jobs []*Job) {
 func (l *Ledger) tidy() {
 	l.forgetOldVoters()
 	l.failMisled()
-	for i := 0; i < len(l.fruitless); i++ {
-		l.buryNeedless(l.sourcesOf(l.fruitless[i]))
+	for i := 0; i < len(l.needingLess); i++ {
+		j := l.needingLess[i]
+		if l.RulesVersion() >= 6 {
+			l.buryNeedless([]*Job{j})
+		}
+		l.buryNeedless(l.sourcesOf(j))
 	}
 	if len(l.unused.blobs) > 0 {
 		l.free(l.unused)
 	}
-	l.fruitless, l.endedSources, l.unused = nil, nil, files{}
+	l.needingLess, l.endedSources, l.unused = nil, nil, files{}
 }
 
 // migrateDeletions lets go of the deleted sources that version 3 kept for jobs which had ended, and of the
@@ -113,28 +130,16 @@ func (l *Ledger) migrateDeletions() {
 	l.loosenListed()
 }
 
-func (j *Job) hasVotes() bool {
-	return j.Sealed() && (!j.record.VotesDropped || j.record.Archived && j.Dispute() == nil)
-}
-
-// upholders says of some jobs that have votes, by their ids, whether they are sources of one that may have a result.
-func (book *jobBook) upholders(among []*Job) map[uint64]bool {
-	needed := map[uint64]bool{}
-	var isNeeded func(*Job) bool
-	isNeeded = func(j *Job) bool {
-		if _, known := needed[j.ID()]; !known {
-			needed[j.ID()] = slices.ContainsFunc(book.readersOf(j), func(reader *Job) bool {
-				return !reader.Deleted() && reader.mayHaveResult() || isNeeded(reader)
-			})
-		}
-		return needed[j.ID()]
-	}
-	for _, j := range among {
-		if j.hasVotes() {
-			isNeeded(j)
+// migrateBurials frees the files of the disputed jobs that version 5 buried with them, and buries those that it kept in vain.
+func (l *Ledger) migrateBurials() {
+	for _, j := range l.disputed {
+		if j.contract == nil {
+			l.dropResult(j)
+			j.record.CrateBytes, j.record.CratedShards = 0, 0 // as its burial had left them
+			l.saveJob(j)
 		}
 	}
-	return needed
+	l.buryNeedless(slices.Concat(l.disputed, l.sourcesOf(l.disputed...)))
 }
 
 // bury leaves of a job what receipts and retries need, and what tells the holder of an export or a report of a dispute.

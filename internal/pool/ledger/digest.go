@@ -14,6 +14,7 @@ import (
 const (
 	digestRecords     = 1024
 	digestPacks       = 32
+	digestVoters      = 16
 	digestOpenJobs    = 16
 	digestOpenPages   = 16
 	digestSealedPages = 4

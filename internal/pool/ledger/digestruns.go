@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -122,6 +123,20 @@ func (l *Ledger) addRunOfJobs(d *digest) {
 		}
 	}
 	addAll(d, records)
+	if l.RulesVersion() >= 6 {
+		l.addIndex(d, slices.Sorted(maps.Keys(records)), d.round/uint64(len(starts)))
+	}
+}
+
+// addIndex adds what rules read of the index and no record has: how many blocks sealed jobs
+// have in all, and who voted in one of some jobs. The rest of the index is made from the records.
+func (l *Ledger) addIndex(d *digest, serials []uint64, lap uint64) {
+	d.sum += mix(1, uint64(l.recheckBlocks))
+	for _, serial := range sample(serials, 1, lap) {
+		if j := l.jobAt(serial); j.isSealedWithVotes() && j.small() {
+			d.sum += l.hashVoters(j, lap/uint64(len(serials)))
+		}
+	}
 }
 
 // addRunOfSets takes an equal part of all possible ids, which are random.

@@ -105,6 +105,9 @@ func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
 		marked.record.Dispute = verdict
 		book.disputed, book.newDispute = enlist(book.disputed, marked), true
 		book.announce(marked)
+		if marked.record.Deleted && book.RulesVersion() >= 6 { // its archive is of no more use
+			book.needingLess = append(book.needingLess, marked)
+		}
 		if book.RulesVersion() >= 2 {
 			book.auditDispute(marked)
 		}

@@ -106,7 +106,7 @@ func (book *valueBook) fail(j *Job, failure *schema.Failure) error {
 
 // endInFailure keeps what a running job has done, unless that is nothing.
 func (book *valueBook) endInFailure(j *Job) {
-	j.record.FirstShardsKept = !j.WorkKept() && book.RulesVersion() >= 5 && j.SettledPrefix() > 0 && j.record.Order.Mends == 0
+	j.record.FirstShardsKept = !j.WorkKept() && book.RulesVersion() >= 5 && book.KeptShards(j) > 0 && j.record.Order.Mends == 0
 	book.end(j, schema.State_STATE_FAILED)
 }
 
@@ -137,7 +137,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 		book.dropResult(j)
 		book.dropVotes(j)
 		if book.RulesVersion() >= 4 && state != schema.State_STATE_DELETED {
-			book.fruitless = append(book.fruitless, j)
+			book.needingLess = append(book.needingLess, j)
 		}
 	}
 
@@ -148,17 +148,21 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	book.forgetOldestSealed()
 }
 
-// mostIdleJobs bounds the ended jobs that can be made to run again, however small they are.
+// mostIdleJobs bounds the screened jobs that keep their votes, however small they are.
 const mostIdleJobs = 3000
 
-// forgetOldestIdle bounds the votes that are kept for jobs which might be made to run again: those that
-// are screened, and those that failed with their work kept. The oldest lose their votes and their blocks' values, but
-// never the one that has just ended. A screened job keeps its outputs, and runs again if it is asked to seal.
+// forgetOldestIdle bounds the votes that are kept for screened jobs. The oldest lose their votes and their blocks'
+// values, but never the one that has just ended. Such a job keeps its outputs, and runs again if it is asked to seal.
+// Before version 6 of the rules, failed jobs are in the same queue, and lose all that they have.
 func (book *valueBook) forgetOldestIdle(newest *Job) {
+	isExempt := func(j *Job) bool { return j.needsItsWork() && book.RulesVersion() >= 6 }
+	if isExempt(newest) {
+		return
+	}
 	blocks := newest.blocks
 	book.endedOpen = slices.DeleteFunc(book.endedOpen, func(j *Job) bool { return j.Running() || !j.Open() })
 	for _, j := range slices.Backward(slices.Clone(book.endedOpen)) {
-		if j == newest {
+		if j == newest || isExempt(j) {
 			continue
 		}
 		switch blocks += max(j.blocks, book.rules.RecheckBlocks/mostIdleJobs); {

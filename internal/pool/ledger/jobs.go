@@ -38,9 +38,9 @@ type jobBook struct {
 	resident []*Job
 	// newDispute says that the command being applied has disputed a job.
 	newDispute bool
-	// fruitless has the jobs that it has ended without a result, and unused the files that it may have left without a user.
-	fruitless []*Job
-	unused    files
+	// needingLess has the jobs that it has left without a result or without votes, and unused the files that it may have left without a user.
+	needingLess []*Job
+	unused      files
 	// endedSources has the jobs that it has ended, and that others rest on.
 	endedSources []*Job
 	// changed has the jobs that it has changed, and lately, in no order, those whose changes the store may lack.

@@ -10,7 +10,7 @@ import (
 )
 
 // A job may read the files that one of its sources kept. It needs them to run, and its export needs their digests,
-// with that source's contract, kernel and inputs. So a source that is deleted keeps all those until its last such reader goes.
+// with that source's contract, kernel and inputs. So a source that is deleted keeps all those while such a reader needs its inputs.
 
 // KeptInput returns one of the job's kept inputs, and the job that has its files. Both are zero if it has no such input.
 func (j *Job) KeptInput(name string) (input contract.Input, source uint64) {
@@ -30,11 +30,10 @@ func (book *jobBook) checkKeptInputs(j *Job) error {
 	} else if len(order.KeptBy) != len(j.contract.Inputs) {
 		return refuse("a job must name the source of each kept input")
 	}
-	held := map[*Job]bool{}
 	for i, input := range j.contract.Inputs {
 		switch id := order.KeptBy[i]; {
 		case input.Kind != contract.Kept && id == 0:
-		case !slices.Contains(order.RestsOn, id) || !book.hasFilesFor(book.Job(id), input, held):
+		case !slices.Contains(order.RestsOn, id) || !book.hasFilesFor(book.Job(id), input):
 			return refuse("input %q: job %s no longer has its files", input.Name, JobName(id))
 		}
 	}
@@ -51,20 +50,8 @@ func (book *jobBook) checkKeptInputs(j *Job) error {
 	return nil
 }
 
-func (book *jobBook) hasFilesFor(source *Job, input contract.Input, held map[*Job]bool) bool {
-	return source.isLive() && source.contractHash == input.Source.Contract && (!source.Deleted() || book.isHeldForReaders(source, held))
-}
-
-// isHeldForReaders reports whether any job still needs the files that j kept. known remembers answers.
-func (book *jobBook) isHeldForReaders(j *Job, known map[*Job]bool) bool {
-	held, ok := known[j]
-	if !ok {
-		held = j.isLive() && slices.ContainsFunc(book.readersOf(j), func(reader *Job) bool {
-			return reader.readsFilesOf(j) && reader.mayHaveResult() && (!reader.Deleted() || book.isHeldForReaders(reader, known))
-		})
-		known[j] = held
-	}
-	return held
+func (book *jobBook) hasFilesFor(source *Job, input contract.Input) bool {
+	return source.isLive() && source.contractHash == input.Source.Contract && (!source.Deleted() || book.NeedsOf(source).Outputs)
 }
 
 func (j *Job) readsFilesOf(source *Job) bool {
@@ -86,13 +73,18 @@ func (book *valueBook) tellFileReaders(source *Job) {
 	for _, reader := range book.readersOf(source) {
 		switch {
 		case !reader.Unfinished() || !reader.readsFilesOf(source):
-		case source.isLive() && (source.Result() != nil || !source.Deleted()):
+		case !source.hasLostItsFiles():
 			book.announce(reader)
 		default:
-			book.failFor(reader, fmt.Sprintf("it reads the files of job %s, which no longer has them: submit that job again, and read the new one's",
-				book.SourceName(reader.record.Order.Analyst, source.ID())))
+			book.strand(reader, book.lacksFiles(reader.record.Order, source))
 		}
 	}
+}
+
+func (j *Job) hasLostItsFiles() bool { return !j.isLive() || j.Result() == nil && j.Deleted() }
+
+func (book *jobBook) lacksFiles(order *schema.Order, source *Job) string {
+	return fmt.Sprintf("it reads the files of job %s, which no longer has them: submit that job again, and read the new one's", book.SourceName(order.Analyst, source.ID()))
 }
 
 // withinSourcesGroup returns the order as it must run: what a job of a group has computed is shown only to that group.

@@ -77,7 +77,7 @@ func (book *valueBook) failMisled() {
 		if source.neverSeals() {
 			for _, j := range book.dependantsOf(source) {
 				if j.Unfinished() && !j.Screening() {
-					book.failFor(j, book.lacksSeal(j.record.Order, source))
+					book.strand(j, book.lacksSeal(j.record.Order, source))
 				}
 			}
 		}
@@ -95,7 +95,17 @@ func (book *valueBook) failMisled() {
 	}
 }
 
-// failFor fails a job for a fault that is none of its shards'.
+// strand fails an unfinished job that a source has let down. Nothing is wrong with what it has done, so it keeps its first shards.
+func (book *valueBook) strand(j *Job, reason string) {
+	if book.RulesVersion() < 6 {
+		book.failFor(j, reason)
+		return
+	}
+	j.record.Failure, j.record.WorkKept = &schema.Failure{Text: []byte(reason + "\n")}, false
+	book.endInFailure(j)
+}
+
+// failFor fails a job whose inputs have proved wrong, and drops all that it has made of them.
 func (book *valueBook) failFor(j *Job, reason string) {
 	j.record.Failure, j.record.WorkKept, j.record.Result = &schema.Failure{Text: []byte(reason + "\n")}, false, nil
 	j.record.FirstShardsKept = false

@@ -176,6 +176,9 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 	if j == nil || !j.record.Archived || j.archiving() || len(recall.Fingerprints) != len(recall.Spans)*fingerprintBytes {
 		return ErrStale
 	}
+	if !j.hasVotes() && l.RulesVersion() >= 6 { // it has been disputed since the search
+		return ErrStale
+	}
 	for i, packed := range recall.Spans {
 		span := packedSpan(packed).unpack()
 		b := l.recallBlock(j, span, recall.Fingerprints[i*fingerprintBytes:][:fingerprintBytes])

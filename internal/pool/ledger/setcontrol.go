@@ -66,6 +66,14 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 
 func (l *Ledger) cancelSet(s *Set) error {
 	for _, j := range s.jobs {
+		if !j.Unfinished() {
+			continue
+		}
+		if err := l.checkWaiters(j, s); err != nil {
+			return err
+		}
+	}
+	for _, j := range s.jobs {
 		if j.Unfinished() {
 			l.end(j, schema.State_STATE_CANCELLED)
 		}

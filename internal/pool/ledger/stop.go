@@ -47,7 +47,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 	}
 	shards, base := request.Shards, l.Job(j.record.Order.Extends)
 	if j.Unfinished() || j.FirstShardsKept() {
-		shards = cmp.Or(shards, j.SettledPrefix())
+		shards = cmp.Or(shards, l.KeptShards(j))
 	}
 	switch err := l.checkStop(j, shards); {
 	case err != nil:
@@ -57,6 +57,9 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 		return l.configure(j, &schema.Configure{Fields: []string{"paused"}}) // there is nothing to cut, so it only has to end
 	case !l.isFreeID(request.NewId):
 		return refuse("a job needs a new id")
+	}
+	if err := l.checkStranded(j); err != nil {
+		return err
 	}
 
 	shorter, err := newJob(l.shortened(j, request.NewId, shards))

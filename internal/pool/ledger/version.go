@@ -34,6 +34,7 @@ func (l *Ledger) raiseRules(version uint32) {
 	}
 	if l.pool.Rules == 5 && version >= 6 {
 		l.pool.Rules = 6
+		l.migrateBurials()
 	}
 }
 

@@ -25,6 +25,14 @@ func (j *Job) noteVoter(id WorkerID, page int) {
 
 func (j *Job) hasUnlistedVoters() bool { return j.Sealed() && len(j.newVoters) > 0 }
 
+// relistVoters is for a job that has just been loaded with its pages. The next checkpoint writes its entries afresh, and
+// so before an eviction can take what they are made from. That also mends those which 0.6.0 has spoilt: all are of disputed jobs, which never rest.
+func (c *clerk) relistVoters(j *Job) {
+	if j.hasUnlistedVoters() {
+		c.saveJob(j)
+	}
+}
+
 func votedInKey(id WorkerID, serial uint64) []byte {
 	return withNumbers(listKey(votedInList), uint64(id), serial)
 }
@@ -58,12 +66,39 @@ func encodeVoters(firstPages map[WorkerID]uint16) (encoded []byte) {
 	return encoded
 }
 
+func decodeVoters(encoded []byte) (ids []WorkerID) {
+	for id := WorkerID(0); len(encoded) > 0; {
+		step, size := binary.Uvarint(encoded)
+		id, encoded = id+WorkerID(step), encoded[max(size, 1):]
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// hashVoters sums up what a catch would find of a small sealed job: all its voters, and the first pages of some.
+func (c *clerk) hashVoters(j *Job, round uint64) (hash uint64) {
+	ids, evicted := slices.Sorted(maps.Keys(j.firstPages)), j.readBack != nil && j.firstPages == nil
+	if evicted {
+		encoded, _ := c.find(votersKey(j.Serial()))
+		ids = decodeVoters(encoded)
+	}
+	for _, id := range ids {
+		hash = mix(hash, uint64(id))
+	}
+	for _, id := range sample(ids, digestVoters, round) {
+		page, listed := uint64(j.firstPages[id]), true
+		if evicted {
+			page, listed = c.findNumber(votedInKey(id, j.Serial()))
+		}
+		hash = mix(hash, page<<1|bit(listed))
+	}
+	return hash
+}
+
 // writeVoters deletes first, since an archived job may have been recalled and voted on since.
 func (c *clerk) writeVoters(store Writer) {
 	for _, former := range c.unsaved.formerVoters {
-		for id, rest := WorkerID(0), former.encoded; len(rest) > 0; {
-			step, size := binary.Uvarint(rest)
-			id, rest = id+WorkerID(step), rest[max(size, 1):]
+		for _, id := range decodeVoters(former.encoded) {
 			store.Delete(votedInKey(id, former.serial))
 		}
 		store.Delete(votersKey(former.serial))

@@ -1,0 +1,138 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// This file has the promises that [TestLives] checks. None of them asks the ledger what a job needs.
+
+// A holding is what a job had before a step.
+type holding struct {
+	job                 *ledger.Job
+	firstShards         uint64
+	hasResult, underWay bool
+}
+
+func (l *life) checkedStep() {
+	var before []holding
+	for _, j := range l.unburied() {
+		if !j.Deleted() && j.Order().Mends == 0 {
+			before = append(before, holding{j, acceptedFirstShards(j), j.Result() != nil, j.Unfinished() && !j.Blank()})
+		}
+	}
+	l.asked = nil
+	l.step()
+	if l.ledger.RulesVersion() == schema.Version { // the earlier ones bury some jobs with their files
+		l.checkBooks()
+	}
+	if index := l.ledger.Pool().Applied; l.ledger.Digest(index) != l.follower.ledger.Digest(index) {
+		l.checkStores()
+		l.t.Fatalf("the digests differ at entry %d", index)
+	}
+	if l.upgraded {
+		return
+	}
+	for _, had := range before {
+		l.checkKeptWork(had)
+	}
+	for _, j := range l.ledger.Jobs() {
+		l.checkWhatItReads(j)
+	}
+}
+
+func acceptedFirstShards(j *ledger.Job) (shards uint64) {
+	for ; j.Open() && shards < j.Contract().Shards; shards++ {
+		if b := j.Block(reduce.Block{Start: shards}); !b.Accepted() || !b.HasValue() {
+			break
+		}
+	}
+	return shards
+}
+
+// checkKeptWork holds that a command destroys only what it names.
+func (l *life) checkKeptWork(had holding) {
+	j, asked, failure := had.job, l.asked, string(had.job.Failure().GetText())
+	if stop := asked.GetStop(); stop.GetJob() == j.ID() && stop.Shards == 0 && j.StoppedAs() == stop.NewId {
+		if kept := l.ledger.Job(stop.NewId).Contract().Shards; kept < had.firstShards {
+			l.t.Fatalf("a stop kept %d of the %d first shards of job %d", kept, had.firstShards, j.ID())
+		}
+	}
+	named := cmp.Or(asked.GetCancel(), asked.GetDelete(), asked.GetStop().GetJob(), asked.GetStopSet().GetSet())
+	provedWrong := j.Dispute() != nil || strings.Contains(failure, "outputs changed") || j.Failure() != nil && j.Failure().Shard != nil && j.Failure().GetShard() == 0
+	if provedWrong || named != 0 && (named == j.ID() || named == j.Order().Set || named == l.set && j.Deleted()) {
+		return
+	}
+	if (had.hasResult || had.firstShards > 0) && j.Result() == nil && !j.Open() {
+		l.t.Fatalf("job %d lost its accepted work to %v: %s", j.ID(), asked, failure)
+	}
+	analyst := "analyst"
+	if source := l.ledger.Job(named); source != nil {
+		analyst = source.Order().Analyst
+	}
+	if named != 0 && had.underWay && j.Order().Analyst == analyst && strings.Contains(failure, "no longer") {
+		l.t.Fatalf("its own analyst's %v failed job %d: %s", asked, j.ID(), failure)
+	}
+}
+
+// checkWhatItReads holds that a job whose shards may run again has all that they read, and that a buried one holds nothing.
+func (l *life) checkWhatItReads(j *ledger.Job) {
+	if j.Contract() == nil && len(l.ledger.CratedRuns(j, 0, contract.MaxShards)) > 0 {
+		l.t.Fatalf("job %d is buried with its files", j.ID())
+	}
+	if !j.Sealed() && !j.Open() || j.Dispute() != nil {
+		return
+	}
+	if l.ledger.Blob(j.Contract().Kernel) == nil {
+		l.t.Fatalf("job %d lacks its kernel", j.ID())
+	}
+	if !j.Deleted() {
+		for _, piece := range l.ledger.FirstPieces(j) {
+			if _, stored := l.store[string(ledger.PartKey(piece.Key, 0))]; !stored {
+				l.t.Fatalf("job %d lacks the value of %v", j.ID(), piece.Span)
+			}
+		}
+	}
+	if !j.Sealed() && !j.Unfinished() {
+		return
+	}
+	for _, id := range j.Order().KeptBy {
+		source := l.ledger.Job(id)
+		if source.Contract() == nil || !source.Unfinished() && source.Snapshot().CratedShards < source.Contract().Shards {
+			l.t.Fatalf("job %d lacks the files of job %d", j.ID(), id)
+		}
+	}
+	for _, id := range append(slices.Clone(j.Order().RestsOn), j.Order().Extends) {
+		if source := l.ledger.Job(id); source != nil && len(source.Result().GetHash()) > 0 && !source.Sealed() {
+			l.t.Fatalf("job %d rests on job %d, which can no longer be rechecked", j.ID(), id)
+		}
+	}
+	if source := j.UnsealedSource(); j.Running() && source != nil && (source.Deleted() || source.Spoilt()) {
+		l.t.Fatalf("job %d waits for a seal of job %d that cannot come", j.ID(), source.ID())
+	}
+}
+
+// deleteEverything holds that no job is kept for ever. It begins with the oldest, which the most others rest on.
+func (l *life) deleteEverything() {
+	for left := l.unburied(); len(left) > 0; {
+		progress := false
+		for _, j := range left {
+			progress = j.Running() && l.cancel(j.ID()) == nil || l.remove(j.ID()) == nil || progress
+		}
+		if left = l.unburied(); !progress {
+			l.t.Fatalf("job %d stays: %v", left[0].ID(), left[0].Snapshot())
+		}
+	}
+	l.must(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}})
+	l.checkBooks()
+	if objects := slices.Collect(l.ledger.Objects()); len(objects) > 0 {
+		l.t.Fatalf("%d objects outlive all jobs", len(objects))
+	}
+	l.checkStores()
+}
