@@ -224,3 +224,16 @@ func TestJobsEndThoughEveryMachineIsWrongNowAndThen(t *testing.T) {
 		}
 	}
 }
+
+// Without the alarm they win half or more of these jobs. Before the budget of votes they won 23 in 100.
+func TestAWaveOfGamblesWinsNoMoreOnALeaderThatIsShortOfVotes(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const jobs = 20
+	trial := trialOf(Standard, fleet.Plotter, 0.12)
+	trial.Day, trial.Agents, trial.Shards, trial.MaxBlock, trial.Tactics = fleet.Brisk(), 500, 10_000, 16, Repertoire()[4]
+	trial.Tuning.VotesPerSecond, trial.Rules.Budget = 750, uint32(draw.Budget(2_000_000, trial.Agents, 0))
+	if risk := riskOf(t, trial, jobs); risk.Wrong >= jobs*2/5 || risk.Stuck+len(risk.Blamed) > 0 {
+		t.Errorf("%+v", risk)
+	}
+}

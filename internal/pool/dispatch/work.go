@@ -156,6 +156,8 @@ func (w *work) skipHoles() {
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
+	case w.job.Alarmed() && !w.job.Order().Vouched:
+		return quorum.Full + 1
 	case w.job.Strict() || d.ledger.QuorumRaised(w.job) && !w.job.Screening() || w.roster.census.trustedShare < 0.5:
 		return quorum.Full
 	case w.job.TakesOneVote():

@@ -68,8 +68,11 @@ func (book *voteBook) judge(j *Job, b *block) {
 		case right && !v.Judged:
 			b.Votes[place].Judged = true
 			book.credit(w, span)
-		case !right && v.Index > w.voidThrough() && !j.Distrusts(v.Engine):
-			book.judgeWrong(j, b, place)
+		case !right && !j.Distrusts(v.Engine):
+			book.alarmIfConfirmed(j, b, v)
+			if v.Index > w.voidThrough() {
+				book.judgeWrong(j, b, place)
+			}
 		}
 	}
 	book.judgeRuns(j, b)

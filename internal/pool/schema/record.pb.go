@@ -3093,8 +3093,10 @@ type Job struct {
 	AcceptedBefore uint64 `protobuf:"varint,222,opt,name=accepted_before,json=acceptedBefore,proto3" json:"accepted_before,omitempty"`
 	// From version 5 on, the shards that an extension has from its base. Their blocks follow from this, so its pages need not be stored.
 	InheritedShards uint64 `protobuf:"varint,340,opt,name=inherited_shards,json=inheritedShards,proto3" json:"inherited_shards,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From version 6 on: a wrong answer that a second owner had confirmed was outvoted, so every block needs four votes.
+	Alarmed       bool `protobuf:"varint,400,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -3503,6 +3505,13 @@ func (x *Job) GetInheritedShards() uint64 {
 		return x.InheritedShards
 	}
 	return 0
+}
+
+func (x *Job) GetAlarmed() bool {
+	if x != nil {
+		return x.Alarmed
+	}
+	return false
 }
 
 // Windows of so many shards, at secret places in as many equal stretches of a job, from one shard on.
@@ -5144,7 +5153,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xd5\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xf0\x0f\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5206,7 +5215,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05holds\x18\xc1\x02 \x03(\x04R\x05holds\x12%\n" +
 	"\x0ewaits_for_room\x18\xc2\x02 \x01(\bR\fwaitsForRoom\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
-	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShardsB\t\n" +
+	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShards\x12\x19\n" +
+	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmedB\t\n" +
 	"\a_budget\"R\n" +
 	"\fEngineSample\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
