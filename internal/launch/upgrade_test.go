@@ -22,13 +22,21 @@ import (
 
 func inForce(rules int) string { return fmt.Sprintf("version %d is in force", rules) }
 
-func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
+func TestAPoolOfARecentReleaseIsUpgradedInMidJob(t *testing.T) {
 	tier.Long(t)
 	if testing.Short() {
-		t.Skip("it builds the last release")
+		t.Skip("it builds earlier releases")
 	}
 	t.Parallel()
-	release := pooltest.LastRelease
+	for _, release := range pooltest.RecentReleases {
+		t.Run(release.Name, func(t *testing.T) {
+			t.Parallel()
+			upgradeInMidJob(t, release)
+		})
+	}
+}
+
+func upgradeInMidJob(t *testing.T, release pooltest.Release) {
 	old, today := pooltest.Released(t, release), pooltest.Program(t, "tidepool")
 	p := startRolling(t, old)
 	first := kernels.Job{Seed: "first", Shards: 100, Sums: kernels.MainRun, Top: true, Input: []byte("terrain")}
@@ -55,7 +63,9 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
 	keeping := kernels.Job{Shards: 60, FileBytes: 20_000}
-	if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "must finish upgrading") {
+	if release.Rules >= 5 {
+		p.finish(p.submit(keeping))
+	} else if result := pooltest.Run(t, filepath.Join(p.dir, launch.AnalystFile), "submit", must(keeping.Write(t.TempDir()))); !strings.Contains(result.Stderr, "must finish upgrading") {
 		t.Errorf("under the old rules, a job that keeps files gave %+v", result)
 	}
 	p.runALittle(long)

@@ -24,8 +24,8 @@ type Release struct {
 }
 
 var (
-	// LastRelease is the one whose pools can be upgraded node by node.
-	LastRelease = Release{"0.5.0", "1e91748", 4}
+	// RecentReleases are those whose pools can be upgraded node by node.
+	RecentReleases = []Release{{"0.5.0", "1e91748", 4}, {"0.6.0", "49182aee", 5}}
 	// EarlierReleases are those whose pools must stop for their upgrade.
 	EarlierReleases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}}
 )
