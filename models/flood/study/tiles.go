@@ -78,6 +78,7 @@ type mosaic struct {
 	system   *crs.System
 	cellSize float64
 	whole    *grid.Grid
+	sources  []uint16 // the tile that gave each of its cells a value
 }
 
 // describe reads all of a tile but its cells.
@@ -128,6 +129,7 @@ func (m *mosaic) makeFrame() error {
 	}
 	frame := grid.Frame{Columns: int(columns), Rows: int(rows), West: all.West, South: all.South, CellSize: m.cellSize}
 	m.whole = &grid.Grid{Frame: frame, Values: slices.Repeat([]float64{math.NaN()}, frame.Cells())}
+	m.sources = make([]uint16, frame.Cells())
 	return nil
 }
 
@@ -147,8 +149,9 @@ func (m *mosaic) lay(index int, r *grid.Raster) error {
 		return err
 	}
 	for cell, value := range g.Values {
-		at := &m.whole.Values[(top+cell/g.Columns)*m.whole.Columns+left+cell%g.Columns]
-		*at = orElse(*at, value)
+		if at := (top+cell/g.Columns)*m.whole.Columns + left + cell%g.Columns; math.IsNaN(m.whole.Values[at]) {
+			m.whole.Values[at], m.sources[at] = value, uint16(index)
+		}
 	}
 	return nil
 }
@@ -163,8 +166,7 @@ func (m *mosaic) checkJoins(index int, g *grid.Grid, left, top int) error {
 		column, row := cell%g.Columns, cell/g.Columns
 		note := func(across, down int, step float64) {
 			if !math.IsNaN(step) {
-				x, y := m.whole.Centre(left+column+across, top+row+down)
-				earlier := slices.IndexFunc(m.tiles, func(t tile) bool { return t.bounds.Distance(x, y) == 0 })
+				earlier := m.sources[(top+row+down)*m.whole.Columns+left+column+across]
 				steps[earlier] = append(steps[earlier], m.unit.toSI(step))
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,5 +115,18 @@ func TestAJoinShowsATileInAnotherUnitAndRefusesNoSoundOne(t *testing.T) {
 	}
 	if refused[1] != 0 || refused[0.3048] != cuts {
 		t.Errorf("of %d cuts, these were refused, by the east tile's factor: %v", cuts, refused)
+	}
+}
+
+func TestAnEmptyMarginHidesNoShiftedTile(t *testing.T) {
+	g, _ := grid.Parse("", []byte(brook.New()["terrain.asc"]))
+	masked := &grid.Grid{Frame: g.Frame, Values: slices.Concat(slices.Repeat([]float64{-9999}, 4*g.Columns), g.Values[4*g.Columns:])}
+	corridor := strings.Replace(cutTile(masked, 0, 0, g.Columns, g.Rows, same), "cellsize", "NODATA_value -9999\ncellsize", 1)
+	for shift, want := range map[float64]string{0: "<nil>", 1: "where it meets town.asc, it typically lies 1.00 m below"} {
+		site := brook.New().Replace("study.toml", `file = "terrain.asc"`, "tiles = [{ file = 'corridor.asc' }, { file = 'town.asc' }, { file = 'terrain.asc' }]").
+			Append("corridor.asc", corridor).Append("town.asc", cutTile(g, 4, 0, 8, 3, func(height float64) float64 { return height + shift }))
+		if _, err := Load(site.Write(t), nil); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with a shift of %v m: got %v, want %q", shift, err, want)
+		}
 	}
 }
