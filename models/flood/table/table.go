@@ -13,6 +13,8 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/tidepool-compute/tidepool/internal/csvrow"
 )
 
 const (
@@ -100,24 +102,23 @@ func (t *Table) readRows(text []byte, skipped int) error {
 			return fmt.Errorf("%s row %d: %w", t.name, skipped+broken.StartLine, broken.Err)
 		}
 		line, _ := r.FieldPos(0)
+		if err := csvrow.CheckQuotes(row, len(t.header), t.separator); err != nil && line > 1 {
+			return fmt.Errorf("%s row %d: %w", t.name, skipped+line, err)
+		}
 		for i := range row {
 			row[i] = strings.TrimSpace(row[i])
 		}
 		switch {
 		case line == 1:
 			t.header = row
-		case isEmpty(row), slices.Equal(row, t.header), strings.HasPrefix(row[0], "#") && isEmpty(row[1:]):
-		case len(row) > len(t.header) && !isEmpty(row[len(t.header):]):
+		case csvrow.IsBlank(row), slices.Equal(row, t.header), strings.HasPrefix(row[0], "#") && csvrow.IsBlank(row[1:]):
+		case len(row) > len(t.header) && !csvrow.IsBlank(row[len(t.header):]):
 			return fmt.Errorf("%s row %d: %d cells under a header of %d; put a cell that holds %q in quotes",
 				t.name, skipped+line, len(row), len(t.header), t.separator)
 		default:
 			t.rows, t.lines = append(t.rows, row), append(t.lines, skipped+line)
 		}
 	}
-}
-
-func isEmpty(row []string) bool {
-	return !slices.ContainsFunc(row, func(cell string) bool { return cell != "" })
 }
 
 func plain(name string) string {

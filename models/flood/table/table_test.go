@@ -123,6 +123,7 @@ func TestAFilterTakesOtherSpellingsAndRefusesNearMisses(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add("title\nid;val_struct\n1;1.234,5\n\"a\";(7)\n")
 	f.Add("\"a\nb\",val_struct\n\"1,2\",\"1,234\"\n")
+	f.Add("a,val_struct\n\",1\n\",2\n")
 	f.Add("val_struct\tb\r\n1e3\t\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		numbers, err := values(text)
@@ -148,5 +149,20 @@ func TestAListOfCodesSaysNothingOfDecimals(t *testing.T) {
 		if want == 0 && !strings.Contains(fmt.Sprint(err), "decimals or thousands") || want != 0 && (err != nil || got[0] != want) {
 			t.Errorf("%q: %v, %v", text, got, err)
 		}
+	}
+}
+
+func TestDittoMarksLoseNoRows(t *testing.T) {
+	for _, text := range []string{
+		"id,street,val\n1,High,5\n2,\",6\n3,\",7\n4,Low,8\n",
+		"id;val;street\n1;5;High\n2;6;\"\n3;7;\"\n",
+		"street\tid\nHigh\t1\n\"\t2\nLow\t3\n\"\t4\n",
+	} {
+		if _, err := Parse("t.csv", []byte(text), "id"); !strings.Contains(fmt.Sprint(err), "t.csv row 3: a quote mark") {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+	if parsed, err := Parse("t.csv", []byte("id,address,val\n1,\"2 High St\nMuncie, IN\",5\n"), "id"); err != nil || parsed.Len() != 1 {
+		t.Errorf("an address of two lines: %v", err)
 	}
 }
