@@ -14,8 +14,7 @@ Charleston's loss, and 3 such houses among 43 were nearly all of a made-up coast
 | The yearly flood damages it | It drops the low streets that do flood most years, whose loss is the point of a study. |
 | **Both: the ground is under calm water, and the yearly flood damages it** | It needs a calm day of the river. |
 
-The sea's calm day can be read off the terrain, but a river's cannot: its bed slopes, so no level fills it. So the solver gives both, from the baseline's site with the tide alone, no rain and a quarter of the yearly flood's flow.
-That share is a guess, which errs low for large rivers. The job runs only if the yearly flood, which is solved anyway, damages some building. Other studies have the same jobs as before.
+The sea's calm day can be read off the terrain, but a river's cannot: its bed slopes, so no level fills it. So the solver gives both. [calm-day.md](calm-day.md) says with what water.
 
 ## What is done with them
 

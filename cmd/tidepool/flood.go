@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/basin"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
@@ -96,7 +97,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the results folder (default: STUDY-results)")
 	cmd.Flags().Int64Var(&years, "years", 0, "simulate this many years (default: as the study says)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		run := studyRun{dir: cmp.Or(dir, usualResultsDir(args[0]))}
+		run := studyRun{dir: syspath.Clean(cmp.Or(dir, usualResultsDir(args[0])))}
 		if run.study, err = study.Load(args[0], study.WithYears(years)); err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/proof"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -29,7 +30,7 @@ func newFloodExportCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			var e proof.Exported
 			size, err := atomicfile.Stream(path, 0o644, func(w io.Writer) (err error) {
-				e, err = proof.Export(cmd.Context(), w, args[0], cmp.Or(dir, usualResultsDir(args[0])), pool.Export)
+				e, err = proof.Export(cmd.Context(), w, args[0], syspath.Clean(cmp.Or(dir, usualResultsDir(args[0]))), pool.Export)
 				return err
 			})
 			if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
@@ -72,7 +73,7 @@ func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	dir := cmp.Or(o.dir, strings.TrimSuffix(path, filepath.Ext(path))+"-flood")
+	dir := syspath.Clean(cmp.Or(o.dir, strings.TrimSuffix(path, filepath.Ext(path))+"-flood"))
 	files := floodFiles{Depths: filepath.Join(dir, "depth.tif"), Levels: filepath.Join(dir, "level.tif"), Speeds: filepath.Join(dir, "speed.tif")}
 	history, read := filepath.Join(dir, "history.csv"), append(slices.Clip(s.Sources), study.Source{Name: "--points", Path: o.points})
 	for _, result := range []string{files.Depths, files.Levels, files.Speeds, history} {

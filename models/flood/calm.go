@@ -2,7 +2,9 @@ package flood
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
@@ -16,17 +18,19 @@ import (
 const (
 	// yearlyChance is that of a flood which comes about every year.
 	yearlyChance = 0.9
-	// calmShare of that flood's flow is at most a river's usual one.
-	calmShare = 0.25
-	// calmRampSeconds keeps the start of that flow from making a wave.
+	// calmRampSeconds keeps the start of a calm day's flow from making a wave.
 	calmRampSeconds = 3600
+	// mostInDoubt is the share of the average loss that may be of buildings which a calm day may or may not wet. They are priced.
+	mostInDoubt = 0.01
 )
 
 // LeftOut is the buildings that stand in the baseline's water on a calm day, and that would be damaged about every year. No scenario prices them.
 type LeftOut struct {
 	IDs   []string `json:"ids"`
 	Value float64  `json:"value"`
-	Rows  []int    `json:"-"` // among the study's buildings, in order
+	// Loss is about what they would add to the baseline's average, with central curves and levees that hold.
+	Loss float64 `json:"average_annual_loss"`
+	Rows []int   `json:"-"` // among the study's buildings, in order
 }
 
 // leavingOut makes the preparation of each scenario end with its portfolio rid of the buildings in the water.
@@ -61,56 +65,104 @@ func leaveOut(portfolio *damage.Portfolio, rows []int) {
 	}
 }
 
-// findInTheWater solves a calm day only if the yearly flood damages some building, which in most studies it does not.
+// findInTheWater sets the plan's LeftOut. It refuses a study whose loss depends on a calm day that its files leave open.
 func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
-	baseline, floods := &p.study.Scenarios[0], floodsOf(plan.Scenarios[0].ladder())
-	yearly := floods[0]
-	for _, flood := range floods {
-		if flood.chance >= yearlyChance {
-			yearly = flood
-		}
-	}
-	var rows []int
-	for row, depth := range yearly.depths[1:] {
-		if roughBuildingLoss(depth, row, &baseline.Portfolio) > 0 {
-			rows = append(rows, row)
-		}
-	}
-	if river := &baseline.Site.River; len(rows) == 0 || len(river.Inflows)+len(river.Sea.Cells) == 0 {
-		return nil
-	}
-	jobs, err := p.solveFlows(ctx, "calm", calmSite(baseline.Site), []float64{yearly.flow()})
+	calm, ladder := &p.study.Calm, floodsOf(plan.Scenarios[0].ladder())
+	damaged, size, err := p.damagedYearly(ctx, plan, ladder)
 	if err != nil {
 		return err
 	}
-	plan.Trials = append(plan.Trials, jobs...)
-	calm := floodsOf(jobs)[0].depths[1:]
-	if rows = slices.DeleteFunc(rows, func(row int) bool { return calm[row] <= damage.WetDepth }); len(rows) == 0 {
+	wet, dry, err := p.partByWater(ctx, plan, "calm", calm.Low, size, damaged)
+	if err != nil {
+		return err
+	}
+	losses := roughAverages(ladder, &p.study.Scenarios[0].Portfolio)
+	if len(wet) > 0 {
+		plan.LeftOut = p.describeBuildings(wet, losses)
+	}
+	if len(calm.Keys) == 0 {
 		return nil
 	}
-	plan.LeftOut = &LeftOut{Rows: rows}
-	for _, row := range rows {
-		plan.LeftOut.IDs, plan.LeftOut.Value = append(plan.LeftOut.IDs, p.study.Buildings[row].ID), plan.LeftOut.Value+p.study.Buildings[row].Value
+	unsure, _, err := p.partByWater(ctx, plan, "calm_high", calm.High, size, dry)
+	if err != nil {
+		return err
+	}
+	for _, row := range wet {
+		losses[row] = 0
+	}
+	if inDoubt := p.describeBuildings(unsure, losses); inDoubt.Loss > mostInDoubt*total(losses) {
+		return fmt.Errorf("the study cannot tell whether %d of its buildings, such as %q, stand in the water on a calm day and so must be left out. "+
+			"They would be damaged about every year, and make %.0f%% of the average loss; give %s",
+			len(unsure), inDoubt.IDs[0], 100*inDoubt.Loss/total(losses), strings.Join(calm.Keys, ", and "))
 	}
 	return nil
 }
 
-// calmSite returns a site with an ordinary tide, no rain, and a low flow in each river, whose levees all hold.
-func calmSite(site sim.Site) *sim.Site {
+// damagedYearly returns the rows of the buildings that the yearly flood damages, and its size. Each mode has its own
+// ladder, so that only shows whether there can be any. In most studies there are none, and the flood need not be solved.
+func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved) (rows []int, size float64, err error) {
+	baseline := &p.study.Scenarios[0]
+	larger := slices.IndexFunc(ladder, func(flood solved) bool { return flood.chance <= yearlyChance })
+	harmless := larger >= 0 && roughLoss(ladder[larger].depths[1:], &baseline.Portfolio) == 0
+	if river := &baseline.Site.River; harmless || len(river.Inflows)+len(river.Sea.Cells) == 0 {
+		return nil, 0, nil
+	}
+	job, err := p.solvePilots(ctx, "yearly", holding(baseline.Site), &baseline.Peaks, sim.Pilots{{
+		Reference: sim.Reference{Period: 1 / yearlyChance}, Tuning: baseline.Site.River.Settings.Tuning,
+	}})
+	if err != nil {
+		return nil, 0, err
+	}
+	plan.Trials = append(plan.Trials, job)
+	depths := job.Result.Outputs[sim.DepthsOutput].Floats(0)
+	for row, depth := range depths[1:] {
+		if roughBuildingLoss(depth, row, &baseline.Portfolio) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	return rows, depths[0], nil
+}
+
+// partByWater solves a calm day, if there are any rows of buildings, to find those that it wets.
+func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int) (wet, dry []int, err error) {
+	if len(rows) == 0 {
+		return nil, nil, nil
+	}
+	jobs, err := p.solveFlows(ctx, label, calmSite(p.study.Scenarios[0].Site, day), []float64{size})
+	if err != nil {
+		return nil, nil, err
+	}
+	plan.Trials = append(plan.Trials, jobs...)
+	depths := floodsOf(jobs)[0].later // a low flow takes longer than a flood to run down the river
+	for _, row := range rows {
+		if depths[row] > damage.WetDepth {
+			wet = append(wet, row)
+		} else {
+			dry = append(dry, row)
+		}
+	}
+	return wet, dry, nil
+}
+
+// describeBuildings takes some rows, and every building's average loss.
+func (p planner) describeBuildings(rows []int, losses []float64) *LeftOut {
+	out := &LeftOut{Rows: rows}
+	for _, row := range rows {
+		building := &p.study.Buildings[row]
+		out.IDs, out.Value, out.Loss = append(out.IDs, building.ID), out.Value+building.Value, out.Loss+losses[row]
+	}
+	return out
+}
+
+// calmSite returns a site on a calm day, when no rain falls and all levees hold.
+func calmSite(site sim.Site, day study.CalmDay) *sim.Site {
 	river := &site.River
-	site.Draws, site.Runoff, river.Rain, river.Breaches = sim.Draws{}, false, nil, nil
-	river.Sea.Level, river.Sea.Surge = study.Tide(&river.Sea), nil
+	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{}, 0, false, nil, nil
+	river.Sea.Level, river.Sea.Surge = day.Sea, nil
 	river.Inflows = slices.Clone(river.Inflows)
-	for i, inflow := range river.Inflows {
-		flow := inflow.Flow
-		if flow.IsRamp() {
-			flow = flow[1:]
-		}
-		calm := flow[0]
-		for _, point := range flow {
-			calm.Base, calm.PerSize = min(calm.Base, point.Base), max(calm.PerSize, point.PerSize)
-		}
-		river.Inflows[i].Flow = hydro.Series{{}, {Seconds: calmRampSeconds, Base: calm.Base, PerSize: calmShare * calm.PerSize}}
+	for i, flow := range day.Flows {
+		flow.Seconds = calmRampSeconds
+		river.Inflows[i].Flow = hydro.Series{{}, flow}
 	}
 	return &site
 }
@@ -118,10 +170,10 @@ func calmSite(site sim.Site) *sim.Site {
 // addWhatIsNotPriced gives the results what a reader might take to be in the losses, or out of them.
 func (r *Results) addWhatIsNotPriced(plan *Plan) {
 	r.LeftOut, r.Unread = plan.LeftOut, r.Study.Unread
-	today := sync.OnceValue(r.Study.Scenarios[0].InTheSea)
+	today := sync.OnceValue(func() int { return r.Study.InTheSea(0) })
 	for i := range r.Scenarios {
-		if scenario := &r.Study.Scenarios[i]; scenario.Site.River.Sea.Rise > 0 {
-			r.Scenarios[i].NewlyInTheSea = max(scenario.InTheSea()-today(), 0)
+		if r.Study.Scenarios[i].Site.River.Sea.Rise > 0 {
+			r.Scenarios[i].NewlyInTheSea = max(r.Study.InTheSea(i)-today(), 0)
 		}
 	}
 }

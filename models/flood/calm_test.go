@@ -1,7 +1,9 @@
 package flood
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -55,16 +57,86 @@ func TestABuildingThatOnlyTheYearlyFloodReachesIsPriced(t *testing.T) {
 	}
 }
 
-func TestACalmDayHasTheLowestRowOfAFixedFlow(t *testing.T) {
+// estuary returns a channel that runs west to the sea. On its north side are a flat at 0.3 m, and then land at 2 m.
+func estuary(buildings, keys, series string) brook.Site {
+	return madeUp(8, 5, 100, func(x, y float64) float64 { return x/2000 + []float64{6, -3, 0.3, 2, 6}[int(y/100)] }, buildings, "years = 20\nhydraulics = { series = 's.csv' }\n"+keys).Append("s.csv", series)
+}
+
+const inTheChannel, onTheFlat, onTheLand = "channel,450,150,RES,0,100000,0\n", "flat,450,250,RES,0,100000,0\n", "land,450,350,RES,0,100000,0\n"
+
+// whoIsLeftOut returns their ids, or why the study is refused.
+func whoIsLeftOut(t *testing.T, site brook.Site, mode string) string {
+	t.Helper()
+	plan, err := Prepare(t.Context(), load(t, site, func(f *study.File) { f.Mode = mode }), t.TempDir(), Local{})
+	switch {
+	case err != nil:
+		return err.Error()
+	case plan.LeftOut == nil:
+		return "nobody"
+	case plan.LeftOut.Loss <= 0 || plan.LeftOut.Loss > plan.LeftOut.Value:
+		t.Errorf("what is left out has no sound loss: %+v", plan.LeftOut)
+	}
+	return fmt.Sprint(plan.LeftOut.IDs)
+}
+
+func TestEveryKindOfInflowHasACalmDay(t *testing.T) {
 	t.Parallel()
-	for rows, want := range map[string]float64{"0,1\n2,300\n8,200\n": 1, "0,3\n8,300\n": 3, "0,9\n2,300\n8,4\n": 4} {
-		site := brook.New().Replace("study.toml", "duration_hours = 3", "series = 'series.csv'").Append("series.csv", "hours,creek_m3s\n"+rows).
-			Append("study.toml", "[[tributary]]\npoint = [350, 450]\nflow = 'creek_m3s'\n[[tributary]]\npoint = [450, 450]\nflow = 7\n")
-		inflows := calmSite(load(t, site, nil).Scenarios[0].Site).River.Inflows
-		for i, want := range []float64{100 * calmShare, want, 7} {
-			if flow := inflows[i].Flow.At(calmRampSeconds, 100); flow != want {
-				t.Errorf("with the rows %q, inflow %d has %v on a calm day, want %v", rows, i, flow, want)
-			}
+	tier.Numerical(t)
+	const sea = "flows = { unit = 'm3/s' }\nsea = { edge = 'west', below = -2, level = 'storm_m', location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }\n"
+	const series = "hours,storm_m,from_nothing_m3s,from_base_m3s,top_m3s\n0,-3.5,0,2,1000\n2,-2,1200,5000,1200\n3,-2,1200,5000,1200\n5,-3.5,0,2,1000\n"
+	for flow, want := range map[string]string{
+		"1200":                   "[channel]",
+		"'from_nothing_m3s'":     "[channel]",
+		"'from_base_m3s'":        "[channel]",
+		"'top_m3s'":              "[channel]",
+		"5000":                   "give each inflow's usual flow as its calm_flow", // a quarter of it covers the flat
+		"5000, calm_flow = 20":   "[channel]",
+		"5000, calm_flow = 1250": "[channel flat]",
+		"5000, calm_flow = 0":    "nobody",
+	} {
+		site := estuary(inTheChannel+onTheFlat, sea+"inflow = { edge = 'east', from = 100, to = 200, flow = "+flow+" }\n", series)
+		if got := whoIsLeftOut(t, site, "fast"); !strings.HasSuffix(got, want) {
+			t.Errorf("with flow = %s: got %s, want %s", flow, got, want)
 		}
+	}
+}
+
+func TestEveryKindOfSeaHasACalmDay(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	const river = "inflow = { edge = 'east', from = 100, to = 200 }\nflows = { unit = 'm3/s', log_mean = 1, log_sd = 0.1, log_skew = 0, sizes = 2, extra_sizes = 0 }\n"
+	const drawn, unsure = ", location = 3, scale = 0.1, shape = 0, sizes = 2, extra_sizes = 0", "as sea.calm_level"
+	const series = "hours,from_low_m,from_high_m,with_surge_m,one_hump_m\n0,-1,1,-1,-1\n2,1,-1,1,1\n4,-1,1,-1,3\n6,1,-1,3,1\n8,-1,-1,-1,-1\n"
+	for level, want := range map[string]string{
+		"'from_low_m'":                                "[flat]",
+		"'from_high_m'":                               "[flat]",
+		"'with_surge_m'":                              unsure,
+		"'one_hump_m'":                                unsure,
+		"'one_hump_m', calm_level = 1":                "[flat]",
+		"'one_hump_m', calm_level = 0":                "nobody",
+		"'one_hump_m'" + drawn:                        "nobody",
+		"'with_surge_m'" + drawn:                      unsure,
+		"'with_surge_m', tide = 'from_low_m'" + drawn: "[flat]",
+	} {
+		keys := "sea = { edge = 'west', below = -2, level = " + level + " }\n"
+		if !strings.HasSuffix(level, drawn) {
+			keys += river
+		}
+		if got := whoIsLeftOut(t, estuary(onTheFlat+onTheLand, keys, series), "fast"); !strings.HasSuffix(got, want) {
+			t.Errorf("with level = %s: got %s, want %s", level, got, want)
+		}
+	}
+}
+
+func TestBothModesLeaveOutTheSameBuildings(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	site := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 8\nextra_sizes = 0\nlowest = 60")
+	for i := range 100 {
+		site.Append("buildings.csv", fmt.Sprintf("pier%d,850,450,,SHOP,%v,100000,0\n", i, 1+float64(i)/50))
+	}
+	fast, full := whoIsLeftOut(t, site, "fast"), whoIsLeftOut(t, site, "full")
+	if fast != full || !strings.Contains(fast, "pier0") || strings.Contains(fast, "pier99") {
+		t.Errorf("fast mode leaves out %s, and full mode %s", fast, full)
 	}
 }

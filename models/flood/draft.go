@@ -31,7 +31,7 @@ type DraftScenario struct {
 	StandardError     float64 `json:"standard_error"`
 }
 
-// draftPeriods are those of a draft's floods in fast mode. Full mode solves only the first, to find the buildings in the water.
+// draftPeriods are those of a draft's floods in fast mode. Full mode solves only the second, to see whether any building may stand in the water.
 var draftPeriods = []float64{1.05, 2, 4, 10, 25, 100, 1000}
 
 // RunDraft computes one in about a tenth of the study's time, keeping its job folders under dir.
@@ -102,8 +102,8 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 		_, key, _ := floodKeys(scenario)
 		solve := floods.once(key, func() ([]*Job, error) {
 			if p.study.Mode == sim.Full {
-				yearly := slices.Index(sim.LikeliestPeriods(sim.Full), draftPeriods[0])
-				return p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, yearly, yearly+1)
+				common := slices.Index(sim.LikeliestPeriods(sim.Full), draftPeriods[1])
+				return p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, common, common+1)
 			}
 			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study, scenario))
 		})

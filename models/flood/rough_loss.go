@@ -29,6 +29,17 @@ func roughLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
 	return cents
 }
 
+// roughAverages returns each building's average annual loss from a ladder, in the study's currency.
+func roughAverages(floods []solved, portfolio *damage.Portfolio) []float64 {
+	losses := make([]float64, len(portfolio.Buildings))
+	for rung, share := range sharesOfYears(floods, func(flood solved) float64 { return flood.chance }) {
+		for i := range losses {
+			losses[i] += float64(share * roughBuildingLoss(floods[rung].depths[1+i], i, portfolio))
+		}
+	}
+	return divided(losses, cents)
+}
+
 func roughBuildingLoss(overGround float64, building int, portfolio *damage.Portfolio) (cents float64) {
 	b := &portfolio.Buildings[building]
 	if depth, kind := overGround-b.Floor, &portfolio.Occupancies[b.Occupancy]; overGround > damage.WetDepth && depth >= b.Onset {

@@ -46,7 +46,7 @@ func Describe(s *study.Study) []Fact {
 	} else {
 		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
 		facts = append(facts, describeDraws(s)...)
-		if drowned := s.Scenarios[0].InTheSea(); drowned > 0 {
+		if drowned := s.InTheSea(0); drowned > 0 {
 			facts = append(facts, Fact{"In the sea", "An ordinary tide reaches the ground of " + count(drowned) + " " + english.PluralWord(drowned, "building", "") + ". Any that would be damaged every year are left out of the losses. If only their cells are low, give them a ground height."})
 		}
 	}

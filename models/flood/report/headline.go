@@ -32,8 +32,13 @@ func describeInTheWater(results *flood.Results) (facts []Fact) {
 		if len(out.IDs) > namedBuildings {
 			names += " and others"
 		}
-		facts = append(facts, Fact{"Left out", fmt.Sprintf("Every loss leaves out %s %s (%s), worth %s, that would stand in the sea or the river on a calm day and be damaged every year. "+
-			"To price such a building, correct its place, ground or floor.", count(len(out.IDs)), english.PluralWord(len(out.IDs), "building", ""), names, Money(results.Currency).Exact(out.Value))})
+		money := Money(results.Currency)
+		text := fmt.Sprintf("Every loss leaves out %s %s (%s), worth %s, that would stand in the sea or the river on a calm day and be damaged every year. ",
+			count(len(out.IDs)), english.PluralWord(len(out.IDs), "building", ""), names, money.Exact(out.Value))
+		if out.Loss > 0 { // which an earlier method's results do not give
+			text += fmt.Sprintf("That takes about %s off the average annual loss. ", money.Short(out.Loss))
+		}
+		facts = append(facts, Fact{"Left out", text + "To price such a building, correct its place, ground or floor."})
 	}
 	for _, s := range results.Scenarios {
 		if s.NewlyInTheSea > 0 {

@@ -1,24 +1,126 @@
 package study
 
-import "github.com/tidepool-compute/tidepool/models/flood/hydro"
+import (
+	"errors"
+	"fmt"
+	"slices"
 
-// Tide returns the sea's level on a calm day. A series that has no surge to scale may hold a storm, so only its start counts.
-func Tide(sea *hydro.Sea) hydro.Series {
-	if len(sea.Surge) == 0 {
-		return sea.Level[:min(len(sea.Level), 1)]
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// A river's usual flow lies between these shares of its peak in a yearly flood. The first suits a flashy creek, and the second a large river.
+const leastCalmShare, mostCalmShare = 0.02, 0.25
+
+// A CalmDay is the baseline's water when there is no flood.
+type CalmDay struct {
+	Flows []hydro.Point // one for each inflow, where the size is that of the yearly flood
+	Sea   hydro.Series
+}
+
+// Calm is what a study's files say of a calm day. They describe floods, so they may only put it between two.
+type Calm struct {
+	Low, High CalmDay
+	// Keys would make those the same. There are none if they are.
+	Keys []string
+}
+
+func (l *loader) calm(river *hydro.River) error {
+	for i, inflow := range l.file.inflows() {
+		low, high, err := l.calmFlow(inflow, river.Inflows[i].Flow)
+		if err != nil {
+			return err
+		}
+		l.Calm.Low.Flows, l.Calm.High.Flows = append(l.Calm.Low.Flows, low), append(l.Calm.High.Flows, high)
 	}
-	return sea.Level
+	if !slices.Equal(l.Calm.Low.Flows, l.Calm.High.Flows) {
+		l.Calm.Keys = append(l.Calm.Keys, "each inflow's usual flow as its calm_flow")
+	}
+	if l.file.Sea == nil {
+		return nil
+	}
+	low, high, err := l.calmSea(&river.Sea)
+	l.Calm.Low.Sea, l.Calm.High.Sea = low, high
+	if !slices.Equal(low, high) {
+		l.Calm.Keys = append(l.Calm.Keys, "the level of an ordinary high tide as sea.calm_level")
+	}
+	return err
+}
+
+func (l *loader) calmFlow(f inflowFile, flood hydro.Series) (low, high hydro.Point, err error) {
+	if f.CalmFlow != nil {
+		unit, err := flowUnit(l.file.Flows.Unit)
+		if err != nil {
+			return low, high, fmt.Errorf("calm_flow: %w", err)
+		}
+		stated := hydro.Point{Base: unit.toSI(*f.CalmFlow)}
+		return stated, stated, checkBounds(bound{"calm_flow", *f.CalmFlow, 0, maxFlow / unit.SI})
+	}
+	flow := extremesOf(flood)
+	least, most := leastCalmShare*flow.most, mostCalmShare*flow.most
+	switch {
+	case f.Flow == nil:
+		return hydro.Point{PerSize: least}, hydro.Point{PerSize: most}, nil
+	case flow.least > 0 && flow.least <= most: // the column shows the river before or after its flood
+		base := hydro.Point{Base: max(flow.least, least)}
+		return base, base, nil
+	}
+	return hydro.Point{Base: least}, hydro.Point{Base: most}, nil
+}
+
+func (l *loader) calmSea(sea *hydro.Sea) (low, high hydro.Series, err error) {
+	f, storm := l.file.Sea, l.levelsAsWritten(sea)
+	switch {
+	case f.Tide != "" && f.CalmLevel != nil:
+		return nil, nil, errors.New("sea.tide is the sea of a calm day already; delete sea.calm_level")
+	case f.Tide != "":
+		return sea.Level, sea.Level, nil
+	case f.CalmLevel != nil:
+		stated := peakingAt(storm, l.elevation.toSI(*f.CalmLevel))
+		return stated, stated, checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
+	}
+	least, most := highTideOf(storm), highestOf(storm) // which may be a storm's, or a tide's
+	if l.file.seaDrives() {                            // its highest is a storm's, and its ebb may be a lull in that
+		least, most = storm[0].Base, least
+	}
+	return peakingAt(storm, least), peakingAt(storm, most), nil
+}
+
+// highTideOf returns the high tide that a table of levels shows, or its first level if that is higher.
+// A surge lifts low water as much as high water, so the deepest ebb between two high waters is the tide's own range.
+func highTideOf(levels hydro.Series) float64 {
+	later := make([]float64, len(levels)) // the highest from each row on
+	highest := levels[len(levels)-1].Base
+	for i, p := range slices.Backward(levels) {
+		highest = max(highest, p.Base)
+		later[i] = highest
+	}
+	earlier, ebb := levels[0].Base, 0.0
+	for i, p := range levels {
+		earlier = max(earlier, p.Base)
+		ebb = max(ebb, min(earlier, later[i])-p.Base)
+	}
+	return max(extremesOf(levels).least+ebb, levels[0].Base)
+}
+
+// peakingAt cuts levels off at a high tide. They keep their hours, since a tide that stood still would fill a lagoon that no real one does.
+func peakingAt(levels hydro.Series, highTide float64) hydro.Series {
+	lift := max(highTide-highestOf(levels), 0)
+	levels = slices.Clone(levels)
+	for i := range levels {
+		levels[i].Base = min(levels[i].Base+lift, highTide)
+	}
+	return levels
 }
 
 // InTheSea counts the buildings whose ground an ordinary high tide can reach in a scenario.
-func (s *Scenario) InTheSea() (buildings int) {
-	river := &s.Site.River
-	if len(river.Sea.Cells) == 0 {
+func (s *Study) InTheSea(scenario int) (buildings int) {
+	site := &s.Scenarios[scenario].Site
+	if len(site.River.Sea.Cells) == 0 {
 		return 0
 	}
-	level := highestOf(Tide(&river.Sea)) + river.Sea.Rise
-	wet := river.Terrain.Below(level, river.Sea.Cells)
-	for _, plot := range s.Site.Plots {
+	level := highestOf(s.Calm.Low.Sea) + site.River.Sea.Rise
+	wet := site.River.Terrain.Below(level, site.River.Sea.Cells)
+	for _, plot := range site.Plots {
 		if wet[plot.Cell] && plot.Ground < level {
 			buildings++
 		}

@@ -121,6 +121,7 @@ type inflowFile struct {
 	Share      *float64  `toml:"share"`
 	Hydrograph string    `toml:"hydrograph"`
 	Flow       any       `toml:"flow"`
+	CalmFlow   *float64  `toml:"calm_flow"`
 }
 
 type seaFile struct {
@@ -132,7 +133,8 @@ type seaFile struct {
 	Maxima *maximaFile `toml:"maxima"`
 	peaksFile
 
-	SurgeShiftHours any `toml:"surge_shift_hours"`
+	CalmLevel       *float64 `toml:"calm_level"`
+	SurgeShiftHours any      `toml:"surge_shift_hours"`
 }
 
 type maximaFile struct {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -49,16 +48,6 @@ func CheckNotReplaced(sources []Source, result string) error {
 type folder struct {
 	locate  func(name string) (path string)
 	sources []Source
-}
-
-// Beside locates names from the folder of the study file.
-func Beside(dir string) func(string) string {
-	return func(name string) string {
-		if name = filepath.FromSlash(strings.ReplaceAll(name, `\`, "/")); filepath.IsAbs(name) {
-			return name
-		}
-		return filepath.Join(dir, name)
-	}
 }
 
 // rawFile is an open file, and its first bytes.

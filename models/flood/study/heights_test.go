@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -112,7 +111,8 @@ func TestAShapefileIsReadWithItsCompanions(t *testing.T) {
 		}
 		site["b"+extension] = string(data)
 	}
-	files := &folder{locate: Beside(filepath.Dir(site.Write(t)))}
+	files := new(folder)
+	_, files.locate = Files(site.Write(t))
 	features, err := files.layer("", "b.shp", "")
 	if err != nil {
 		t.Fatal(err)
@@ -121,7 +121,7 @@ func TestAShapefileIsReadWithItsCompanions(t *testing.T) {
 		t.Errorf("%q in %v, from %v", names, features.System, files.sources)
 	}
 	delete(site, "b.dbf")
-	files.locate = Beside(filepath.Dir(site.Write(t)))
+	_, files.locate = Files(site.Write(t))
 	if _, err := files.layer("", "b.shp", ""); err == nil || !strings.Contains(err.Error(), "no b.dbf beside it") {
 		t.Error(err)
 	}

@@ -86,6 +86,8 @@ sea.below = 101.9
 sea.level = "other_m"
 sea.cut_off = "wet"
 sea.tide = "low_m"
+sea.calm_level = 101.2
+inflow.calm_flow = 3
 sea.maxima = { file = "peaks.csv", column = "level", unit = "m" }
 sea.surge_shift_hours = [-0.5, 0.5]
 rain.rate = "other_mm_h"
@@ -191,7 +193,7 @@ func loadWith(t *testing.T, path string, settings ...string) *Study {
 
 // computes returns all that decides a study's jobs and figures.
 func computes(s *Study) string {
-	text := fmt.Appendln(sim.Encode(&s.Ladder), s.Name, s.Seed, s.Currency, s.Mode, s.Years, s.YearsPerShard, s.Precision, s.Pool, s.CRS, s.ExtraSizes, s.Subgrid, s.Buildings)
+	text := fmt.Appendln(sim.Encode(&s.Ladder), s.Name, s.Seed, s.Currency, s.Mode, s.Years, s.YearsPerShard, s.Precision, s.Pool, s.CRS, s.ExtraSizes, s.Subgrid, s.Buildings, s.Calm)
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		text = fmt.Append(slices.Concat(text, sim.Encode(&scenario.Site), sim.Encode(&scenario.Peaks), sim.Encode(&scenario.Portfolio)), scenario.Maps)

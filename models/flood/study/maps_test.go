@@ -128,7 +128,7 @@ func TestDenversInventoryAsItComes(t *testing.T) {
 	}
 	reference, _ := table.Parse("", text, "fd_id")
 	ids, _ := reference.Texts("fd_id")
-	inventory, err := (&folder{locate: Beside("")}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
+	inventory, err := (&folder{locate: func(path string) string { return path }}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -47,7 +47,7 @@ func (l *loader) river() error {
 	if err := l.readSeries(); err != nil {
 		return err
 	}
-	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.scaleRain, l.film, l.subgrid} {
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.calm, l.scaleRain, l.film, l.subgrid} {
 		if err := step(river); err != nil {
 			return err
 		}

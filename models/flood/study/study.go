@@ -12,8 +12,10 @@ import (
 	"math/bits"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/syspath"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -66,6 +68,7 @@ type Study struct {
 	SizeAsWritten       *float64 // at which a flood follows the series as they are, if any is scaled
 	Origins             []Origin // whose peaks a year draws
 	Reaches             []string // the names of a site's
+	Calm                Calm
 	Buildings           []Building
 	Ladder              sim.Ladder
 	Subgrid             int        // the terrain's cells along one of the solver's
@@ -122,12 +125,12 @@ func Load(path string, adjust func(*File)) (*Study, error) {
 
 // Files returns the name of the study file at path, as valid UTF-8 so that an export can list it, and where the study's files lie.
 func Files(path string) (name string, locate func(name string) (path string)) {
-	name, beside := string([]rune(filepath.Base(path))), Beside(filepath.Dir(path))
+	name = string([]rune(filepath.Base(path)))
 	return name, func(file string) string {
 		if file == name {
 			return path
 		}
-		return beside(file)
+		return syspath.Beside(path, filepath.FromSlash(strings.ReplaceAll(file, `\`, "/")))
 	}
 }
 
