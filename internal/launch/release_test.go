@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -55,7 +56,15 @@ var storedPools = []storedPool{
 		"fce1c79736a96a38", "7de7c9a1fa6be4b9fd43e2c56917a7a8b5145ca29a695826c1050a82f92ab3c5",
 		"23ea78f63c8c9e11", "a51687bee6344e0f87f108cb44b70904ba09eea1e4e55b06851265ad1fc642e4", 73, 73,
 	},
+	{
+		"0.6.0", "6e83037111762dd9f49e4860ef54b9382d8416a78ac1b2baa5e171d49eac8659",
+		"dc8e6a0ea4791253", "c0548454f1913d4e123bc169f110ea2adf39de34b5972c3bc62df868380def89",
+		"8f0a5d3e626ed985", "618ffdfd1afcac265a01662d323b9ada2e292e5da31c6eaab1e5295dca1bc93d", 25, 25,
+	},
 }
+
+// storedExports has, by job, the SHA-256 of the export that its own release gave.
+var storedExports = map[string]string{"dc8e6a0ea4791253": "dee919b873cf0e01b09cc2a45f997c426c669580652066521207db80f9432c9e"}
 
 var storedAgents = []string{"ann", "bob", "cy"}
 
@@ -160,7 +169,7 @@ func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64) {
 		t.Errorf("the sealed job is %+v", job)
 	}
 
-	if p.release == "0.5.0" { // whose sweep was only labels
+	if p.release >= "0.5.0" { // the sweep of 0.5.0 was only labels
 		table := pooltest.Run(t, filepath.Join(poolDir, launch.AnalystFile), "sweep", "table", "levees", "--json")
 		if table.Code != 0 || strings.Count(table.Stdout, `"sealed"`) != 2 {
 			t.Errorf("its sweep gives %.300s%s", table.Stdout, table.Stderr)
@@ -184,6 +193,9 @@ func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64) {
 		replayed := jobOf(t, poolDir, "replay", export, "--pool-key", p.key, "--record", export+".record")
 		if exported.ResultHash.String() != want || replayed.ResultHash.String() != want {
 			t.Errorf("job %s has the hash %v and replays to %v, want %s", id, exported.ResultHash, replayed.ResultHash, want)
+		}
+		if stored, known := storedExports[id]; known && contract.HashOf(must(os.ReadFile(export))).String() != stored {
+			t.Errorf("job %s exports as other bytes than in its own release", id)
 		}
 	}
 	fleet := must(pooltest.Client(t, pool.Operator).Fleet(t.Context()))
