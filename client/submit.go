@@ -33,6 +33,8 @@ type Submission struct {
 	// InputKinds names the inputs whose hash is that of an index.
 	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
 	Workdir    bool                     `json:"workdir,omitempty"`
+	// RevisedSandbox is by default as for a job file. A replay says false for a contract of version 3.
+	RevisedSandbox *bool `json:"revised_sandbox,omitempty"`
 	// Table describes the input [contract.TableInput], and Templates names the inputs that it fills in.
 	Table     *contract.Table `json:"table,omitempty"`
 	Templates []string        `json:"templates,omitempty"`
@@ -193,6 +195,9 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 	}
 	if s.Workdir = terms.HasWorkdir(); s.Workdir {
 		s.Limits.Scratch = Scalar(fmt.Sprint(terms.ScratchBytes))
+	}
+	if s.Workdir || terms.RevisedSandbox {
+		s.RevisedSandbox = new(terms.RevisedSandbox)
 	}
 	s.RestsOn, s.Sources = nil, slices.Concat(file.Sources, options.Sources)
 	for _, input := range terms.Inputs {

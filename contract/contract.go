@@ -22,6 +22,8 @@ type Contract struct {
 	MemoryBytes uint64   `json:"memory_bytes"`
 	// ScratchBytes is zero unless a shard has a working folder, and then bounds the files that it writes.
 	ScratchBytes uint64 `json:"scratch_bytes,omitempty"`
+	// RevisedSandbox makes it a contract of version 4, whose sandbox lacks faults that earlier versions must keep.
+	RevisedSandbox bool `json:"revised_sandbox,omitempty"`
 	// Inputs and Outputs are each sorted by name.
 	Inputs  []Input  `json:"inputs,omitempty"`
 	Outputs []Output `json:"outputs"`

@@ -64,6 +64,9 @@ func (c *Contract) Fields() map[string]string {
 	if c.HasWorkdir() {
 		fields["workdir"] = fmt.Sprintf("with %d bytes of scratch", c.ScratchBytes)
 	}
+	if c.RevisedSandbox {
+		fields["sandbox"] = "as revised in version 4"
+	}
 	if c.Table != nil {
 		fields["table"] = fmt.Sprintf("%d rows of %q", c.Table.Rows, c.Table.Columns)
 	}

@@ -155,6 +155,8 @@ func (s Spec) Outline() *contract.Contract {
 	if s.Workdir {
 		c.ScratchBytes = cmp.Or(s.ScratchBytes, contract.MaxOutBytes)
 	}
+	// Only a job that the revision changes asks for it. The others keep their hashes, and run on older agents.
+	c.RevisedSandbox = s.Workdir
 	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
 	for i, output := range c.Outputs {
 		if output.Reduce == contract.Files {

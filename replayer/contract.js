@@ -7,7 +7,7 @@ import { Reader, demand, sha256, u64 } from "./bytes.js";
  *   A whole one has no kind.
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
- *   args: string[], inputs: Input[], outputs: Output[], scratchBytes?: number,
+ *   args: string[], inputs: Input[], outputs: Output[], scratchBytes?: number, revisedSandbox?: true,
  *   table?: {rows: number, columns: string[]}}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
  */
@@ -17,7 +17,7 @@ export const PAGE_BYTES = 65536;
 export const MAX_VALUES = 2 ** 23;
 /** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
 const MAX_EQUAL_SUBTREES = 4066;
-const MAGICS = ["tidepool/1/contract/", "tidepool/2/contract/", "tidepool/3/contract/"];
+const MAGICS = [1, 2, 3, 4].map((version) => `tidepool/${version}/contract/`);
 export const [TABLE, MAX_TEMPLATE_BYTES] = [".table", 2 ** 24];
 const MAX_FILE_BYTES = 2 ** 26;
 
@@ -25,7 +25,7 @@ const MAX_FILE_BYTES = 2 ** 26;
 export function decodeContract(bytes) {
   const r = new Reader(bytes);
   const version = 1 + MAGICS.indexOf(r.take(MAGICS[0].length).toString("latin1"));
-  demand(version > 0, "it is not a contract of version 1, 2 or 3");
+  demand(version > 0, "it is not a contract of version 1 to 4");
   /** A kept input's size can pass 2⁵³. @type {Map<string, bigint>} */
   const exactSizes = new Map();
   const contract = {
@@ -36,8 +36,9 @@ export function decodeContract(bytes) {
     args: list(r, () => r.text()),
     inputs: list(r, () => readInput(r, version, exactSizes)),
     outputs: list(r, () => ({ name: r.text(), type: r.text(), length: r.u64(), reduce: r.text(), keep: r.u64() })),
+    ...(version >= 4 && { revisedSandbox: /** @type {const} */ (true) }),
   };
-  if (version === 3) readClauses(r, contract, exactSizes);
+  if (version >= 3) readClauses(r, contract, exactSizes);
   r.end();
   demand(version !== 2 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
   validate(contract);
@@ -57,7 +58,7 @@ function readInput(r, version, exactSizes) {
 /** @param {Reader} r @param {Contract} contract @param {Map<string, bigint>} exactSizes */
 function readClauses(r, contract, exactSizes) {
   const clauses = list(r, () => ({ key: r.text(), body: new Reader(r.take(r.u64())) }));
-  demand(clauses.length > 0, "it is of version 3, but has no clause");
+  demand(clauses.length > 0 || contract.revisedSandbox, "it is of version 3, but has no clause");
   clauses.forEach(({ key, body }, i) => {
     demand(i === 0 || clauses[i - 1].key < key, "a clause is repeated or out of order");
     const input = contract.inputs.find(({ name }) => key === `source/${name}`);

@@ -21,13 +21,13 @@ const MAX_SUBSCRIPTIONS = 1024;
  * @param {Memory} memory @param {Buffer[]} args @param {import("./contract.js").Contract} contract @param {number} shard
  * @returns {Calls}
  */
-export function processCalls(memory, args, { seed, scratchBytes }, shard) {
+export function processCalls(memory, args, { seed, scratchBytes, revisedSandbox }, shard) {
   const ownSeed = shardSeed(seed, shard);
   const environment = [
     `TIDEPOOL_SHARD=${shard}`,
     `TIDEPOOL_JOB_SEED=${jobSeed(seed).toString("hex")}`,
     `TIDEPOOL_SEED=${ownSeed.toString("hex")}`,
-    ...(scratchBytes ? ["PWD=/.workdir"] : []),
+    ...(scratchBytes ? [revisedSandbox ? "PWD=/" : "PWD=/.workdir"] : []),
   ];
   const random = randomStream(ownSeed);
   return {

@@ -60,7 +60,7 @@ export function runShard({ contract, module, inputs }, shard) {
     ...timeCalls(memory),
     ...descriptorCalls(memory, fs),
     ...transferCalls(memory, fs),
-    ...(contract.scratchBytes ? workdirCalls : folderCalls)(memory, fs),
+    ...(contract.scratchBytes ? workdirCalls(memory, fs, contract.revisedSandbox) : folderCalls(memory, fs)),
   };
   try {
     kernel = /** @type {Exports} */ (new WebAssembly.Instance(module, { [WASI]: imports(calls) }).exports);

@@ -86,10 +86,19 @@ function plant(fs) {
 /**
  * The calls that replace the usual ones.
  * @param {import("./memory.js").Memory} memory @param {import("./nodes.js").FileSystem} fs
+ * @param {boolean} [revised] for a contract of version 4
  * @returns {import("./process.js").Calls}
  */
-export function workdirCalls(memory, fs) {
+export function workdirCalls(memory, fs, revised) {
   const { root, fixed } = plant(fs);
+  if (revised) ["in", "out", "/", "."].forEach((name, i) => (fs.get(3 + i).preopened = name));
+  /** @type {WeakSet<Node>} */
+  const visited = new WeakSet([root]);
+  /** @type {(preopened: string | undefined, path: Buffer, at: Walked) => boolean} */
+  const mayBeEmptyName = (preopened, path, { node, slash }) =>
+    revised
+      ? (preopened ?? "/") !== "/" && node?.type === FOLDER && visited.has(node) && !slash
+      : preopened === "/" && path.toString("latin1") === ".";
   let newNames = 0;
   /** @param {number} fd */
   const folderAt = (fd) => {
@@ -132,7 +141,7 @@ export function workdirCalls(memory, fs) {
       const [creates, directory, exclusive, truncate] = [CREAT, DIRECTORY, EXCL, TRUNC].map((bit) => (oflags & bit) !== 0);
       const [read, write] = [RIGHT_READ, RIGHT_WRITE].map((right) => (rights & BigInt(right)) !== 0n);
       let { node } = at;
-      need(directory || fs.get(fd).preopened !== "/" || memory.range(path, size).toString("latin1") !== ".", NOENT);
+      need(directory || !mayBeEmptyName(fs.get(fd).preopened, memory.range(path, size), at), NOENT);
       if (!node) {
         need(creates && !directory, NOENT);
         need(!at.slash, ISDIR);
@@ -150,7 +159,11 @@ export function workdirCalls(memory, fs) {
       }
       memory.setU32(p, fs.open(node, { read, write, append: (fdflags & 1) !== 0 }));
     },
-    path_filestat_get: (fd, _flags, path, size, p) => storeFilestat(memory, p, present(fd, path, size).node),
+    path_filestat_get(fd, _flags, path, size, p) {
+      const { node } = present(fd, path, size);
+      visited.add(node);
+      storeFilestat(memory, p, node);
+    },
     path_create_directory(fd, path, size) {
       const at = lookUp(fd, path, size);
       need(!at.node, EXIST);

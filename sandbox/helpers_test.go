@@ -50,6 +50,7 @@ type job struct {
 	mode    rewrite.NaNMode
 	memory  uint64
 	scratch uint64
+	revised bool
 	args    []string
 	input   []byte // as /in/data, unless nil
 	cache   *CodeCache
@@ -63,6 +64,7 @@ func (j job) load(t testing.TB, e Engine) *Program {
 	}
 	c := selfTestContract(admitted)
 	c.Args, c.MemoryBytes, c.ScratchBytes = j.args, contract.DefaultMemoryBytes, j.scratch
+	c.RevisedSandbox = j.revised
 	if j.memory != 0 {
 		c.MemoryBytes = j.memory
 	}

@@ -63,8 +63,10 @@ func TestOrdinaryProgramsRunInAWorkingFolder(t *testing.T) {
 		"high water\n. .. data dev in out output tmp ": compileC(t, "testdata/ordinary.c"),
 		"high water[dev in input out output tmp]":      compileGo(t, "./testdata/ordinary"),
 	} {
-		if got := output(t, job{module: module, input: []byte("high water"), scratch: 100}.load(t, DefaultEngine), 0); string(got) != want {
-			t.Errorf("got %q, want %q", got, want)
+		for _, revised := range []bool{false, true} {
+			if got := output(t, job{module: module, input: []byte("high water"), scratch: 100, revised: revised}.load(t, DefaultEngine), 0); string(got) != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
 		}
 	}
 }

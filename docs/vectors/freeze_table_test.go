@@ -52,7 +52,10 @@ func tableVectors() (vectors []contractVector) {
 }
 
 func runSpec(t *testing.T, spec jobfile.Spec) exporttest.Job {
-	job := must(jobfile.New(spec))
+	return runFile(t, must(jobfile.New(spec)))
+}
+
+func runFile(t *testing.T, job *jobfile.Job) exporttest.Job {
 	runner := must(job.Runner(sandbox.DefaultEngine))
 	defer runner.Close()
 	made := exporttest.Job{

@@ -20,7 +20,7 @@ func TestFreeze(t *testing.T) {
 	if !*freeze {
 		t.Skip("the vectors are frozen")
 	}
-	vectors := index{Version: 3, Contracts: contractVectors(), Indexes: indexVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
+	vectors := index{Version: 4, Contracts: contractVectors(), Indexes: indexVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
 	for i, seed := range []string{"", "16", "-1", "20270104", "crue centennale ≈ 水 🌊"} {
 		vectors.Seeds = append(vectors.Seeds, computeSeeds(seed, []uint64{0, 1, 258, 1_999_999, contract.MaxShards - 1}[i]))
 	}

@@ -3,6 +3,7 @@ package vectors
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,6 +32,12 @@ func workdirVectors() (vectors []contractVector) {
 	for _, name := range []string{"dev", "in", "out", "tmp"} {
 		refuse("a working folder with an input named "+name, with(1, name).Encode())
 	}
+	for _, scratch := range []uint64{0, 1} {
+		c := with(scratch, "a")
+		c.RevisedSandbox = true
+		vectors = append(vectors, contractVector{Why: fmt.Sprintf("version 4, with %d of the clauses", scratch), Contract: c.Encode(), Fields: c, Hash: c.Hash()})
+	}
+	refuse("version 5", bytes.Replace(least, []byte("/3/"), []byte("/5/"), 1))
 	return vectors
 }
 
@@ -52,11 +59,20 @@ func workdirExportVectors(t *testing.T, save func(name string, archive []byte, v
 	}
 	job := runSpec(t, spec)
 	job.Kept = map[string]exporttest.Kept{"from": kept}
+	save("workdir-revised", job.Export(t, exporttest.Key), exportVector{Expect: "match", ResultHash: job.Seal(t).Result, PoolKey: exporttest.PoolKey.String()})
+
+	unrevised := func() *jobfile.Job {
+		file := must(jobfile.New(spec))
+		file.Contract.RevisedSandbox = false
+		return file
+	}
+	job = runFile(t, unrevised())
+	job.Kept = map[string]exporttest.Kept{"from": kept}
 
 	// The limit is the least that all shards need, so that a replayer must count their bytes exactly.
 	failure := func(scratch uint64) *compute.Failure {
 		spec.ScratchBytes = scratch
-		runner := must(must(jobfile.New(spec)).Runner(sandbox.DefaultEngine))
+		runner := must(unrevised().Runner(sandbox.DefaultEngine))
 		defer runner.Close()
 		_, err := runner.Job(t.Context())
 		found, _ := errors.AsType[*compute.Failure](err)

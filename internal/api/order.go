@@ -58,6 +58,9 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 		terms.Inputs[i].Template = true
 	}
 	terms.Table = submission.Table
+	if submission.RevisedSandbox != nil {
+		terms.RevisedSandbox = *submission.RevisedSandbox
+	}
 	return terms, invalidIf(terms.Validate())
 }
 

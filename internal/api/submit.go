@@ -126,6 +126,7 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 		if l.RulesVersion() < hintRules {
 			order.ShardSeconds = 0
 		}
+		keepEarlierSandbox(l, terms, submit)
 		release, err = s.letIn(l, terms, submit)
 		submit.LostPacks = s.lostPacks(l, order)
 		return err
@@ -137,6 +138,24 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 		return nil, err
 	}
 	return s.command(c, 0, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
+}
+
+// keepEarlierSandbox makes an order the repeat of a stored job that differs only in having the sandbox of version 3.
+// Otherwise a key or a sweep from before an upgrade would be refused as another job's.
+func keepEarlierSandbox(l *ledger.Ledger, terms *contract.Contract, submit *schema.Submit) {
+	if !terms.RevisedSandbox || submit.Order.Extends != 0 {
+		return
+	}
+	unrevised, repeat := *terms, submit.CloneVT()
+	unrevised.RevisedSandbox = false
+	repeat.Order.Contract = unrevised.Encode()
+	earlier := l.JobByKey(repeat.Order.Analyst, repeat.Order.Key)
+	if earlier == nil {
+		_, earlier, _ = l.Placed(repeat)
+	}
+	if earlier != nil && earlier.State() != schema.State_STATE_DELETED && earlier.Contract().Hash() == unrevised.Hash() {
+		submit.Order.Contract = repeat.Order.Contract
+	}
 }
 
 // lostPacks returns those that a submission may replace. An extension's packs are its base's, and may be lost too.

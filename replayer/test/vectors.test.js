@@ -27,7 +27,8 @@ const checks = {
   },
   contracts(v) {
     if (v.refuse) return assert.throws(() => decodeContract(unhex(v.contract)), Invalid);
-    const { memory_bytes: memoryBytes, scratch_bytes: scratchBytes, outputs, ...fields } = v.fields;
+    const { memory_bytes: memoryBytes, scratch_bytes: scratchBytes, ...others } = v.fields;
+    const { revised_sandbox: revisedSandbox, outputs, ...fields } = others;
     const withKeep = outputs.map((/** @type {any} */ { max_bytes: maxBytes, ...output }) =>
       maxBytes ? { type: "", length: 0, keep: 0, maxBytes, ...output } : { keep: 0, ...output },
     );
@@ -36,6 +37,7 @@ const checks = {
       inputs: [],
       ...fields,
       ...(scratchBytes && { scratchBytes }),
+      ...(revisedSandbox && { revisedSandbox }),
       memoryBytes,
       outputs: withKeep,
     });

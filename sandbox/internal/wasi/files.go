@@ -41,6 +41,8 @@ type node struct {
 	parent              *node
 	isBorrowed          bool // it is a copy that still has its input's bytes
 	isFixed, isDetached bool
+	// mayBeCurrent marks a folder whose status the kernel has asked for, which is all that chdir does.
+	mayBeCurrent bool
 }
 
 // console is standard input, output and error.

@@ -79,8 +79,12 @@ func (s *System) openPath(folder *descriptor, a *Args) Errno {
 	flags, rights := a.u32(4), a[5]
 	p, errno := s.walk(folder.node, a.u32(2), a.u32(3))
 	n, changes := p.node, rights&rightWrite != 0 || flags&openTruncate != 0
-	// C's library turns an empty name into ".". Models try one to see whether they were given an optional file.
+	// C's library turns an empty name into its current folder. Models try one to see whether they were given an optional file.
 	mayBeEmpty := folder.preopened == "/" && a.u32(3) == 1 && p.name == "." && !p.endsInSlash
+	if s.contract.RevisedSandbox {
+		isFromC := folder.preopened != "" && folder.preopened != "/"
+		mayBeEmpty = isFromC && n != nil && n.mayBeCurrent && !p.endsInSlash
+	}
 	switch {
 	case errno != success:
 		return errno
@@ -117,6 +121,7 @@ func (s *System) statPath(folder *descriptor, a *Args) Errno {
 	if errno != success {
 		return errno
 	}
+	p.node.mayBeCurrent = p.node.kind == directory
 	return s.putFilestat(a.u32(4), p.node)
 }
 

@@ -3,7 +3,7 @@
 //
 // It knows no engine. An engine passes each call to [System.Call], and stops the
 // kernel when told to. docs/spec-sandbox.md defines every call, and since results
-// depend on them, no behaviour here may change.
+// depend on them, no behaviour here may change except under a new version of contract.
 package wasi
 
 import (
@@ -83,7 +83,9 @@ func New(c *contract.Contract, in *In, read ReadFunc) *System {
 	}
 	seed := c.JobSeed()
 	s.environ = [][]byte{nil, hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:]), nil}
-	if c.HasWorkdir() {
+	if c.HasWorkdir() && c.RevisedSandbox {
+		s.environ = append(s.environ, []byte("PWD=/"))
+	} else if c.HasWorkdir() {
 		s.environ = append(s.environ, []byte("PWD="+rootAlias))
 	}
 	s.out, s.outputs = new(node), make([]node, len(c.Outputs))

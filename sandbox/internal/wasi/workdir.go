@@ -15,9 +15,14 @@ const (
 	MaxNewNames = 1 << 14
 	// copyInodes is added to an input's inode for its copy. It is above all others that a shard starts with.
 	copyInodes = 1 << 41
-	// rootAlias is where Go starts. From "/" it would take "output.txt" for a file of /out, since it compares only prefixes.
+	// rootAlias is where Go starts in version 3. It keeps only relative paths from the fault that [revisedPreopens] ends.
 	rootAlias = "/.workdir"
 )
+
+// revisedPreopens name descriptors 3 to 6 from version 4 on. Go compares an absolute path with these as plain
+// prefixes, and would take /inflow for a file of "/in". With these names it uses only "/". C's library drops a leading
+// "/" or ".", and takes the last of equals, so it uses only the others. A descriptor thus tells which library is calling.
+var revisedPreopens = [...]string{"in", "out", "/", "."}
 
 func (s *System) startWorkdir() {
 	folder := func(name string, writable bool) *node {
@@ -35,6 +40,12 @@ func (s *System) startWorkdir() {
 	slices.SortFunc(root.entries, func(a, b *node) int { return strings.Compare(a.name, b.name) })
 	s.root, s.descriptors[3].node = root, &in
 	s.descriptors = append(s.descriptors, descriptor{node: root, preopened: "/"}, descriptor{node: root, preopened: rootAlias})
+	if s.contract.RevisedSandbox {
+		root.mayBeCurrent = true
+		for i, name := range revisedPreopens {
+			s.descriptors[3+i].preopened = name
+		}
+	}
 }
 
 // child returns a folder's entry as this shard's own node, or nil.

@@ -1,0 +1,42 @@
+package api_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+func TestAJobOfVersion3KeepsItsSandbox(t *testing.T) {
+	tier.Long(t)
+	u, ctx := startPool(t, smallPool(3)).analyst, t.Context()
+	load := func(revised bool) *jobfile.Job {
+		file := must(jobfile.New(jobfile.Spec{
+			Kernel: must(os.ReadFile("../../docs/vectors/kernel/rummage.wasm")), Shards: 4, Workdir: true,
+			Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}},
+		}))
+		file.Contract.RevisedSandbox = revised
+		return file
+	}
+	stored := must(u.Submit(ctx, load(false), client.SubmitOptions{Key: "old"}))
+	if repeat := must(u.Submit(ctx, load(true), client.SubmitOptions{Key: "old"})); repeat.ID != stored.ID {
+		t.Errorf("the key of job %s gave job %s", stored.ID, repeat.ID)
+	}
+	if fresh := must(u.Submit(ctx, load(true), client.SubmitOptions{})); must(u.Contract(ctx, fresh.ID)).Version() != 4 {
+		t.Error("a new job has the old sandbox")
+	}
+	sweep := func(revised bool) string {
+		return must(u.SubmitSweep(ctx, "old", []jobfile.Variant{{Job: load(revised)}}, client.SubmitOptions{}))[0].ID
+	}
+	if first, resumed := sweep(false), sweep(true); first != resumed {
+		t.Errorf("the sweep's job %s became job %s", first, resumed)
+	}
+	must(u.Wait(ctx, stored.ID, nil))
+	longer := must(u.Extend(ctx, stored.ID, client.Extension{Shards: 8}))
+	if version := must(u.Contract(ctx, longer.ID)).Version(); version != 3 || must(u.Wait(ctx, longer.ID, nil)).State != client.Sealed {
+		t.Errorf("the extension has version %d, or is not sealed", version)
+	}
+}
