@@ -52,6 +52,7 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 		Transport: c.http.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Path, p.Out.URL.RawPath = strings.TrimPrefix(p.In.URL.Path, folder), strings.TrimPrefix(p.In.URL.RawPath, folder)
+			p.Out.URL.RawQuery = p.In.URL.RawQuery // the proxy drops what is malformed, which the API must refuse
 			p.SetURL(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
 			if p.Out.Body != nil {
 				p.Out.Body = &watchedReader{ReadCloser: p.Out.Body, ctx: ctx, moved: moved}

@@ -31,9 +31,18 @@ func (c *Client) Status(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id)})
 }
 
-// Outputs returns the job with its outputs, which are provisional while it runs.
+// Outputs returns the job with its outputs, which are provisional while it runs. A failed job has none.
 func (c *Client) Outputs(ctx context.Context, id string) (Job, error) {
-	job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs", bulk: true})
+	return c.outputs(ctx, id, false)
+}
+
+// PartialOutputs is [Client.Outputs], but also gives those of the first shards that a failed job has kept.
+func (c *Client) PartialOutputs(ctx context.Context, id string) (Job, error) {
+	return c.outputs(ctx, id, true)
+}
+
+func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, error) {
+	job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs" + query("partial", partial), bulk: true})
 	for name := range job.Outputs {
 		// Such a name makes a summary only of a sum, and the answer does not say what is one.
 		if err == nil && (strings.HasSuffix(name, jobfile.MeanSuffix) || strings.HasSuffix(name, jobfile.HistogramSuffix)) {

@@ -26,11 +26,7 @@ var DefaultQuantiles = []float64{0.05, 0.5, 0.95, 0.99, 0.995}
 // Columns that have no names are numbered from 0.
 func Of(name string, table reduce.Table, columns []string) Sheet {
 	if means := Means(name, table); means != nil {
-		s := Sheet{Header: []string{"name", "count", "mean", "error", "deviation"}}
-		for i, m := range means {
-			s.Rows = append(s.Rows, append([]string{columnName(columns, i)}, numbers(m.Count, m.Mean, m.Error, m.Deviation)...))
-		}
-		return s
+		return OfMeans(means, columns)
 	}
 	if h := ReadHistogram(name, table); h != nil {
 		s, sum := Sheet{Header: []string{"low", "high", "count", "cumulative_share"}}, 0.0
@@ -48,6 +44,15 @@ func Of(name string, table reduce.Table, columns []string) Sheet {
 		for column := range table.Length() {
 			s.Rows[row] = append(s.Rows[row], table.Text(row, column))
 		}
+	}
+	return s
+}
+
+// OfMeans returns a row for each.
+func OfMeans(means []Mean, columns []string) Sheet {
+	s := Sheet{Header: []string{"name", "count", "mean", "error", "deviation"}}
+	for i, m := range means {
+		s.Rows = append(s.Rows, append([]string{columnName(columns, i)}, numbers(m.Count, m.Mean, m.Error, m.Deviation)...))
 	}
 	return s
 }

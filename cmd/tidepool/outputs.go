@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -71,11 +73,13 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	switch {
 	case o.folder != "":
-		return saveTables(cmd, job, o.folder, o.quantiles)
+		err = saveTables(cmd, job, o.folder, o.quantiles)
 	case format == ".csv":
-		return saveJob(cmd, job, o.path, job.WriteCSV)
+		err = saveJob(cmd, job, o.path, job.WriteCSV)
+	default:
+		err = saveJob(cmd, job, o.path, job.WriteJSON)
 	}
-	return saveJob(cmd, job, o.path, job.WriteJSON)
+	return cmp.Or(err, cli.AfterResult(job.Err())) // so that no script goes on with a failed job's part
 }
 
 func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, error) {
@@ -90,7 +94,7 @@ func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, erro
 		return client.Job{}, err
 	}
 	defer pool.Close()
-	return pool.Outputs(cmd.Context(), word)
+	return pool.PartialOutputs(cmd.Context(), word)
 }
 
 func (o *outputsCommand) readExport(cmd *cobra.Command, path string) (job client.Job, err error) {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,7 +79,9 @@ func newSweepTableCommand() *cobra.Command {
 	var wait bool
 	cmd := poolCommand("table SWEEP", "Compare the variants, provisionally while they run", "tidepool sweep table levees --wait -o levees.csv",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			variants, total, err := pool.Sweep(cmd.Context(), args[0])
+			var variants []client.Variant
+			var total int
+			err := throughOutages(cmd, wait, func() (err error) { variants, total, err = pool.Sweep(cmd.Context(), args[0]); return err })
 			if err == nil && wait {
 				variants, err = waitForSweep(cmd, pool, args[0], variants)
 			}
@@ -87,12 +91,13 @@ func newSweepTableCommand() *cobra.Command {
 			if len(variants) < total {
 				cmd.PrintErrf("warning: the pool shows you only %d of this sweep's %d variants\n", len(variants), total)
 			}
-			terms, err := pool.Contract(cmd.Context(), variants[0].ID)
+			var terms *contract.Contract
+			err = throughOutages(cmd, wait, func() (err error) { terms, err = pool.Contract(cmd.Context(), variants[0].ID); return err })
 			if err == nil {
 				err = table.check(terms)
 			}
 			for i := 0; i < len(variants) && err == nil && !wait; i++ {
-				variants[i].Job, err = pool.Outputs(cmd.Context(), variants[i].ID)
+				variants[i].Job, err = pool.PartialOutputs(cmd.Context(), variants[i].ID)
 			}
 			if err != nil {
 				return err
@@ -102,6 +107,25 @@ func newSweepTableCommand() *cobra.Command {
 	table.register(cmd)
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every variant has ended")
 	return cmd
+}
+
+// throughOutages repeats a call that only reads, if the command waits, for as long as the pool is unavailable or halted.
+func throughOutages(cmd *cobra.Command, waits bool, call func() error) error {
+	for told := false; ; told = true {
+		err := call()
+		refused, _ := errors.AsType[*client.Error](err)
+		if passes := errors.Is(err, client.ErrUnavailable) || refused != nil && refused.Status == http.StatusLocked; !waits || !passes {
+			return err
+		}
+		if !told {
+			cmd.PrintErrf("%v; still trying\n", err)
+		}
+		select {
+		case <-cmd.Context().Done():
+			return cmd.Context().Err()
+		case <-time.After(time.Second / 2):
+		}
+	}
 }
 
 // waitForSweep returns the variants with their outputs. It goes on with the jobs that a stop puts in their places meanwhile.
@@ -121,7 +145,8 @@ func waitForSweep(cmd *cobra.Command, pool *client.Client, id string, variants [
 		if !newlyCancelled {
 			return variants, nil
 		}
-		if variants, _, err = pool.Sweep(cmd.Context(), id); err != nil {
+		err = throughOutages(cmd, true, func() (err error) { variants, _, err = pool.Sweep(cmd.Context(), id); return err })
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -146,8 +146,13 @@ class Pool:
         return self.call("GET", f"/jobs/{job['job']}/outputs")
 
 
+def read_number(text: str) -> int | float:
+    """A job file may write a count as 2e6."""
+    return int(number) if (number := float(text)).is_integer() else number
+
+
 def read_toml(path: Path) -> Json:
-    return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    return tomllib.loads(path.read_text(encoding="utf-8-sig"), parse_float=read_number)
 
 
 def main(ca_file: str, job_file: str) -> int:
@@ -159,7 +164,9 @@ def main(ca_file: str, job_file: str) -> int:
     print(json.dumps(job))
     if "dispute" in job:
         sys.exit("the job is disputed, so its result may be wrong: replay it or submit it again")
-    return 0 if "outputs" in job else 1
+    if job["state"] not in ("sealed", "screened"):
+        sys.exit(f"the job has no result: {job.get('failure', job['state'])}")
+    return 0
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -9,6 +10,8 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -72,8 +75,8 @@ func readBoth[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher)
 // decode reads the body as JSON, and refuses an unknown field by name.
 func (c *call) decode(limit int64, into any) error {
 	// Given the response, the reader would set a header while [call.showLife] reads them.
-	sum := sha256.New()
-	decoder := json.NewDecoder(io.TeeReader(http.MaxBytesReader(nil, c.Body, limit), sum))
+	var body bytes.Buffer
+	decoder := json.NewDecoder(io.TeeReader(http.MaxBytesReader(nil, c.Body, limit), &body))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
@@ -88,7 +91,24 @@ func (c *call) decode(limit int64, into any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return invalid("the body goes on after its JSON object")
 	}
-	sum.Sum(c.bodyHash[:0])
+	if key := misspeltField(body.Bytes(), reflect.TypeOf(into)); key != "" {
+		return invalid("the body has the unknown field %.100q: names are in lower case", key)
+	}
+	c.bodyHash = sha256.Sum256(body.Bytes())
+	return nil
+}
+
+// checkQuery refuses one of which [call.parameter] would drop a part, since a filter that is ignored matches everything.
+func (c *call) checkQuery() error {
+	parameters, err := url.ParseQuery(c.URL.RawQuery)
+	if err != nil {
+		return invalid("the query is malformed: %.100v. Write %% as %%25, and ; as %%3B", err)
+	}
+	for name, values := range parameters {
+		if len(values) > 1 {
+			return invalid("the query has %.40q more than once", name)
+		}
+	}
 	return nil
 }
 

@@ -144,6 +144,9 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 		if !input.Kind.HasIndex() {
 			continue
 		}
+		if input.Kind == contract.Folder && len(indexes[i].Files) == 0 {
+			return nil, invalid("input %q: the folder holds no file", input.Name)
+		}
 		places, missing, err := s.files.FindChunks(c.account.Name, inputs.HashesOf(indexes[i].Chunks))
 		if err != nil {
 			return nil, err

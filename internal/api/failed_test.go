@@ -29,13 +29,19 @@ func TestOneBadShardLosesNoOther(t *testing.T) {
 	}
 	p.analyst.refused("has ended", "job", "resume", job.ID)
 
-	kept := must(p.analyst.Outputs(t.Context(), job.ID))
+	if unasked := must(p.analyst.Outputs(t.Context(), job.ID)); unasked.Outputs != nil {
+		t.Error("a caller who did not ask got a failed job's outputs")
+	}
+	kept := must(p.analyst.PartialOutputs(t.Context(), job.ID))
 	terms.Shards = kept.ProvisionalShards
 	local := decode[client.Job](t, p.analyst.run("run", writeJob(t, terms), "--json"))
 	if kept.ProvisionalShards != job.KeptShards || !reflect.DeepEqual(kept.Outputs, local.Outputs) {
 		t.Errorf("the outputs of %d shards are not those of a local run", kept.ProvisionalShards)
 	}
-	p.analyst.run("outputs", job.ID, "--tables", t.TempDir())
+	tables := t.TempDir()
+	if saved := pooltest.Run(t, p.analyst.path, "outputs", job.ID, "--tables", tables); saved.Code == 0 || len(must(os.ReadDir(tables))) == 0 {
+		t.Errorf("a failed job's tables must be saved, and the command fail: %+v", saved)
+	}
 
 	terms.Shards = 390
 	shorter := p.analyst.job("stop", job.ID, "--shards", "390")

@@ -46,7 +46,10 @@ func (s *server) valueOf(c *call, job snapshot) (value *reduce.Value, provisiona
 	case client.Sealed, client.Screened:
 		value, err = s.node.Root(c.Context(), job.id)
 	case client.Running, client.Paused, client.Failed:
-		value, provisional, err = s.node.Provisional(c.Context(), job.id)
+		// A script that has waited for a job's end would take any outputs for its result.
+		if job.view.State != client.Failed || c.parameter("partial") == "true" {
+			value, provisional, err = s.node.Provisional(c.Context(), job.id)
+		}
 	}
 	return value, provisional, err
 }

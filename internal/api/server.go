@@ -105,6 +105,9 @@ func (s *server) handler(route route) http.Handler {
 		var answer any
 		err := s.admit(c)
 		if err == nil {
+			err = c.checkQuery()
+		}
+		if err == nil {
 			answer, err = route.serve(s, c)
 			err = s.closeRequest(c, err)
 		}

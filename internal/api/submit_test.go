@@ -263,7 +263,7 @@ def forgetful(self, method, path, body=None):
     submitted |= path == "/jobs"
     return call(self, method, path, body) if submitted or path.startswith("/blobs/") and method == sys.argv[3] else {}
 submit.Pool.call = forgetful
-submit.Pool.wait = lambda self, job: job | {"outputs": {}}
+submit.Pool.wait = lambda self, job: job | {"state": "sealed"}
 sys.exit(submit.main(*sys.argv[1:3]))`
 	p, authority := startPool(t, smallPool(0)), filepath.Join(t.TempDir(), "ca.pem")
 	writeFile(t, authority, p.analyst.run("ca"))

@@ -116,14 +116,34 @@ func (r Rules) text(kernel, native []byte) Verdict {
 			return v
 		}
 		v.Compared++
-		if !bytes.Equal(a.line, b.line) && !r.sameTokens(&v, a.line, b.line) {
+		if !r.sameLine(&v, a.line, b.line) {
 			v.differ("kernel %v\nnative %v", a, b)
 		}
 	}
 }
 
 // A token is a number, a word or a mark. Spaces do not count, since a column's padding follows the width of its number.
-var token = regexp.MustCompile(`[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?|[\pL_][\pL\d_]*|\S`)
+// Digits with several points are one token, which is no number: they are columns that touch, and nothing says where each ends.
+var token = regexp.MustCompile(`[-+]?(?:\d*(?:\.\d+){2,}|\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?|[\pL_][\pL\d_]*|\S`)
+
+var (
+	digitsAndMarks   = regexp.MustCompile(`\d[\d.,]*\d`)
+	withDecimalComma = regexp.MustCompile(`^\d+(\.\d{3})*(,\d+)+$`)
+)
+
+// sameLine wants both readings of a comma between digits to agree: as a decimal mark, and as the end of a number.
+func (r Rules) sameLine(v *Verdict, kernel, native []byte) bool {
+	return bytes.Equal(kernel, native) || r.sameTokens(v, withPoints(kernel), withPoints(native)) && r.sameTokens(v, kernel, native)
+}
+
+func withPoints(line []byte) []byte {
+	return digitsAndMarks.ReplaceAllFunc(line, func(number []byte) []byte {
+		if withDecimalComma.Match(number) {
+			return bytes.ReplaceAll(bytes.ReplaceAll(number, []byte("."), nil), []byte(","), []byte("."))
+		}
+		return number
+	})
+}
 
 func (r Rules) sameTokens(v *Verdict, kernel, native []byte) bool {
 	as, bs := token.FindAll(kernel, -1), token.FindAll(native, -1)

@@ -76,6 +76,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	proxy := httputil.ReverseProxy{
 		Transport: g.upstream,
 		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.RawQuery = p.In.URL.RawQuery // the proxy drops what is malformed, which the API must refuse
 			p.SetURL(&url.URL{Scheme: "https", Host: ld.link.address})
 			p.SetXForwarded()
 			p.Out.Host = p.In.Host

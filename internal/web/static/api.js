@@ -11,7 +11,7 @@
  *   submitted: string, ended?: string, members?: Members, set?: string, place?: string
  * }} Job a job, or with `members` a set
  * @typedef {{kind: string, count: number, ended: number, done: number, more_to_come?: boolean, jobs?: Job[], earlier?: Job[]}} Members
- * @typedef {{name: string, rows: number, length: number, columns?: string[], cells: string[][], low: number[], high: number[], file_bytes?: number}} Preview
+ * @typedef {{name: string, rows: number, length: number, summary?: "means" | "histogram", columns?: string[], cells: string[][], low: number[], high: number[], file_bytes?: number}} Preview
  * @typedef {{
  *   enrolled: number, connected: number, owners: number, slots: number, busy: number,
  *   standings: Record<string, number>, versions: Record<string, number>, platforms: Record<string, number>

@@ -40,7 +40,20 @@ async function previewsOf(job) {
 const jobLink = (id) => link(`#job=${id}`, element("code", id));
 
 /** @type {(output: Preview) => HTMLElement} */
+function summaryCard(output) {
+  const along = output.summary === "means" ? "The means in order." : "The count in each bin.";
+  return element("section.card.output",
+    element("h2", element("code", output.name)),
+    output.high.length > 1 && element("figure", chart(output.low, output.high), element("figcaption", along)),
+    table((output.columns ?? []).map((name, i) => (i ? `${name} ` : name)), output.cells),
+    element("small",
+      output.cells.length < output.rows && `These are the first ${output.cells.length} of ${count(output.rows)} means. `,
+      "The CSV and JSON have the sums behind these figures. ", element("code", "tidepool outputs --tables"), " saves the figures themselves."));
+}
+
+/** @type {(output: Preview) => HTMLElement} */
 function outputCard(output) {
+  if (output.summary) return summaryCard(output);
   const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${output.columns?.[i] ?? i} `)];
   const along = output.rows === 1 ? "The values in order." : "The first value of each row.";
   const [rows, columns] = [output.cells.length, headings.length - 1];
