@@ -2,10 +2,8 @@ package tidepool_test
 
 import (
 	"io/fs"
-	"maps"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -38,7 +36,14 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !maps.Equal(listed, tested) {
-		t.Errorf("the README lists\n%v\nbut there are tests of\n%v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+	for name := range listed {
+		if !tested[name] {
+			t.Errorf("the README lists %s, which has no test", name)
+		}
+	}
+	for name := range tested {
+		if !listed[name] {
+			t.Errorf("the README's known issues lack %s", name)
+		}
 	}
 }

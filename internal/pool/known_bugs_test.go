@@ -4,10 +4,12 @@ package pool
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -81,5 +83,189 @@ func TestKnownBug_wrong_vouched_job_catches_the_fleet(t *testing.T) {
 	r.setBanned("eve", true)
 	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
 		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
+	}
+}
+
+func TestKnownBug_busy_pool_checks_nothing(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 8)
+	sealed, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
+	if err := r.submit(1_000_000, "takes-a-minute"); err != nil {
+		t.Skip(err)
+	}
+	r.leadWithAll()
+	for range 120 {
+		r.wait(time.Minute)
+		for _, w := range r.ledger.Workers() {
+			if leases := r.holds[w.ID()]; len(leases) > 0 {
+				r.answerLease(w.ID(), leases[0], "right", 1)
+			}
+		}
+	}
+	if r.twoVoteShards(sealed.ID()) == onTwo {
+		t.Errorf("in two hours another job had %d runs, and none of %d shards got its third vote", r.ledger.Job(r.job).Runs(), onTwo)
+	}
+}
+
+// The first job's sample misses the miscompile, as it does if that spoils only a few shards.
+func TestKnownBug_blamed_engines_other_seals_stand(t *testing.T) {
+	s := scriptOf(t, `trusted ann bob cy dee eve fay gus hal ida jo
+engines
+lead
+attach ann bob cy dee eve fay gus hal ida jo
+start
+wait 10
+submit 20000`)
+	s.answerFor(time.Hour, rightly)
+	s.steps("finish")
+	for range 3000 {
+		s.answerRightlyForATick()
+	}
+	first := s.ledger.Job(1)
+	runs := first.Runs()
+	s.steps("submit 1\nwork wasmtime=wrong\nfinish\nwork wasmtime=wrong")
+	if !strings.Contains(describeJob(s.ledger.Job(2)), "distrusts wasmtime") || !first.Sealed() {
+		t.Skipf("the jobs are %q and %q", describeJob(first), describeJob(s.ledger.Job(2)))
+	}
+	for range 3000 {
+		s.answerRightlyForATick()
+	}
+	if first = s.ledger.Job(1); first.Runs() == runs && s.rechecking(1) == 0 {
+		t.Error("a job that the faulty engine sealed is in no doubt, and no shard of it has run again")
+	}
+}
+
+func TestKnownBug_caught_checker_reopens_nothing(t *testing.T) {
+	s := scriptOf(t, `trusted eve mal moe
+submit 1
+vote eve 0 wrong
+vote mal 0 wrong drawn
+finish
+lead
+attach moe
+start
+wait 60
+work moe=wrong`)
+	if s.twoVoteShards(1) > 0 {
+		t.Skip("the block was not checked")
+	}
+	s.steps("ban moe\ntrusted ann bob cy dee\nattach ann bob cy dee\nwait 60\nwork\nwait 700\nwork")
+	if s.ledger.Job(1).Dispute() == nil && s.rechecking(1) == 0 && s.twoVoteShards(1) == 0 {
+		t.Error("a wrong block still counts as checked, on the word of a banned machine")
+	}
+}
+
+func TestKnownBug_sound_seal_can_still_be_disputed(t *testing.T) {
+	s := scriptOf(t, `trusted ann bob eve mal
+submit 1
+vote ann 0 right
+vote bob 0 right drawn
+finish
+vote eve 0 wrong drawn owners=4
+vote mal 0 wrong drawn owners=4
+trusted ours
+vouch ours
+vote ours 0 right drawn owners=5
+ban eve
+ban mal`)
+	if s.ledger.Job(1).Dispute() != nil {
+		t.Error("a right seal stays disputed, though a vouched machine backs it and both dissenters are banned")
+	}
+}
+
+func TestKnownBug_noisy_fleet_starts_no_search(t *testing.T) {
+	searches := func(slippers ...string) bool {
+		s := scriptOf(t, "rule SearchPercent 300\ntrusted bug ann bob cy dee fay gil hal\nsubmit 3")
+		for shard, name := range slippers {
+			s.steps(fmt.Sprintf("vote ann %[1]d right\nvote %[2]s %[1]d wrong drawn\nvote bob %[1]d right drawn\nvote cy %[1]d right drawn", shard, name))
+		}
+		s.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: s.job}})
+		s.steps("submit 1\nlead\nattach bug\nstart\nwork bug=wrong\nattach ann bob cy dee\nwait 10")
+		s.answerFor(time.Minute, rightly)
+		if s.ledger.Job(2).Unsettled() > 0 || s.ledger.Noisy() != (slippers != nil) {
+			t.Skipf("the job is %q, and the fleet is noisy: %v", describeJob(s.ledger.Job(2)), s.ledger.Noisy())
+		}
+		return s.dispatcher.Searching(s.job)
+	}
+	if !searches() {
+		t.Skip("a quiet fleet starts no search either")
+	}
+	if !searches("fay", "gil", "hal") {
+		t.Error("nobody asks whether other machines share the bug of one that was outvoted")
+	}
+}
+
+func TestKnownBug_shrunk_pool_waits_three_days(t *testing.T) {
+	const leader = "lead\nattach ann bob\nstart\nwork\n"
+	waits := func(meanwhile string) bool {
+		s := scriptOf(t, "rule GambleLimit 0\ntrusted ann bob cy dee eve fay\nsubmit 1\n"+leader+"skip 48\nwork\n"+meanwhile+"skip 48\nwork")
+		return s.ledger.Job(1).Unsettled() > 0
+	}
+	if waits("") {
+		t.Skip("the job waits under one leader too")
+	}
+	if waits(leader) {
+		t.Error("the other owners have been away for four days, and the job still waits for them")
+	}
+}
+
+func TestKnownBug_recheck_stays_open(t *testing.T) {
+	r, source := slowRecheck(t, 8)
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
+	r.recheckFor(time.Minute, source, 2*time.Hour)
+	longer := &schema.Configure{Job: source.ID(), Fields: []string{"paused"}, TimeoutMs: uint64(3 * time.Hour / time.Millisecond)}
+	refusal := r.apply(&schema.Command{Op: &schema.Command_Configure{Configure: longer}}).Err
+	if r.recheckFor(20*time.Minute, source, 2*time.Hour); r.rechecking(source.ID()) > 0 {
+		t.Errorf("the recheck is still open, and a longer timeout got: %v", refusal)
+	}
+}
+
+func TestKnownBug_old_source_loses_its_group(t *testing.T) {
+	readersGroup := func(rules uint32) string {
+		r := newSetRig(t)
+		r.ledger.Pool().Rules = rules
+		source := r.mustComplete(r.add("", "source", 1, inGroup("insurer")), "root")
+		r.does(r.remove(source))
+		r.apply(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		outcome := r.offer("", "reader", 1, func(s *schema.Submit) { s.Order.RestsOn = []uint64{source} })
+		if outcome.Err != nil {
+			return outcome.Err.Error()
+		}
+		return r.ledger.Job(outcome.Job).Order().Group
+	}
+	if got := readersGroup(schema.Version); got != "insurer" {
+		t.Skipf("under the present rules the reader got %q", got)
+	}
+	if readersGroup(4) == "" {
+		t.Error("a job that reads a group's result may run on any volunteer")
+	}
+}
+
+// With so little room for votes, the second job has the first one archived.
+func TestKnownBug_old_jobs_get_no_checks(t *testing.T) {
+	isFoundOut := func(rules int) bool {
+		s := scriptOf(t, fmt.Sprintf(`rule RecheckBlocks 1
+version %d
+trusted eve mal ann bob cy dee fay gil
+submit 1
+vote eve 0 wrong
+vote mal 0 wrong drawn
+finish
+submit 1
+vote ann 0 right
+vote bob 0 right drawn
+finish
+version %d
+lead
+attach ann bob cy dee fay gil
+start
+wait 700
+work`, rules, schema.Version))
+		return s.ledger.Job(1).Dispute() != nil || s.rechecking(1) > 0
+	}
+	if !isFoundOut(schema.Version) {
+		t.Skip("the lie stands under the present rules too")
+	}
+	if !isFoundOut(4) {
+		t.Error("a wrong block on two votes is never checked")
 	}
 }

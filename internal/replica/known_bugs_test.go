@@ -3,6 +3,9 @@
 package replica
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -38,5 +41,42 @@ func TestKnownBug_copy_from_before_growth_leads_alone(t *testing.T) {
 	g.start(first)
 	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
 		t.Error("it leads alone, without the writes of the grown pool")
+	}
+}
+
+// Their settings are new, so nothing tells them of the two that joined later, which are down.
+func TestKnownBug_old_copies_resume_without_later_hosts(t *testing.T) {
+	g := startGroup(t, 3)
+	first := slices.Clone(g.members)
+	g.stop(first...)
+	var putBacks []func()
+	for _, m := range first {
+		putBacks = append(putBacks, copyOf(t, m))
+	}
+	g.start(first...)
+	g.growToThreeAndStop() // which adds two
+	for _, putBack := range putBacks {
+		putBack()
+	}
+	g.start(first...)
+	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
+		t.Error("they go on without the later coordinators and their writes")
+	}
+}
+
+func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
+	g := startGroup(t, 3)
+	g.write(20, 1000)
+	g.converge()
+	damaged, sound := g.members[0], g.members[1]
+	g.stop(g.members...)
+	paths, _ := filepath.Glob(filepath.Join(damaged.cfg.Dir, "log", "*.log"))
+	data, err := os.ReadFile(slices.Max(paths))
+	must(t, err)
+	data[len(data)*7/8] ^= 0xff
+	must(t, os.WriteFile(slices.Max(paths), data, 0o600))
+	g.start(damaged, sound)
+	if time.Sleep(8 * time.Second); g.leaderNow() == nil {
+		t.Errorf("two of three are up, and one has every entry, but they elect nobody: %s", damaged.host().Status().Why)
 	}
 }

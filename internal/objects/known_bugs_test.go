@@ -1,0 +1,59 @@
+//go:build knownbugs
+
+package objects
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+)
+
+// The later state has confirmed a put at floor 2, and has stopped before it marked that floor.
+func TestKnownBug_rollback_deletes_last_second_from_bucket(t *testing.T) {
+	bucket := startMockBucket(t)
+	h, name := startHolders(t, 1, bucket.config("pool"))[0], NameOf(2, []byte("depths"))
+	h.Inventory.Replace(Change{Floor: 1})
+	eventually(t, "the folder was claimed", h.Inventory.Claimed)
+	must(0, h.Put(t.Context(), name, []byte("depths")))
+	h.Inventory.Follow(Change{Added: []Name{name}})
+
+	h.Inventory.Replace(Change{Floor: 1})
+	eventually(t, "the folder was claimed again", h.Inventory.Claimed)
+	h.Inventory.Follow(Change{Floor: 3})
+	if h.deleteDead(t.Context()); !bucket.Has("pool/0/" + name.String()) {
+		t.Error("the earlier state has deleted what the later one stored")
+	}
+}
+
+func TestKnownBug_damaged_copy_counts_in_a_removal(t *testing.T) {
+	holders := startHolders(t, 3, nil)
+	stayers, name := holders[:2], keepEverywhere(t, holders, []byte("depths"))
+	for _, h := range stayers {
+		must(0, os.WriteFile(h.Folder.path(name), []byte("deaths"), 0o600))
+	}
+	if stayers[0].CheckLeaving(t.Context(), Leaver{Name: holders[2].Name, Up: true}) != nil {
+		return
+	}
+	for _, h := range stayers {
+		if kept, _ := os.ReadFile(h.Folder.path(name)); string(kept) == "depths" {
+			return
+		}
+	}
+	t.Error("the only sound copy may leave")
+}
+
+func TestKnownBug_half_failing_leader_stays(t *testing.T) {
+	var puts streak
+	began := time.Now()
+	for second := range 3600 {
+		err, at := errors.New("the bucket refuses"), began.Add(time.Duration(second)*time.Second)
+		if second%10 == 0 {
+			err = nil
+		}
+		if puts.notePut(at, at.Add(time.Second/2), err); puts.failing != nil {
+			return
+		}
+	}
+	t.Error("nine puts in ten have failed for an hour, and that never counted against the leader")
+}
