@@ -72,6 +72,19 @@ func TestAModelIsRightOrFails(t *testing.T) {
 		"deep":   "it gave 7\n",
 		"deeper": "out-of-bounds",
 		"sum":    "A signed integer overflowed",
+		"shift": "A shift overflowed at stops.c:",
+		"narrow": "did not fit a long",
+		"add wider": "did not fit a long",
+		"unsigned": "did not fit a long",
+		"truncate": "did not fit a long",
+		"round": "did not fit a long",
+		"3000000000": "did not fit a long",
+		"scan": "did not fit a long",
+		"harmless": "it gave 5\n",
+		"hoard": "ran out of memory",
+		"null": "through a null pointer",
+		"null and quit": "through a null pointer",
+		"append": "it gave 4\n",
 		"jump":   "called longjmp",
 	} {
 		if got := fmt.Sprint(logOf(t, kernel, arg, false)); !strings.Contains(got, want) || strings.Contains(got, "it gave") != strings.Contains(want, "it gave") {
@@ -83,6 +96,30 @@ func TestAModelIsRightOrFails(t *testing.T) {
 	}
 }
 
+func TestAConstantThatALongLosesIsRefused(t *testing.T) {
+	tier.Long(t)
+	source := filepath.Join(t.TempDir(), "model.c")
+	must(0, os.WriteFile(source, []byte("char c = 200; int top = 1 << 31; long half = 2.5, all = -1UL; unsigned long hash = 14695981039346656037ULL;"), 0o600))
+	object := build(t, "./cc", "-c", source)
+	for _, text := range []string{
+		"const long x = 100L * 365 * 24 * 3600;", "long x = 3000L << 20;", "long x = 5000L << 20;", "long long x = 1L << 40;",
+		"typedef long money; const money x = 3000000000;", "long x = 3e9;",
+	} {
+		must(0, os.WriteFile(source, []byte(text), 0o600))
+		if said, err := exec.Command("./cc", "-w", "-c", source, "-o", object).CombinedOutput(); err == nil || !strings.Contains(string(said), "does not fit") {
+			t.Errorf("%s gave %v: %s", text, err, said)
+		}
+	}
+}
+
+func TestOpenMPKeepsItsMeaning(t *testing.T) {
+	tier.Long(t)
+	const want = "2 300.5 27 5 104 1215 24\n" // as gcc's build prints on one thread
+	if got, err := logOf(t, build(t, "./cc", "-fopenmp", "-Wl,--fatal-warnings", "testdata/openmp.c"), "", false); got != want {
+		t.Errorf("got %q and %v, want %q", got, err, want)
+	}
+}
+
 func TestCPlusPlus(t *testing.T) {
 	tier.Long(t)
 	if _, err := os.Stat("/usr/lib/wasm32-wasi/libc++.a"); err != nil {
@@ -91,6 +128,7 @@ func TestCPlusPlus(t *testing.T) {
 	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")
 	for arg, want := range map[string]string{
 		"10": "sum 45, threads 1, opens 0\n",
+		"3.0ft": "\nThe model read \"3.0f\" as a number, which a kernel's C++ library cannot do. Put a space before the unit.\n",
 		"-1": "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
 	} {
 		if got, err := logOf(t, kernel, arg, true); got != want {

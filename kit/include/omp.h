@@ -10,3 +10,16 @@ static __inline__ int omp_in_parallel(void) { return 0; }
 static __inline__ void omp_set_num_threads(int threads) { (void)threads; }
 static __inline__ void omp_set_dynamic(int allowed) { (void)allowed; }
 static __inline__ double omp_get_wtime(void) { return (double)clock() / CLOCKS_PER_SEC; }
+static __inline__ double omp_get_wtick(void) { return 1.0 / CLOCKS_PER_SEC; }
+static __inline__ int omp_get_dynamic(void) { return 0; }
+static __inline__ int omp_get_nested(void) { return 0; }
+static __inline__ int omp_get_thread_limit(void) { return 1; }
+static __inline__ void omp_set_nested(int allowed) { (void)allowed; }
+static __inline__ void omp_set_max_active_levels(int levels) { (void)levels; }
+
+typedef int omp_lock_t;
+static __inline__ void omp_init_lock(omp_lock_t *lock) { *lock = 0; }
+static __inline__ void omp_set_lock(omp_lock_t *lock) { *lock = 1; }
+static __inline__ int omp_test_lock(omp_lock_t *lock) { return *lock ? 0 : (*lock = 1); }
+static __inline__ void omp_unset_lock(omp_lock_t *lock) { *lock = 0; }
+static __inline__ void omp_destroy_lock(omp_lock_t *lock) { (void)lock; }

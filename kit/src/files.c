@@ -88,3 +88,14 @@ WEAK FILE *tmpfile(void) {
 	int file = mkstemp(name);
 	return file != -1 && unlink(name) == 0 ? fdopen(file, "w+") : NULL;
 }
+
+/* Linux puts a file that is only appended to at its end at once, and models ask ftell whether it is new. */
+static FILE *placed(FILE *file, const char *mode) {
+	if (file && mode[0] == 'a' && !strchr(mode, '+'))
+		fseek(file, 0, SEEK_END);
+	return file;
+}
+
+FILE *__real_fopen(const char *, const char *), *__real_fdopen(int, const char *);
+FILE *__wrap_fopen(const char *path, const char *mode) { return placed(__real_fopen(path, mode), mode); }
+FILE *__wrap_fdopen(int file, const char *mode) { return placed(__real_fdopen(file, mode), mode); }

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <iostream>
 #include <omp.h>
+#include <sstream>
 #include <stdexcept>
 #include <string>
 #include <unistd.h>
@@ -9,7 +10,8 @@
 int main(int, char **args) {
 	try {
 		int cells = std::stoi(args[1]), sum = 0;
-		if (cells < 0)
+		double depth;
+		if (!(std::istringstream(args[1]) >> depth) || cells < 0)
 			throw std::runtime_error("too few cells");
 		omp_set_num_threads(8);
 #pragma omp parallel for reduction(+ : sum)

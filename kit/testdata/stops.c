@@ -1,6 +1,8 @@
 // Does what its argument names, and then says so.
+#include <math.h>
 #include <setjmp.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -24,5 +26,40 @@ int main(int count, char **args) {
 		result = descend(9);
 	if (strcmp(args[1], "empty") == 0)
 		result = chdir("/out") == 0 && fopen("file", "w") && !fopen("", "r");
+	long long large = 1500000000LL * count;
+	if (strcmp(args[1], "shift") == 0)
+		result = 1500L * count << 20;
+	if (strcmp(args[1], "narrow") == 0)
+		result = large;
+	if (strcmp(args[1], "add wider") == 0)
+		result += large;
+	if (strcmp(args[1], "unsigned") == 0)
+		result = (unsigned)large;
+	if (strcmp(args[1], "truncate") == 0)
+		result = (long)(1.5e9 * count);
+	if (strcmp(args[1], "round") == 0)
+		result = lround(1.5e9 * count);
+	if (strcmp(args[1], "3000000000") == 0)
+		result = atol(args[1]);
+	if (strcmp(args[1], "scan") == 0)
+		sscanf("1 %d 3000000000", "%*d %*[%d] %ld", &result);
+	if (strcmp(args[1], "harmless") == 0) {
+		unsigned char byte = large;
+		size_t hash = (unsigned long long)large * 0x100000001b3;
+		long below_zero = strlen(args[1]) - 9;
+		sscanf("3000000000 7", "%lld %ld", &large, &result);
+		result += (100 * count << 24 < 0) + byte + (hash * hash != 1) + (below_zero << 2);
+	}
+	int *volatile grid = NULL;
+	if (strcmp(args[1], "hoard") == 0)
+		grid = calloc(100 << 20, sizeof *grid);
+	if (strcmp(args[1], "null") == 0 || strcmp(args[1], "null and quit") == 0) {
+		grid[500] = 1;
+		args[1][4] ? _exit(0) : exit(0);
+	}
+	if (strcmp(args[1], "append") == 0) {
+		FILE *file = fopen("/out/file", "a");
+		result = fputs("four", file) >= 0 && fclose(file) == 0 ? ftell(fopen("/out/file", "a")) : -1;
+	}
 	printf("it gave %ld\n", result);
 }
