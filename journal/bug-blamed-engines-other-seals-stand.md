@@ -1,13 +1,13 @@
-# Blamed engine's other seals stand
+# A faulty engine's other seals were not checked again
 
-This bug is open, and no fix has been tried here.
+**Found by** a model that read the manual, which said so. A miscompile that had missed a job's sample stayed sealed, even once another job had shown it.
 
-**Found by** a reviewer, a model, in reading [an earlier record](second-engine.md).
+**Cause.** `blameEngine` reached no other sealed job.
 
-**How it shows.** When an engine is found to be faulty on a kernel, that kernel's other sealed jobs are not checked again.
+**Fix.** When a sealed job comes to [avoid an engine](bug-faulty-engine-disputes-a-right-seal.md) that some of its votes ran on, its sample becomes the whole job. That works for archived jobs too. A difference starts a trial, which disputes the job. A report from a round of checks that began earlier is refused, or it could mark the new sample as done.
 
-**Cause.** `blameEngine` voids votes only in the job that showed the fault, and in jobs that are not yet sealed.
+**Not chosen.** To void those jobs' votes would take three runs of each shard where this takes one, would hold up every job that rests on them, and would not reach archives.
 
-**A fix to try.** Put every sealed job of that kernel in doubt, and recheck it on a sound engine.
+**Cost.** Idle machines run all of that kernel's sealed work once more. Until then `check-seal` shows no doubt, and a pool that is never idle does not get to it. A screened job's outputs are still checked only when it is sealed.
 
-**Test.** `TestKnownBug_blamed_engines_other_seals_stand`, in `internal/pool`, is expected to fail.
+**Test.** The transcript `engine-reaches-old-seals`.

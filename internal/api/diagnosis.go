@@ -132,6 +132,9 @@ func checkResults(l *ledger.Ledger, postponedRechecks int) client.Finding {
 		j := disputed[at]
 		return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", ledger.JobName(j.ID()), j.Order().Analyst)
 	}
+	if objections := describeObjections(l); objections != "" {
+		return finding(client.Problem, "results", "%s", objections)
+	}
 	for _, j := range slices.Backward(disputed) {
 		if time.Since(timeOf(j.Dispute().Time)) < disputeWarning {
 			return finding(client.Warning, "results", "job %s of %s was disputed, and is deleted: whoever was given its result must be told",

@@ -60,32 +60,6 @@ func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
 	}
 }
 
-func TestKnownBug_wrong_vouched_job_catches_the_fleet(t *testing.T) {
-	r := vouchedPool(t, "eve")
-	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
-	if err := r.submit(40, "vouched", "takes-a-minute"); err != nil {
-		t.Fatal(err)
-	}
-	r.answerFor(time.Hour, func(string) string { return "wrong" })
-	if err := r.finish(); err != nil {
-		t.Fatal(err)
-	}
-	for i := range 20 {
-		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
-	}
-	for range 2 {
-		if caught := r.caughtAfterAMinute(); caught == 0 || caught > 3 {
-			t.Fatalf("the checks had %d of 20 sound machines caught", caught)
-		}
-		r.leadWithAll()
-	}
-	r.setBanned("ours", true)
-	r.setBanned("eve", true)
-	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
-		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
-	}
-}
-
 func TestKnownBug_busy_pool_checks_nothing(t *testing.T) {
 	r := pairRig(t, ledger.DefaultRules(), 8)
 	sealed, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
@@ -103,34 +77,6 @@ func TestKnownBug_busy_pool_checks_nothing(t *testing.T) {
 	}
 	if r.twoVoteShards(sealed.ID()) == onTwo {
 		t.Errorf("in two hours another job had %d runs, and none of %d shards got its third vote", r.ledger.Job(r.job).Runs(), onTwo)
-	}
-}
-
-// The first job's sample misses the miscompile, as it does if that spoils only a few shards.
-func TestKnownBug_blamed_engines_other_seals_stand(t *testing.T) {
-	s := scriptOf(t, `trusted ann bob cy dee eve fay gus hal ida jo
-engines
-lead
-attach ann bob cy dee eve fay gus hal ida jo
-start
-wait 10
-submit 20000`)
-	s.answerFor(time.Hour, rightly)
-	s.steps("finish")
-	for range 3000 {
-		s.answerRightlyForATick()
-	}
-	first := s.ledger.Job(1)
-	runs := first.Runs()
-	s.steps("submit 1\nwork wasmtime=wrong\nfinish\nwork wasmtime=wrong")
-	if !strings.Contains(describeJob(s.ledger.Job(2)), "distrusts wasmtime") || !first.Sealed() {
-		t.Skipf("the jobs are %q and %q", describeJob(first), describeJob(s.ledger.Job(2)))
-	}
-	for range 3000 {
-		s.answerRightlyForATick()
-	}
-	if first = s.ledger.Job(1); first.Runs() == runs && s.rechecking(1) == 0 {
-		t.Error("a job that the faulty engine sealed is in no doubt, and no shard of it has run again")
 	}
 }
 
@@ -267,5 +213,30 @@ work`, rules, schema.Version))
 	}
 	if !isFoundOut(4) {
 		t.Error("a wrong block on two votes is never checked")
+	}
+}
+
+// Version 5 of the rules dropped the files that this recheck reads, and nothing makes them again.
+func TestKnownBug_old_deletions_strand_a_recheck(t *testing.T) {
+	l := newLife(t, 1, 5)
+	floods := l.link(nil, false)
+	losses := l.link(floods, true)
+	l.link(losses, false)
+	if l.remove(losses.ID()) != nil || l.remove(floods.ID()) != nil {
+		t.Skip("a deletion was refused")
+	}
+	l.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	if floods.CrateBytes() == 0 && l.ledger.MenderOf(floods) == nil {
+		t.Error("the files are gone for good")
+	}
+}
+
+// No trial is held when an engine contradicts its own earlier votes.
+func TestKnownBug_new_miscompile_disputes_a_right_seal(t *testing.T) {
+	const fleet = "ann bob cy dee eve fay gus hal ida jo kit lou"
+	steps := "trusted " + fleet + "; engines; lead; attach ann bob cy; start; wait 10; submit 1; work; finish; attach " + fleet + "; work; ban ann; work wasmtime=wrong"
+	s := scriptOf(t, strings.ReplaceAll(steps, "; ", "\n"))
+	if s.ledger.Job(1).Dispute() != nil {
+		t.Error("the right seal is disputed")
 	}
 }

@@ -2,11 +2,13 @@ package pool
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -115,6 +117,45 @@ func (l *life) checkWhatItReads(j *ledger.Job) {
 	}
 	if source := j.UnsealedSource(); j.Running() && source != nil && (source.Deleted() || source.Spoilt()) {
 		l.t.Fatalf("job %d waits for a seal of job %d that cannot come", j.ID(), source.ID())
+	}
+}
+
+func (l *life) isBlamed(j *ledger.Job) bool {
+	return slices.ContainsFunc(l.ledger.Pool().EngineFaults, func(f *schema.EngineFault) bool {
+		return f.Engine == uint32(quorum.Wasmtime) && contract.Hash(f.Kernel) == j.Contract().Kernel
+	})
+}
+
+// countChecked holds that no job takes a vote from an engine that is known to get its kernel wrong.
+func (l *life) countChecked(j *ledger.Job, v *schema.Vote) {
+	hasVoted := func() bool {
+		return !j.VotesDropped() && j.Block(ledger.SpanOf(v)).AnswerOf(l.ledger.Worker(ledger.WorkerID(v.Worker))) != nil
+	}
+	mustNotCount := !l.upgraded && v.Engine == uint32(quorum.Wasmtime) && l.isBlamed(j) && !hasVoted()
+	if l.count(v); mustNotCount && hasVoted() {
+		l.t.Fatalf("job %d took a vote from a faulty engine", j.ID())
+	}
+}
+
+// sideWithAFaultyArbiter holds that a vouched machine's ban clears one that was caught on its word, whatever became of the job.
+func (l *life) sideWithAFaultyArbiter() {
+	j := l.orderOn(nil)
+	if j == nil || !j.Blank() || l.upgraded {
+		return
+	}
+	newcomer := func() *ledger.Worker { return l.enrol(fmt.Sprint("w", l.newID()), "", false) }
+	sound, arbiter, friend := newcomer(), newcomer(), newcomer()
+	l.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(arbiter.ID()), Vouched: true}}})
+	for i, w := range []*ledger.Worker{sound, arbiter, friend} {
+		v := l.voteFor(j, 0, []string{"right", "wrong", "wrong"}[i])
+		v.Worker = uint32(w.ID())
+		l.count(v)
+	}
+	if l.random.IntN(2) == 0 {
+		l.does(l.cancel(j.ID()))
+	}
+	if l.setBanned(arbiter.Name(), true); !sound.MayVote() {
+		l.t.Fatalf("worker %d is still caught on a banned machine's word", sound.ID())
 	}
 }
 

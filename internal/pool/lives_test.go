@@ -152,6 +152,10 @@ func (l *life) step() {
 			loss.NewId = l.newID()
 			l.apply(&schema.Command{Op: &schema.Command_LoseCrates{LoseCrates: loss}})
 		}
+	case roll < 71:
+		l.miscompile(j, shard)
+	case roll < 72:
+		l.sideWithAFaultyArbiter()
 	default:
 		l.control(j, shard)
 	}
@@ -205,7 +209,11 @@ func (l *life) settle(j *ledger.Job, shard uint64, value string) {
 		if b := j.Block(span); b.Inherited() || b.Settled() && (value == "right" || b.Winner().Hash == answer.Hash || !b.HasValue()) {
 			return
 		}
-		l.count(l.voteFor(j, shard, value))
+		v := l.voteFor(j, shard, value)
+		if try%2 == 1 && l.isBlamed(j) {
+			v.Engine = uint32(quorum.Wazero)
+		}
+		l.countChecked(j, v)
 		if j.Open() && j.Block(span).Winner() != nil && j.Block(span).Winner().Uncrated {
 			l.crate(j, span)
 		}
@@ -244,6 +252,21 @@ func (l *life) runToItsEnd(j *ledger.Job) {
 	if l.recountAll(); j.Running() && l.random.IntN(8) > 0 {
 		l.job = j.ID()
 		_ = l.finishWith([]byte(oneOf(l.random, "a", "a", "a", "a", "a", "b"))) // it may have to wait for a source
+	}
+}
+
+// miscompile has the other engines contradict wasmtime on a block, for as long as its trial lasts.
+func (l *life) miscompile(j *ledger.Job, shard uint64) {
+	span, engine := reduce.Block{Start: shard}, quorum.Wazero
+	for try := 0; try < 30 && engine != quorum.NoEngine && !j.VotesDropped() && j.Block(span).Winner() != nil; try++ {
+		v := l.voteFor(j, shard, "wrong")
+		if engine == quorum.Wasmtime {
+			v = l.voteFor(j, shard, "right")
+		}
+		v.Engine, v.Trial = uint32(engine), true
+		if l.count(v); !j.VotesDropped() {
+			engine = l.ledger.Count(j.Block(span), nil).Engine
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -110,5 +111,38 @@ func TestADeletedJobKeepsWhatItsRecheckWouldRead(t *testing.T) {
 	l.does(l.remove(summary.ID()))
 	if objects := slices.Collect(l.ledger.Objects()); len(objects) > 0 || len(l.unburied()) > 0 {
 		t.Errorf("%d objects and %d jobs stay", len(objects), len(l.unburied()))
+	}
+}
+
+func TestADeletedJobIsNotCheckedOutsideItsStudysGroup(t *testing.T) {
+	for _, steps := range [][]string{{"group", "job"}, {"job", "group"}, {"group", "study"}} {
+		r := newSetRig(t)
+		r.open(&schema.Set{Kind: study})
+		first := r.add("floods", "a", 1)
+		hash := answerOf("right").Hash
+		r.count(&schema.Vote{Worker: 1, Job: first, Hash: hash[:], Value: &schema.Tail{}, Engine: uint32(quorum.Wasmtime)})
+		r.mustComplete(first, "depths")
+		r.mustComplete(r.add("years", "b", 1), "")
+		r.mustComplete(r.add("", "c", 1, reading(first, "depths"), func(s *schema.Submit) { s.Order.Set = 0 }), "")
+		isChecked := func() bool {
+			j := r.ledger.Job(first)
+			return slices.ContainsFunc(ledger.CheckKinds, j.NeedsChecks) && !r.ledger.OutsideItsGroup(j)
+		}
+		if !isChecked() {
+			t.Fatal("it is owed no check")
+		}
+		for _, step := range steps {
+			switch step {
+			case "group":
+				r.open(&schema.Set{Kind: study, Group: "insurer"})
+			case "job":
+				r.does(r.remove(first))
+			case "study":
+				r.does(r.remove(r.set))
+			}
+		}
+		if isChecked() {
+			t.Errorf("%v: any volunteer may check it", steps)
+		}
 	}
 }

@@ -48,7 +48,7 @@ var plantedFaults = []plantedFault{
 	{"a lost gamble costs one candidate", "ledger/budget.go", "j.spentOn(honest))", "min(1, j.spentOn(honest)))", ".", "TestTranscripts"},
 
 	{"a dissent is never tried", "quorum/engines.go", "if rival == leading {", "if true {", ".", "TestTranscripts"},
-	{"a faulty engine keeps its votes", "ledger/tally.go", " || j.Distrusts(v.Engine)", "", ".", "TestTranscripts"},
+	{"a faulty engine keeps its votes", "ledger/tally.go", " || j.discounts(b, v)", "", ".", "TestTranscripts"},
 	{"a few new agents hold a trial", "trust/engines.go", "2*s.interpreters >= s.machines", "true", ".", "TestTranscripts"},
 
 	{"draws charge no block", "trust/candidates.go", "u.Spent = &b.spent", "u.Spent = nil", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},

@@ -32,8 +32,8 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|paired|screening|extends|rests-on|vouched]
-//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [owners=N] [awaited] [no-value] [arbiter-at-hand]
-//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [owners=N] [on=ENGINE'S NUMBER] [awaited] [no-value] [arbiter-at-hand]
+//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes, sample
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -153,6 +153,9 @@ func (s *script) step(verb string, args []string) {
 		s.apply(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: []uint32{uint32(s.ids[args[0]])}}}})
 	case "classes":
 		s.say("%d shards rest on one class", s.ledger.Job(s.job).OneClassShards())
+	case "sample":
+		confirmed, left := s.ledger.Job(s.job).SecondEngineShards()
+		s.say("a second engine has confirmed %d shards, and %d are left", confirmed, left)
 	case "show":
 		s.show(args)
 	default:
@@ -264,6 +267,8 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 			v.Stake = uint32(number(count))
 		case "budget":
 			v.Budget = new(uint32(number(count)))
+		case "on":
+			v.Engine = uint32(number(count))
 		case "awaited":
 			v.Awaited = true
 		case "arbiter-at-hand":
@@ -309,6 +314,9 @@ func (s *script) sayChanges() {
 	}
 	for _, w := range s.ledger.Workers() {
 		note(w.Name(), string(s.ledger.Standing(w)))
+		for _, o := range w.Objections() {
+			note(fmt.Sprintf("%s, job %d", w.Name(), o.Job), fmt.Sprint("objected to at shard ", o.Start))
+		}
 	}
 }
 
@@ -338,6 +346,8 @@ func describeJob(j *ledger.Job) string {
 	for _, e := range quorum.Engines() {
 		if j.FaultyEngines().Has(e) {
 			text += fmt.Sprint(", distrusts ", e)
+		} else if j.AvoidedEngines().Has(e) {
+			text += fmt.Sprint(", avoids ", e)
 		}
 	}
 	if j.WorkKept() {

@@ -55,23 +55,77 @@ func TestVolunteersRecheckAVouchedJobOnceItsMachineIsBanned(t *testing.T) {
 	}
 }
 
-func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
+func TestAWrongVouchedSealCatchesNobodyAndIsReported(t *testing.T) {
 	r := vouchedPool(t, "eve")
-	r.answerFor(time.Minute, func(string) string { return "wrong" })
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
+	if err := r.submit(40, "vouched", "takes-a-minute"); err != nil {
+		t.Fatal(err)
+	}
+	r.answerFor(time.Hour, func(string) string { return "wrong" })
 	if err := r.finish(); err != nil {
 		t.Fatal(err)
 	}
-	const sound = 3
-	for i := range sound {
+	for i := range 20 {
 		r.connection("attach", r.enrol(fmt.Sprint("sound", i), "", true).ID())
 	}
-	if caught := r.caughtAfterAMinute(); caught != sound {
-		t.Fatalf("the checks had %d machines caught", caught)
+	for range 2 {
+		if caught, objections := r.caughtAfterAMinute(), r.ledger.Worker(r.ids["ours"]).Objections(); caught > 0 || len(objections) != 1 {
+			t.Fatalf("the checks had %d of 20 sound machines caught, and the objections are %v", caught, objections)
+		}
+		r.leadWithAll()
 	}
 	r.setBanned("ours", true)
 	r.setBanned("eve", true)
 	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
 		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
+	}
+}
+
+// caughtOnAVouchedWord returns a pool whose job is sealed wrong, and whose three sound machines were caught before that.
+func caughtOnAVouchedWord(t *testing.T, version uint32) *rig {
+	r := vouchedPool(t, "ann", "bob", "cy")
+	r.ledger.Pool().Rules = version
+	answer := func(name string) string {
+		if name == "ours" || name == "eve" {
+			return "wrong"
+		}
+		return "right"
+	}
+	r.answerFor(10*time.Second, answer)
+	r.connection("attach", r.enrol("eve", "", true).ID())
+	r.answerFor(time.Minute, answer)
+	r.wait(time.Minute) // for the fault search
+	if err := r.finish(); err != nil {
+		t.Fatal(err)
+	}
+	if caught := r.caughtAfterAMinute(); caught != 3 {
+		t.Fatalf("%d machines are caught", caught)
+	}
+	return r
+}
+
+func TestABanClearsThoseWhoContradictedAVouchedMachine(t *testing.T) {
+	r := caughtOnAVouchedWord(t, schema.Version)
+	r.setBanned("ours", true)
+	r.setBanned("eve", true)
+	if caught, dispute := r.caughtAfterAMinute(), r.ledger.Job(r.job).Dispute(); caught > 0 || dispute == nil {
+		t.Errorf("after the ban, %d sound machines are caught, and the dispute is %v", caught, dispute)
+	}
+}
+
+func TestABanClearsThemEvenIfTheJobIsGone(t *testing.T) {
+	for _, version := range []uint32{5, schema.Version} {
+		r := caughtOnAVouchedWord(t, version)
+		r.must(&schema.Command{Op: &schema.Command_Delete{Delete: r.job}})
+		r.setBanned("eve", true)
+		if caught := r.caughtAfterAMinute(); caught != 3 {
+			t.Errorf("rules %d: a volunteer's ban left %d machines caught", version, caught)
+		}
+		r.setBanned("ours", true)
+		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		if caught := r.caughtAfterAMinute(); caught > 0 {
+			t.Errorf("rules %d: %d sound machines are still caught", version, caught)
+		}
 	}
 }
 

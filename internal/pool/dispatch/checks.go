@@ -53,7 +53,7 @@ type checkLine struct {
 func (d *Dispatcher) drawChecker(c *check) {
 	r := c.round
 	if c.Checker = (trust.Checker{}); c.checkers < mostCheckers {
-		c.Checker = r.trust.DrawChecker(&c.OwedBlock, r.engine(), c.dissenters, func(m *trust.Machine) bool { return d.canRun(d.agentOf(m), c) })
+		c.Checker = r.trust.DrawChecker(&c.OwedBlock, c.Tried, c.dissenters, func(m *trust.Machine) bool { return d.canRun(d.agentOf(m), c) })
 	}
 	if c.Machine == nil {
 		r.skip(c)

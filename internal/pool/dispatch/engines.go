@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // A block of a running job's sample gets one more run, on a second engine, as soon as it is settled. That shows a common
@@ -18,7 +17,7 @@ func (d *Dispatcher) sample(settled *task) {
 		return
 	}
 	w := settled.work
-	engine := w.job.SecondEngine()
+	engine := w.job.SecondEngineFor(settled.span)
 	if engine == quorum.NoEngine || w.outlook.horizon == never || !w.trust.CanTry(engine) {
 		return
 	}
@@ -55,14 +54,6 @@ func (t *task) followTrial(before quorum.Engine) {
 	if t.Engine() != before {
 		t.trouble, t.passedOver = nil, nil
 	}
-}
-
-// engine returns the one that the round's checks try, if any.
-func (r *round) engine() quorum.Engine {
-	if r.kind != schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
-		return quorum.NoEngine
-	}
-	return r.job.SecondEngine()
 }
 
 // beginAfresh is for a running job that has come to distrust an engine. Most of its leases are of no more

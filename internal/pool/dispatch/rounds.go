@@ -68,7 +68,9 @@ type round struct {
 	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
 	crewSize, crewShards float64
 
-	cursor ledger.CheckCursor
+	// edition is its job's [ledger.Job.SampleEdition] when it began.
+	edition uint32
+	cursor  ledger.CheckCursor
 	// ahead are the blocks that have been listed, and have yet to be drawn for.
 	ahead       []ledger.OwedBlock
 	open        []*check
@@ -236,7 +238,7 @@ func (d *Dispatcher) beginRound() {
 			delete(s.hasTurn, t.turnKey)
 			continue
 		}
-		r := &round{turn: t, job: j, heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
+		r := &round{turn: t, job: j, edition: j.SampleEdition(), heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
 		r.trust = d.referee.NewJob(j, r.heavy)
 		if r.heavy {
 			d.growCrew(r)
@@ -304,7 +306,7 @@ func (d *Dispatcher) reportRound(r *round) {
 	case r.reporting && d.now > r.reportedAt+reportPatience, !r.reporting && isOver && !hasNews:
 		d.endRound(r)
 	case !r.reporting && hasNews && (isOver || len(report.Dissents) > 0 || d.now >= r.reportedAt+roundPeriod):
-		report.Job, report.Kind = r.id, r.kind
+		report.Job, report.Kind, report.AvoidedEngines = r.id, r.kind, r.edition
 		r.report, r.reporting, r.reportedAt = &schema.Checked{}, true, d.now
 		d.out.Propose(&schema.Command{Op: &schema.Command_Checked{Checked: report}})
 	}

@@ -69,6 +69,9 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 				if book.RulesVersion() >= 5 {
 					part.OnTwo = append(part.OnTwo, b.OnTwo)
 				}
+				if book.RulesVersion() >= 6 {
+					part.SoleEngines = append(part.SoleEngines, byte(soleEngineOf(b)))
+				}
 			}
 		}
 	}

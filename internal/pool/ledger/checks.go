@@ -62,7 +62,11 @@ type OwedBlock struct {
 	// Met says that a recheck has given it the vote that it was owed.
 	Met bool
 
-	onTwo bool
+	// Tried is the engine that the check is to try, if it is of that kind.
+	Tried quorum.Engine
+
+	onTwo      bool
+	soleEngine quorum.Engine
 }
 
 // IsUpheldBy reports whether a hash is that of the sealed answer. A failure has none.
@@ -94,6 +98,9 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 	}
 	for i, b := range blocks {
 		blocks[i].Shards, blocks[i].Met = l.owed(j, kind, b), b.Met && kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE
+		if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
+			blocks[i].Tried = j.engineAgainst(b.soleEngine)
+		}
 	}
 	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || b.Shards == 0 })
 }
@@ -112,6 +119,7 @@ func (l *Ledger) listRemembered(j *Job, checks *schema.Checks, cursor *CheckCurs
 			l.addBackers(&archived, j, b)
 			owed := OwedBlock{Span: spanOf(b), Page: cursor.page, Fingerprint: [fingerprintBytes]byte(winnerOf(b).Hash[:]), Since: l.pool.Applied, onTwo: b.OnTwo}
 			owed.takeBackers(&archived, 0)
+			owed.soleEngine = soleEngineOf(b)
 			owed.Met = b.OnTwo && b.Settled && len(b.Votes) >= quorum.Full && l.tally(j, b).Backers >= quorum.Full
 			blocks = append(blocks, owed)
 		}
@@ -138,6 +146,9 @@ func (l *Ledger) listArchived(j *Job, cursor *CheckCursor) (blocks []OwedBlock) 
 			Span: span, Page: j.pageNumber(span.Start), Fingerprint: [fingerprintBytes]byte(part.Fingerprints[i*fingerprintBytes:]),
 			Since: part.Since, onTwo: i < len(part.OnTwo) && part.OnTwo[i],
 		}
+		if i < len(part.SoleEngines) {
+			owed.soleEngine = quorum.Engine(part.SoleEngines[i])
+		}
 		at = owed.takeBackers(part, at)
 		blocks, cursor.page = append(blocks, owed), max(cursor.page, owed.Page+1)
 	}
@@ -162,6 +173,9 @@ func (l *Ledger) noteChecked(report *schema.Checked) error {
 	j := l.Job(report.Job)
 	// A dissent must not go into votes that are about to be dropped.
 	if j == nil || !j.NeedsChecks(report.Kind) || len(report.Pages) != len(report.Shards) || j.archiving() && len(report.Dissents) > 0 {
+		return ErrStale
+	}
+	if report.AvoidedEngines != j.SampleEdition() {
 		return ErrStale
 	}
 	checks := j.checksOf(report.Kind)

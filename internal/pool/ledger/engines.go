@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -11,8 +10,6 @@ import (
 )
 
 // No vote shows a miscompile that the whole fleet shares. So a secret sample of each job is run on a second engine too.
-// If a trial then finds an engine faulty, the blocks outside the sample are as likely to be wrong. So the job distrusts
-// that engine: all its votes are void, and its machines vote again on another. So do the kernel's other unsealed jobs, and its next ones.
 
 const (
 	// The sample is one shard in sampleOneIn, and at least leastSample. A bug that spoils one shard in 200 shows in those 99 times in 100.
@@ -20,8 +17,6 @@ const (
 	// One block in earlyOneIn is checked while its job runs, which costs it about a thousandth of its time. Idle machines do the rest after the seal.
 	// A job of under leastEarly shards would get too few such checks to show anything, and loses little if it must be run again.
 	earlyOneIn, leastEarly = 1000, 10_000
-	// A fault is remembered for faultSeconds. A release may have mended it by then, and if not the next sample finds it again.
-	faultSeconds, mostFaults = 30 * 24 * 3600, 64
 )
 
 // noteEngine counts what a vote was run on.
@@ -42,14 +37,55 @@ func (j *Job) UsualEngine() quorum.Engine {
 	return quorum.Engine(slices.Index(j.record.EngineRuns, slices.Max(j.record.EngineRuns)))
 }
 
-// SecondEngine returns the engine that checks the job's sample, if it has one. Only a job that is to be sealed does.
+// SecondEngine returns the engine that checks most of the job's sample, if it has one. Only a job that is to be sealed does.
 func (j *Job) SecondEngine() quorum.Engine {
 	usual := j.UsualEngine()
-	if usual == quorum.NoEngine || j.DistrustsAnEngine() || j.Screening() {
+	if usual == quorum.NoEngine && j.AvoidedEngines() == 0 || j.DistrustsAnEngine() || j.Screening() {
 		return quorum.NoEngine
 	}
-	engines := quorum.Engines()
-	return engines[slices.IndexFunc(engines, func(e quorum.Engine) bool { return e != usual })]
+	unfit := quorum.EngineSet(0).With(usual)
+	if j.ranOn(j.AvoidedEngines()) {
+		unfit = j.AvoidedEngines()
+	}
+	return fastestBut(unfit)
+}
+
+// SecondEngineFor returns the engine that checks one settled block of the job's sample.
+func (j *Job) SecondEngineFor(span reduce.Block) quorum.Engine {
+	b, _ := j.lookup(span)
+	return j.engineAgainst(soleEngineOf(orUncut(b)))
+}
+
+// engineAgainst is for a block whose backers all ran one engine, or none. In a mixed fleet that may be the job's second.
+func (j *Job) engineAgainst(sole quorum.Engine) quorum.Engine {
+	second, other := j.SecondEngine(), fastestBut(quorum.EngineSet(0).With(sole))
+	if second == quorum.NoEngine || second != sole || j.Avoids(other) {
+		return second
+	}
+	return other
+}
+
+// soleEngineOf returns the engine that all backers of a block's answer ran, as far as they say, or none.
+func soleEngineOf(b *block) (sole quorum.Engine) {
+	for _, v := range b.Votes {
+		switch {
+		case !isRight(b, v) || v.Engine == quorum.NoEngine:
+		case sole == quorum.NoEngine:
+			sole = v.Engine
+		case sole != v.Engine:
+			return quorum.NoEngine
+		}
+	}
+	return sole
+}
+
+func fastestBut(unfit quorum.EngineSet) quorum.Engine {
+	for _, e := range quorum.Engines() {
+		if !unfit.Has(e) {
+			return e
+		}
+	}
+	return quorum.NoEngine
 }
 
 // secretNumber returns one that no agent can know.
@@ -79,10 +115,7 @@ func (book *jobBook) oweEngineChecks(j *Job) {
 	if j.SecondEngine() == quorum.NoEngine {
 		return
 	}
-	sample := &schema.EngineSample{}
-	if base := book.Job(j.record.Order.Extends); base != nil {
-		sample.From = base.contract.Shards
-	}
+	sample := &schema.EngineSample{From: book.firstOwnShard(j)}
 	own, early := j.contract.Shards-sample.From, j.record.EarlySampleShards
 	wanted := min(own, max(leastSample, max(own/sampleOneIn, early)-early))
 	sample.Width = min(max(own/uint64(j.blocks), 1), wanted)
@@ -92,6 +125,22 @@ func (book *jobBook) oweEngineChecks(j *Job) {
 	}
 	j.record.EngineSample = sample
 	j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: schema.CheckKind_CHECK_KIND_SECOND_ENGINE, Shards: sample.Windows * sample.Width})
+}
+
+func (book *jobBook) firstOwnShard(j *Job) uint64 {
+	if base := book.Job(j.record.Order.Extends); base != nil && base.contract != nil {
+		return base.contract.Shards
+	}
+	return 0
+}
+
+// sampleWholeJob has every block of a sealed job checked, even those that have been.
+func (book *jobBook) sampleWholeJob(j *Job) {
+	const kind = schema.CheckKind_CHECK_KIND_SECOND_ENGINE
+	r, from := j.record, book.firstOwnShard(j)
+	r.EngineSample, r.EarlySampleShards = &schema.EngineSample{From: from, Windows: 1, Width: j.contract.Shards - from}, 0
+	r.Checks = slices.DeleteFunc(r.Checks, func(c *schema.Checks) bool { return c.Kind == kind })
+	r.Checks = append(r.Checks, &schema.Checks{Kind: kind, Shards: r.EngineSample.Width})
 }
 
 // inLateSample returns how many of a block's shards are in the windows of its sealed job's sample.
@@ -116,60 +165,6 @@ func (c *clerk) inLateSample(j *Job, span reduce.Block) (shards uint64) {
 func (j *Job) SecondEngineShards() (confirmed, left uint64) {
 	s := j.record.EngineSample
 	left, _ = j.Unchecked(schema.CheckKind_CHECK_KIND_SECOND_ENGINE)
-	return min(j.record.EarlySampleShards+s.GetWindows()*s.GetWidth()-left, j.contract.Shards-s.GetFrom()), left
-}
-
-// FaultyEngines returns those that have been found to get the job's kernel wrong.
-func (j *Job) FaultyEngines() quorum.EngineSet { return quorum.EngineSet(j.record.FaultyEngines) }
-
-// DistrustsAnEngine reports whether there are any.
-func (j *Job) DistrustsAnEngine() bool { return j.record.FaultyEngines != 0 }
-
-// Distrusts reports whether votes on an engine count for nothing in the job. One that is not known may be a faulty one.
-func (j *Job) Distrusts(e quorum.Engine) bool {
-	return j.DistrustsAnEngine() && (e == quorum.NoEngine || j.FaultyEngines().Has(e))
-}
-
-// EngineFaults returns those that were found in the month before a date, in Unix seconds, oldest first.
-func (c *clerk) EngineFaults(date int64) []*schema.EngineFault {
-	return slices.DeleteFunc(slices.Clone(c.pool.EngineFaults), func(f *schema.EngineFault) bool { return f.Time < date-faultSeconds })
-}
-
-// inheritFaults is for a job that has no votes yet.
-func (c *clerk) inheritFaults(j *Job) {
-	for _, f := range c.EngineFaults(c.time) {
-		if bytes.Equal(f.Kernel, j.contract.Kernel[:]) {
-			j.record.FaultyEngines = uint32(j.FaultyEngines().With(quorum.Engine(f.Engine)))
-		}
-	}
-}
-
-// blameEngine is for an engine that a trial has found wrong on a block.
-func (book *voteBook) blameEngine(e quorum.Engine, j *Job, span reduce.Block) {
-	fault := &schema.EngineFault{
-		Engine: uint32(e), Kernel: bytes.Clone(j.contract.Kernel[:]), Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Time: book.time,
-	}
-	faults := slices.DeleteFunc(book.EngineFaults(book.time), func(f *schema.EngineFault) bool {
-		return f.Engine == fault.Engine && bytes.Equal(f.Kernel, fault.Kernel)
-	})
-	faults = append(faults, fault)
-	book.pool.EngineFaults = faults[max(len(faults)-mostFaults, 0):]
-	book.distrust(e, j)
-	for _, other := range book.open { // one that has ended may yet be sealed, resumed or stopped
-		if other.contract.Kernel == j.contract.Kernel {
-			book.distrust(e, other)
-		}
-	}
-}
-
-func (book *voteBook) distrust(e quorum.Engine, j *Job) {
-	if j.FaultyEngines().Has(e) {
-		return
-	}
-	if e == j.UsualEngine() {
-		j.record.ShardSeconds = 0 // it was measured on that engine
-	}
-	j.record.FaultyEngines = uint32(j.FaultyEngines().With(e))
-	book.announce(j)
-	book.recountSince(j, 0)
+	run := min(j.record.EarlySampleShards+s.GetWindows()*s.GetWidth()-left, j.contract.Shards-s.GetFrom())
+	return run - min(run, j.record.UntriedShards), left
 }

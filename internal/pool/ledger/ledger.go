@@ -238,6 +238,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.raiseRules(op.RaiseRules)
 	case *schema.Command_Recount:
 		l.goOnRecounting()
+		l.goOnWarningSeals()
 	case *schema.Command_KeeperFault:
 		l.noteKeeperFault(op.KeeperFault)
 	case *schema.Command_Note, *schema.Command_Compare, *schema.Command_AskForPages:

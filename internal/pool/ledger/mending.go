@@ -81,8 +81,8 @@ func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool)
 	order := j.record.Order.CloneVT()
 	order.Id, order.Mends, order.Key, order.Extends = id, j.ID(), "", 0
 	order.Set, order.Place, order.Parameters, order.Abreast = 0, "", nil, false
-	if l.OutsideItsGroup(j) {
-		order.Group = l.SetOf(j).record.Group
+	if l.OutsideItsGroup(j) && (!j.Deleted() || l.RulesVersion() >= 6) {
+		order.Group = l.Set(j.record.Order.Set).record.Group
 	}
 	mender, err := l.newJobFor(order, &schema.Settings{Name: "lost files of " + JobName(j.ID()), Priority: j.record.Settings.Priority})
 	if err != nil {

@@ -25,8 +25,8 @@ const (
 	changeCost = 7
 )
 
-// Recounting reports whether any job has recounts left, so that the leader should log a Recount command.
-func (book *jobBook) Recounting() bool { return len(book.recounting) > 0 }
+// Recounting reports whether any job has recounts left, or has yet to hear of a faulty engine, so that the leader should log a Recount command.
+func (book *jobBook) Recounting() bool { return len(book.recounting) > 0 || book.pool.NextToWarn > 0 }
 
 func (j *Job) recounting() bool { return len(j.record.Recounts) > 0 }
 
@@ -64,7 +64,7 @@ func (book *voteBook) recountSince(j *Job, index uint64) {
 
 // goOnRecounting serves running jobs first, since they wait for it.
 func (book *voteBook) goOnRecounting() {
-	for book.recountBudget > 0 && book.Recounting() {
+	for book.recountBudget > 0 && len(book.recounting) > 0 {
 		j, shorter := book.recounting[len(book.recounting)-1], book.open
 		if len(book.recounting) < len(shorter) {
 			shorter = book.recounting

@@ -173,7 +173,7 @@ func (s *Set) allows(group string) bool { return s.record.Group == "" || s.recor
 
 // OutsideItsGroup reports whether the job would run on other machines than its set has been kept to since.
 func (book *jobBook) OutsideItsGroup(j *Job) bool {
-	s := book.SetOf(j)
+	s := book.Set(j.record.Order.Set) // even if the job is deleted, since it may be checked again
 	return s != nil && !s.allows(j.record.Order.Group)
 }
 

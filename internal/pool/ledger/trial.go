@@ -120,6 +120,9 @@ func (counter *voteCounter) countTrial(b Block, space []Voter) (c Count, onTrial
 // nobody: that is left to the quorum which then settles the block, and spares the votes of a faulty engine.
 func (book *voteBook) carryOutFinding(j *Job, b *block) {
 	f := book.findingOf(j, b)
+	if f.Objected && j.Sealed() && j.Dispute() == nil && book.RulesVersion() >= 6 { // the trial's end needs a vouched machine, and this one may be away
+		book.noteObjections(j, b)
+	}
 	if !f.Decided || f.Next != quorum.NoEngine {
 		return
 	}
@@ -129,6 +132,9 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 		if wasTried && v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
 			b.Votes[place].Slipped = true
 		}
+	}
+	if f.Objected && book.RulesVersion() >= 6 {
+		return // two compilers are likelier to be right than one vouched machine
 	}
 	for _, e := range quorum.Engines() {
 		if f.Faulty.Has(e) {
@@ -143,7 +149,9 @@ func (book *voteBook) judgeRuns(j *Job, b *block) {
 		switch w := book.Worker(WorkerID(r.Worker)); {
 		case r.Mark == winnerOf(b).mark():
 			book.acquitRun(w, j, spanOf(b), r)
-		case !book.runStands(j, r) || r.Index <= b.Trial.Dismissed:
+		case !book.runStands(j, r) || r.Index <= b.Trial.Dismissed || j.Avoids(quorum.Engine(r.Engine)):
+		case book.isObjection(j, b, w, b.numberOf(r.Mark), r.Index):
+			book.object(j, b, b.numberOf(r.Mark))
 		case book.Noisy() || w.Vouched():
 			r.Slipped = true
 		default:
@@ -177,6 +185,7 @@ func (book *voteBook) closeTrial(j *Job, span reduce.Block, request *schema.Clos
 	closing := &schema.TrialClosing{Engine: request.Engine, Index: book.index}
 	switch {
 	case request.Dismiss && !f.Decided: // what the interpreter has decided is never set aside
+		book.noteUntried(j, b)
 		b.Trial.Dismissed = book.index
 		return nil
 	case f.Next != quorum.Interpreter:
@@ -189,4 +198,13 @@ func (book *voteBook) closeTrial(j *Job, span reduce.Block, request *schema.Clos
 	}
 	b.Trial.Closings = append(slices.DeleteFunc(b.Trial.Closings, func(c *schema.TrialClosing) bool { return c.Engine == closing.Engine }), closing)
 	return nil
+}
+
+// noteUntried keeps a block whose trial is dismissed from counting as confirmed, if the sample has contradicted it.
+func (c *clerk) noteUntried(j *Job, b *block) {
+	differs := func(r *schema.TrialRun) bool { return r.Mark != winnerOf(b).mark() }
+	if c.RulesVersion() >= 6 && j.Sealed() && b.Trial.Dismissed == 0 && slices.ContainsFunc(b.Trial.Runs, differs) {
+		j.record.UntriedShards += spanOf(b).Size()
+		c.saveJob(j)
+	}
 }

@@ -68,7 +68,10 @@ func (book *voteBook) judge(j *Job, b *block) {
 		case right && !v.Judged:
 			b.Votes[place].Judged = true
 			book.credit(w, span)
-		case !right && !j.Distrusts(v.Engine):
+		case right || j.discounts(b, v):
+		case book.stands(v) && book.isObjection(j, b, w, v.Answer, v.Index):
+			book.object(j, b, v.Answer)
+		default:
 			book.alarmIfConfirmed(j, b, v)
 			if v.Index > w.voidThrough() {
 				book.judgeWrong(j, b, place)
@@ -101,6 +104,8 @@ func (book *workerBook) noteDrop(w *Worker) {
 // convict is for a wrong vote, or for a trial's wrong run on an engine.
 func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block, e quorum.Engine) {
 	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time, Engine: uint32(e)}
+	b, _ := j.lookup(span)
+	verdict.Arbiters = book.decisiveArbiters(j, b)
 	w.record.Verdicts = append(w.record.Verdicts, verdict)
 	book.listConvict(w)
 	book.stopAwaiting(w)

@@ -35,6 +35,8 @@ func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 5 && version >= 6 {
 		l.pool.Rules = 6
 		l.migrateBurials()
+		l.migrateArbiters()
+		l.beginWarningSeals()
 	}
 }
 

@@ -71,7 +71,7 @@ func voteBy(b *block, w *Worker) *vote {
 // The vote that it was caught on stays, as the evidence.
 func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
 	w := book.voter(v)
-	if j.Distrusts(v.Engine) && book.stands(v) {
+	if j.discounts(b, v) && book.stands(v) {
 		return true // it votes again on another engine
 	}
 	pardoned := v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched())
@@ -97,6 +97,9 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	if j == nil || j.record.VotesDropped {
 		return false
 	}
+	if book.pool.NextToWarn > 0 { // its turn may not have come
+		book.warnSeal(j)
+	}
 	if span.Validate(j.contract) == nil {
 		book.thaw(j.pageOf(span.Start))
 	}
@@ -111,7 +114,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	case j.record.Archived && !v.Awaited: // it may have been counted before the job's votes were dropped
 	case v.Trial:
 		newRun = book.recordRun(j, b, w, v)
-	case j.Distrusts(quorum.Engine(v.Engine)):
+	case j.Avoids(quorum.Engine(v.Engine)):
 	case w.record.Probation > 0:
 		if known := book.knownAnswer(j, orUncut(b), w); v.Awaited && known >= 0 {
 			book.serveProbation(w, span, placeOf(b, v) == known)

@@ -202,6 +202,7 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	l.saveWorker(w)
 	if ban.Banned || lifted {
 		l.reviewVotesOf(w)
+		l.liftVerdictsOfBannedArbiters()
 	}
 	l.outcome.Worker = w.id
 	return nil
@@ -251,6 +252,10 @@ func (l *Ledger) vouch(vouch *schema.Vouch) error {
 	w := l.Worker(WorkerID(vouch.Worker))
 	if w == nil {
 		return refuse("there is no worker %d", vouch.Worker)
+	}
+	if len(w.record.Objections) > 0 { // the operator has dealt with them
+		w.record.Objections = nil
+		l.saveWorker(w)
 	}
 	if w.record.Vouched != vouch.Vouched {
 		l.stopAwaiting(w)

@@ -78,6 +78,8 @@ type Finding struct {
 	Next  Engine
 	Heard []Vote
 	Tally Tally
+	// Objected says that both compilers contradict a vouched vote.
+	Objected bool
 	// Decided says that all engines, or else the interpreter, have given Answer. Faulty is complete once the trial is over.
 	Decided bool
 	Answer  uint32
@@ -115,6 +117,7 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 		return Finding{Decided: true, Answer: rival}
 	}
 
+	f.Objected = isRefuted && differing == 0
 	f.Heard = slices.DeleteFunc(slices.Clone(t.Runs), func(v Vote) bool { return v.Engine != Interpreter })
 	if f.Tally = Count(f.Heard, t.Terms); !f.Tally.Reached() {
 		f.Next = Interpreter

@@ -3713,10 +3713,12 @@ type Checked struct {
 	// No page is left.
 	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The shard runs that agreed.
-	Runs          uint64     `protobuf:"varint,6,opt,name=runs,proto3" json:"runs,omitempty"`
-	Dissents      []*Dissent `protobuf:"bytes,7,rep,name=dissents,proto3" json:"dissents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs     uint64     `protobuf:"varint,6,opt,name=runs,proto3" json:"runs,omitempty"`
+	Dissents []*Dissent `protobuf:"bytes,7,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	// What the job's avoided_engines were when these checks began.
+	AvoidedEngines uint32 `protobuf:"varint,420,opt,name=avoided_engines,json=avoidedEngines,proto3" json:"avoided_engines,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Checked) Reset() {
@@ -3796,6 +3798,13 @@ func (x *Checked) GetDissents() []*Dissent {
 		return x.Dissents
 	}
 	return nil
+}
+
+func (x *Checked) GetAvoidedEngines() uint32 {
+	if x != nil {
+		return x.AvoidedEngines
+	}
+	return 0
 }
 
 // A check that gave another answer, and what its block needs if its job is archived by now. The fields are as in an ArchivePart.
@@ -4395,7 +4404,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
 	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x128\n" +
-	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\xd7\x01\n" +
+	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\x81\x02\n" +
 	"\aChecked\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x14\n" +
@@ -4403,7 +4412,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\x04R\x06shards\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x12\n" +
 	"\x04runs\x18\x06 \x01(\x04R\x04runs\x124\n" +
-	"\bdissents\x18\a \x03(\v2\x18.tidepool.schema.DissentR\bdissents\"\xa0\x01\n" +
+	"\bdissents\x18\a \x03(\v2\x18.tidepool.schema.DissentR\bdissents\x12(\n" +
+	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\"\xa0\x01\n" +
 	"\aDissent\x12)\n" +
 	"\x04vote\x18\x01 \x01(\v2\x15.tidepool.schema.VoteR\x04vote\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x18\n" +

@@ -1491,6 +1491,7 @@ func (m *Checked) CloneVT() *Checked {
 	r.Kind = m.Kind
 	r.Done = m.Done
 	r.Runs = m.Runs
+	r.AvoidedEngines = m.AvoidedEngines
 	if rhs := m.Pages; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -5280,6 +5281,13 @@ func (m *Checked) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AvoidedEngines != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvoidedEngines))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Dissents) > 0 {
 		for iNdEx := len(m.Dissents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Dissents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7289,6 +7297,9 @@ func (m *Checked) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AvoidedEngines != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedEngines))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15528,6 +15539,25 @@ func (m *Checked) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
+			}
+			m.AvoidedEngines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvoidedEngines |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24485,6 +24515,25 @@ func (m *Checked) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
+			}
+			m.AvoidedEngines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvoidedEngines |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

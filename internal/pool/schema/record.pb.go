@@ -331,7 +331,9 @@ type Pool struct {
 	// The sum of the owners' trusted workers.
 	TrustedWorkers uint32 `protobuf:"varint,340,opt,name=trusted_workers,json=trustedWorkers,proto3" json:"trusted_workers,omitempty"`
 	// Without a table, the pool is one cell.
-	Cells         *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
+	// The sealed jobs from this serial on have yet to hear of the newest engine fault. It is zero if none has.
+	NextToWarn    uint64 `protobuf:"varint,420,opt,name=next_to_warn,json=nextToWarn,proto3" json:"next_to_warn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *Pool) GetCells() *Cells {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *Pool) GetNextToWarn() uint64 {
+	if x != nil {
+		return x.NextToWarn
+	}
+	return 0
 }
 
 type Cells struct {
@@ -1478,6 +1487,8 @@ type Worker struct {
 	Left          bool  `protobuf:"varint,140,opt,name=left,proto3" json:"left,omitempty"`
 	FarewellNanos int64 `protobuf:"varint,141,opt,name=farewell_nanos,json=farewellNanos,proto3" json:"farewell_nanos,omitempty"`
 	Vouched       bool  `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// Sealed blocks on which volunteers have contradicted it since it was last vouched for.
+	Objections    []*Verdict `protobuf:"bytes,420,rep,name=objections,proto3" json:"objections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1684,13 @@ func (x *Worker) GetVouched() bool {
 	return false
 }
 
+func (x *Worker) GetObjections() []*Verdict {
+	if x != nil {
+		return x.Objections
+	}
+	return nil
+}
+
 // A worker slipped on a first vote of a job, which is named by its first id.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1736,7 +1754,9 @@ type Verdict struct {
 	Index uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Time  int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if it was for a run of a trial, on this engine.
-	Engine        uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
+	Engine uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
+	// The vouched workers on whose word it was given, if it took theirs.
+	Arbiters      []uint32 `protobuf:"varint,420,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1831,13 @@ func (x *Verdict) GetEngine() uint32 {
 		return x.Engine
 	}
 	return 0
+}
+
+func (x *Verdict) GetArbiters() []uint32 {
+	if x != nil {
+		return x.Arbiters
+	}
+	return nil
 }
 
 // A kernel, whole input, index or report.
@@ -3079,6 +3106,10 @@ type Job struct {
 	EngineSample *EngineSample `protobuf:"bytes,232,opt,name=engine_sample,json=engineSample,proto3" json:"engine_sample,omitempty"`
 	// A bit for each engine that gets its kernel wrong, and whose votes are void.
 	FaultyEngines uint32 `protobuf:"varint,233,opt,name=faulty_engines,json=faultyEngines,proto3" json:"faulty_engines,omitempty"`
+	// The same, for those that another job has shown to be faulty since this one was sealed. Their votes for its seal stand.
+	AvoidedEngines uint32 `protobuf:"varint,420,opt,name=avoided_engines,json=avoidedEngines,proto3" json:"avoided_engines,omitempty"`
+	// The shards of its sample that a second engine has contradicted, in trials that could not be held.
+	UntriedShards uint64 `protobuf:"varint,421,opt,name=untried_shards,json=untriedShards,proto3" json:"untried_shards,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
@@ -3458,6 +3489,20 @@ func (x *Job) GetFaultyEngines() uint32 {
 	return 0
 }
 
+func (x *Job) GetAvoidedEngines() uint32 {
+	if x != nil {
+		return x.AvoidedEngines
+	}
+	return 0
+}
+
+func (x *Job) GetUntriedShards() uint64 {
+	if x != nil {
+		return x.UntriedShards
+	}
+	return 0
+}
+
 func (x *Job) GetChecks() []*Checks {
 	if x != nil {
 		return x.Checks
@@ -3743,7 +3788,9 @@ type ArchivePart struct {
 	// In a job that asked for vouched votes, whether each item of backers gave one.
 	Vouched []bool `protobuf:"varint,5,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
 	// From version 5 on, whether each block was sealed on two votes.
-	OnTwo         []bool `protobuf:"varint,220,rep,packed,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
+	OnTwo []bool `protobuf:"varint,220,rep,packed,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
+	// From version 6 on, the engine that all backers of each block ran, or zero.
+	SoleEngines   []byte `protobuf:"bytes,420,opt,name=sole_engines,json=soleEngines,proto3" json:"sole_engines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3816,6 +3863,13 @@ func (x *ArchivePart) GetVouched() []bool {
 func (x *ArchivePart) GetOnTwo() []bool {
 	if x != nil {
 		return x.OnTwo
+	}
+	return nil
+}
+
+func (x *ArchivePart) GetSoleEngines() []byte {
+	if x != nil {
+		return x.SoleEngines
 	}
 	return nil
 }
@@ -4894,7 +4948,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xd0\a\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xf3\a\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -4929,7 +4983,9 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"checks_off\x18\xdc\x01 \x01(\bR\tchecksOff\x12(\n" +
 	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12-\n" +
-	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\"\x92\x01\n" +
+	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\x12!\n" +
+	"\fnext_to_warn\x18\xa4\x03 \x01(\x04R\n" +
+	"nextToWarn\"\x92\x01\n" +
 	"\x05Cells\x12+\n" +
 	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
 	"\rspread_groups\x18\x02 \x03(\tR\fspreadGroups\x12!\n" +
@@ -5008,7 +5064,7 @@ const file_record_proto_rawDesc = "" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xca\x05\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\x85\x06\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -5035,17 +5091,21 @@ const file_record_proto_rawDesc = "" +
 	"\x06number\x18n \x01(\rR\x06number\x12\x13\n" +
 	"\x04left\x18\x8c\x01 \x01(\bR\x04left\x12&\n" +
 	"\x0efarewell_nanos\x18\x8d\x01 \x01(\x03R\rfarewellNanos\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\x129\n" +
+	"\n" +
+	"objections\x18\xa4\x03 \x03(\v2\x18.tidepool.schema.VerdictR\n" +
+	"objections\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x04R\x05until\"\x8a\x01\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"\xa7\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x17\n" +
-	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\"\xf3\x01\n" +
+	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x1b\n" +
+	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\"\xf3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -5153,7 +5213,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xf0\x0f\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xc2\x10\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5208,7 +5268,9 @@ const file_record_proto_rawDesc = "" +
 	"engineRuns\x12/\n" +
 	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +
 	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
-	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x120\n" +
+	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x12(\n" +
+	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\x12&\n" +
+	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
 	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
@@ -5232,7 +5294,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Checks\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\fR\x05pages\"\xb2\x01\n" +
+	"\x05pages\x18\x03 \x01(\fR\x05pages\"\xd6\x01\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
@@ -5240,7 +5302,8 @@ const file_record_proto_rawDesc = "" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x18\n" +
 	"\abackers\x18\x04 \x03(\rR\abackers\x12\x18\n" +
 	"\avouched\x18\x05 \x03(\bR\avouched\x12\x16\n" +
-	"\x06on_two\x18\xdc\x01 \x03(\bR\x05onTwo\"?\n" +
+	"\x06on_two\x18\xdc\x01 \x03(\bR\x05onTwo\x12\"\n" +
+	"\fsole_engines\x18\xa4\x03 \x01(\fR\vsoleEngines\"?\n" +
 	"\rArchivedVotes\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\"D\n" +
@@ -5433,42 +5496,43 @@ var file_record_proto_depIdxs = []int32{
 	0,  // 5: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
 	18, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
 	17, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	21, // 8: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	22, // 9: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	22, // 10: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	22, // 11: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	22, // 12: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 13: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	28, // 14: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 15: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	30, // 16: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 17: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	31, // 18: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	27, // 19: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	30, // 20: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 21: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	38, // 22: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	39, // 23: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	18, // 24: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	34, // 25: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	33, // 26: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	35, // 27: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 28: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	41, // 29: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	46, // 30: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	47, // 31: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	45, // 32: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	37, // 33: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	42, // 34: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	43, // 35: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	44, // 36: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	39, // 37: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	22, // 38: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	18, // 8: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	21, // 9: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	22, // 10: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	22, // 11: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	22, // 12: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	22, // 13: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 14: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	28, // 15: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 16: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	30, // 17: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 18: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	31, // 19: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	27, // 20: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	30, // 21: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 22: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	38, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	39, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	18, // 25: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	34, // 26: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	33, // 27: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	35, // 28: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 29: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	41, // 30: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	46, // 31: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	47, // 32: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	45, // 33: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	37, // 34: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	42, // 35: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	43, // 36: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	44, // 37: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	39, // 38: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	22, // 39: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

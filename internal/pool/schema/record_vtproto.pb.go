@@ -47,6 +47,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.ChecksOff = m.ChecksOff
 	r.TrustedWorkers = m.TrustedWorkers
 	r.Cells = m.Cells.CloneVT()
+	r.NextToWarn = m.NextToWarn
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -401,6 +402,13 @@ func (m *Worker) CloneVT() *Worker {
 		}
 		r.Doubts = tmpContainer
 	}
+	if rhs := m.Objections; rhs != nil {
+		tmpContainer := make([]*Verdict, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Objections = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -441,6 +449,11 @@ func (m *Verdict) CloneVT() *Verdict {
 	r.Index = m.Index
 	r.Time = m.Time
 	r.Engine = m.Engine
+	if rhs := m.Arbiters; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Arbiters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,6 +899,8 @@ func (m *Job) CloneVT() *Job {
 	r.EarlySampleShards = m.EarlySampleShards
 	r.EngineSample = m.EngineSample.CloneVT()
 	r.FaultyEngines = m.FaultyEngines
+	r.AvoidedEngines = m.AvoidedEngines
+	r.UntriedShards = m.UntriedShards
 	r.RaisedAt = m.RaisedAt
 	r.WaitsForRoom = m.WaitsForRoom
 	r.AcceptedBefore = m.AcceptedBefore
@@ -1044,6 +1059,11 @@ func (m *ArchivePart) CloneVT() *ArchivePart {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OnTwo = tmpContainer
+	}
+	if rhs := m.SoleEngines; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SoleEngines = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1418,6 +1438,13 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextToWarn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextToWarn))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TrustedWorkers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustedWorkers))
@@ -2435,6 +2462,20 @@ func (m *Worker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Objections) > 0 {
+		for iNdEx := len(m.Objections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Objections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.FarewellNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FarewellNanos))
 		i--
@@ -2678,6 +2719,28 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Arbiters) > 0 {
+		var pksize2 int
+		for _, num := range m.Arbiters {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Arbiters {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Engine != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Engine))
@@ -3832,6 +3895,20 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UntriedShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntriedShards))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.AvoidedEngines != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvoidedEngines))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Alarmed {
 		i--
 		if m.Alarmed {
@@ -4554,6 +4631,15 @@ func (m *ArchivePart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SoleEngines) > 0 {
+		i -= len(m.SoleEngines)
+		copy(dAtA[i:], m.SoleEngines)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SoleEngines)))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.OnTwo) > 0 {
 		for iNdEx := len(m.OnTwo) - 1; iNdEx >= 0; iNdEx-- {
@@ -5758,6 +5844,9 @@ func (m *Pool) SizeVT() (n int) {
 	if m.TrustedWorkers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustedWorkers))
 	}
+	if m.NextToWarn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextToWarn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6157,6 +6246,12 @@ func (m *Worker) SizeVT() (n int) {
 	if m.FarewellNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FarewellNanos))
 	}
+	if len(m.Objections) > 0 {
+		for _, e := range m.Objections {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6200,6 +6295,13 @@ func (m *Verdict) SizeVT() (n int) {
 	}
 	if m.Engine != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Engine))
+	}
+	if len(m.Arbiters) > 0 {
+		l = 0
+		for _, e := range m.Arbiters {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6846,6 +6948,12 @@ func (m *Job) SizeVT() (n int) {
 	if m.Alarmed {
 		n += 3
 	}
+	if m.AvoidedEngines != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedEngines))
+	}
+	if m.UntriedShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntriedShards))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6949,6 +7057,10 @@ func (m *ArchivePart) SizeVT() (n int) {
 	}
 	if len(m.OnTwo) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OnTwo))) + len(m.OnTwo)*1
+	}
+	l = len(m.SoleEngines)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8070,6 +8182,25 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrustedWorkers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextToWarn", wireType)
+			}
+			m.NextToWarn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextToWarn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10571,6 +10702,40 @@ func (m *Worker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Objections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Objections = append(m.Objections, &Verdict{})
+			if err := m.Objections[len(m.Objections)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10806,6 +10971,82 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 420:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Arbiters = append(m.Arbiters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Arbiters) == 0 {
+					m.Arbiters = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Arbiters = append(m.Arbiters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbiters", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -15114,6 +15355,44 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alarmed = bool(v != 0)
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
+			}
+			m.AvoidedEngines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvoidedEngines |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 421:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntriedShards", wireType)
+			}
+			m.UntriedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntriedShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15909,6 +16188,40 @@ func (m *ArchivePart) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnTwo", wireType)
 			}
+		case 420:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleEngines", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SoleEngines = append(m.SoleEngines[:0], dAtA[iNdEx:postIndex]...)
+			if m.SoleEngines == nil {
+				m.SoleEngines = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19102,6 +19415,25 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextToWarn", wireType)
+			}
+			m.NextToWarn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextToWarn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21624,6 +21956,40 @@ func (m *Worker) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 420:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Objections", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Objections = append(m.Objections, &Verdict{})
+			if err := m.Objections[len(m.Objections)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21859,6 +22225,82 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 420:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Arbiters = append(m.Arbiters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Arbiters) == 0 {
+					m.Arbiters = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Arbiters = append(m.Arbiters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbiters", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -26202,6 +26644,44 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Alarmed = bool(v != 0)
+		case 420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
+			}
+			m.AvoidedEngines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvoidedEngines |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 421:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntriedShards", wireType)
+			}
+			m.UntriedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntriedShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26991,6 +27471,37 @@ func (m *ArchivePart) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnTwo", wireType)
 			}
+		case 420:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleEngines", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SoleEngines = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,13 +14,13 @@ import (
 func (m *Machine) CanRun(e quorum.Engine) bool { return m.engines.Has(e) }
 
 // EngineFor returns the engine that the machine must be assigned for its vote to count in the job. That is
-// none unless the job distrusts the machine's own. It is the fastest other then, and has is false if there is no other.
+// none unless the job avoids the machine's own. It is the fastest other then, and has is false if there is no other.
 func (j *Job) EngineFor(m *Machine) (_ quorum.Engine, has bool) {
-	if !j.job.Distrusts(m.engine) {
+	if !j.job.Avoids(m.engine) {
 		return quorum.NoEngine, true
 	}
 	for _, e := range quorum.Engines() {
-		if m.CanRun(e) && !j.job.Distrusts(e) {
+		if m.CanRun(e) && !j.job.Avoids(e) {
 			return e, true
 		}
 	}

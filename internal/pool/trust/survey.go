@@ -58,7 +58,7 @@ func (j *Job) odds() *draw.Odds {
 }
 
 func (j *Job) sharedSurvey(roster *Roster) survey {
-	r, key := j.referee, surveyKey{roster, j.needs, j.job.FaultyEngines()}
+	r, key := j.referee, surveyKey{roster, j.needs, j.job.AvoidedEngines()}
 	if r.clock() >= r.pruneSurveysAt {
 		maps.DeleteFunc(r.surveys, func(_ surveyKey, s survey) bool { return !r.isCurrent(&s) })
 		r.pruneSurveysAt = r.clock() + surveyLife

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+)
+
+// A faulty vouched machine can have every sound one caught, and its ban must clear them. The block that would show
+// whom goes with its job, which the analyst has every reason to cancel. So a verdict names the machines on whose word it was given.
+
+// decisiveArbiters returns the vouched backers of a block's answer, unless the volunteers' votes would have settled it alone.
+func (counter *voteCounter) decisiveArbiters(j *Job, b *block) (ids []uint32) {
+	if counter.RulesVersion() < 6 {
+		return nil
+	}
+	votes := counter.appendVotes(nil, j, b)
+	for i, v := range votes {
+		if v.Vouched && !v.Void && isRight(b, b.Votes[i]) {
+			ids, votes[i].Void = append(ids, b.Votes[i].Worker), true
+		}
+		votes[i].ArbiterAtHand = false
+	}
+	if alone := quorum.Count(votes, termsOf(j, b)); alone.Reached() && isRight(b, b.Votes[alone.First]) {
+		return nil
+	}
+	return ids
+}
+
+// liftVerdictsOfBannedArbiters follows a ban. A true liar is caught again if its block is still there, and gets a quorum.
+func (book *voteBook) liftVerdictsOfBannedArbiters() {
+	for _, w := range book.convicts {
+		for at, verdict := range slices.Backward(w.record.Verdicts) {
+			stands := func(id uint32) bool { return book.Worker(WorkerID(id)).record.BannedAt < verdict.Index }
+			if len(verdict.Arbiters) > 0 && !slices.ContainsFunc(verdict.Arbiters, stands) {
+				book.liftVerdict(w, at)
+			}
+		}
+	}
+}
+
+// migrateArbiters is for the machines that are on probation. Version 5 did not note on whose word, so it may be that of any vouched one.
+func (l *Ledger) migrateArbiters() {
+	for _, w := range l.convicts {
+		if w.record.Probation == 0 || len(w.record.Verdicts) == 0 {
+			continue
+		}
+		verdict := w.record.Verdicts[len(w.record.Verdicts)-1]
+		for _, arbiter := range l.vouched {
+			if arbiter != w && (!arbiter.Banned() || arbiter.record.BannedAt > verdict.Index) {
+				verdict.Arbiters = append(verdict.Arbiters, uint32(arbiter.id))
+			}
+		}
+		slices.Sort(verdict.Arbiters)
+		l.saveWorker(w)
+	}
+	l.liftVerdictsOfBannedArbiters()
+}
