@@ -1,16 +1,3 @@
-<<<<<<< HEAD
-# Cancel keeps the fleet caught
-
-This bug is open, and no fix has been tried here.
-
-**Found by** a tester, a model, on release 0.6.0.
-
-**How it shows.** If the job that a faulty vouched machine spoilt was cancelled or deleted, banning that machine clears nobody whom it had caught, which can stop the pool.
-
-**Cause.** `voteBook.acquitIfArbiterBanned` (`internal/pool/ledger/trust.go`) lifts a verdict only when its block is counted again. A job that is cancelled or deleted has dropped its votes (`jobBook.dropVotes`), and the verdict does not say on whose word it was given.
-
-**Test.** `scenarios/known-bug-cancel-keeps-the-fleet-caught.py` is expected to fail.
-=======
 # A faulty vouched machine's ban cleared nobody once the job was cancelled
 
 **Found by** a tester, a model. Every sound machine stayed caught, and no job ran again.
@@ -22,4 +9,3 @@ This bug is open, and no fix has been tried here.
 **Cost.** A true liar that only the banned machine had overruled is cleared too.
 
 **Tests.** `TestLives` and `TestABanClearsThemEvenIfTheJobIsGone`.
->>>>>>> 9c85773c (Let a faulty engine or vouched machine harm no seal and no sound worker)
