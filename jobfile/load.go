@@ -87,7 +87,7 @@ func (f file) job() (job *Job, err error) {
 		return nil, err
 	}
 	if job, err = New(f.Spec); err == nil {
-		job.loadedFrom = append(f.loadedFrom, f.path)
+		job.loadedFrom = append([]string{f.path}, f.loadedFrom...)
 	}
 	return job, err
 }

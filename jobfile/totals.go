@@ -41,7 +41,8 @@ const (
 
 // add takes the next row, and its cells that the job uses.
 func (t *totals) add(line int, row, used []string) error {
-	t.before, t.latest, t.isNear, t.addends = t.latest, append(t.before[:0], row...), false, 0
+	t.before, t.latest = t.latest, t.before
+	t.latest, t.isNear, t.addends = append(t.latest[:0], row...), false, 0
 	for i, cell := range used {
 		if value, err := strconv.ParseFloat(cell, 64); err == nil && value != 0 && !math.IsNaN(value) && !math.IsInf(value, 0) {
 			t.addValue(&t.sums[i], value)

@@ -68,24 +68,24 @@ func TestAModelIsRightOrFails(t *testing.T) {
 	object := build(t, "./cc", "-Wall", "-Werror", "-c", "testdata/stops.c")
 	kernel := build(t, "./cc", "-std=c89", "-pedantic", "-Wall", "-Wextra", "-Werror", object)
 	for arg, want := range map[string]string{
-		"empty":  "it gave 1\n",
-		"deep":   "it gave 7\n",
-		"deeper": "out-of-bounds",
-		"sum":    "A signed integer overflowed",
-		"shift": "A shift overflowed at stops.c:",
-		"narrow": "did not fit a long",
-		"add wider": "did not fit a long",
-		"unsigned": "did not fit a long",
-		"truncate": "did not fit a long",
-		"round": "did not fit a long",
-		"3000000000": "did not fit a long",
-		"scan": "did not fit a long",
-		"harmless": "it gave 5\n",
-		"hoard": "ran out of memory",
-		"null": "through a null pointer",
+		"empty":         "it gave 1\n",
+		"deep":          "it gave 7\n",
+		"deeper":        "out-of-bounds",
+		"sum":           "A signed integer overflowed",
+		"shift":         "A shift overflowed at stops.c:",
+		"narrow":        "did not fit a long",
+		"add wider":     "did not fit a long",
+		"unsigned":      "did not fit a long",
+		"truncate":      "did not fit a long",
+		"round":         "did not fit a long",
+		"3000000000":    "did not fit a long",
+		"scan":          "did not fit a long",
+		"harmless":      "it gave 5\n",
+		"hoard":         "ran out of memory",
+		"null":          "through a null pointer",
 		"null and quit": "through a null pointer",
-		"append": "it gave 4\n",
-		"jump":   "called longjmp",
+		"append":        "it gave 4\n",
+		"jump":          "called longjmp",
 	} {
 		if got := fmt.Sprint(logOf(t, kernel, arg, false)); !strings.Contains(got, want) || strings.Contains(got, "it gave") != strings.Contains(want, "it gave") {
 			t.Errorf("%s: got %q, want %q", arg, got, want)
@@ -127,9 +127,9 @@ func TestCPlusPlus(t *testing.T) {
 	}
 	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")
 	for arg, want := range map[string]string{
-		"10": "sum 45, threads 1, opens 0\n",
+		"10":    "sum 45, threads 1, opens 0\n",
 		"3.0ft": "\nThe model read \"3.0f\" as a number, which a kernel's C++ library cannot do. Put a space before the unit.\n",
-		"-1": "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
+		"-1":    "\nThe model threw an exception, which a kernel cannot catch. Its type is St13runtime_error\n",
 	} {
 		if got, err := logOf(t, kernel, arg, true); got != want {
 			t.Errorf("%s: got %q and %v, want %q", arg, got, err, want)

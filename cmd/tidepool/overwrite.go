@@ -16,7 +16,7 @@ import (
 func checkNotRead(job *jobfile.Job, path string) error {
 	written, err := os.Stat(path)
 	if job == nil || err != nil {
-		return nil //nolint:nilerr // there is nothing to lose, and the writer reports a bad path
+		return nil // there is nothing to lose, and the writer reports a bad path
 	}
 	for read := range job.Paths {
 		if isFile(read, written) {
