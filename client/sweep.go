@@ -104,7 +104,7 @@ func (c *Client) CancelSweep(ctx context.Context, id string) (variants []Variant
 	return after.Members.Variants(), len(places), nil
 }
 
-// StopSweep cuts every variant that has not failed or been cancelled to the same first shards, or else cuts none.
+// StopSweep cuts every variant to the same first shards, or else cuts none. One that was cancelled, or failed before that length, stays as it is.
 // If shards is zero, that is as many as the slowest has done.
 func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (variants []Variant, kept uint64, err error) {
 	set, err := c.findSweep(ctx, id)

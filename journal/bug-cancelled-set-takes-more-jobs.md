@@ -1,11 +1,11 @@
-# Cancelled set takes more jobs
+# A cancelled or paused study took more jobs
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. Once each place had a job, a cancelled study took another and ran again. A paused one ran it too.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** Both facts were noted only while more jobs were expected.
 
-**How it shows.** A paused or cancelled study takes and runs further jobs, once each of its places has had one.
+**Fix,** from version 6 of the rules. A study's cancellation is stored by itself, until its next run. A set's pause goes to every new job, and lasts into the next run if it still shows.
 
-**Cause.** `closeSet` in `internal/pool/ledger/setcontrol.go` sets `CutShort` only while `MoreToCome` is set. That is cleared once each place has had a job, or the set is marked complete, though `Placed` goes on taking jobs.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-cancelled-set-takes-more-jobs.py` is expected to fail.
+**Tests.** `TestEveryJobThatEntersASetHasItsTerms` fails without the fix, and the tester's script passes.

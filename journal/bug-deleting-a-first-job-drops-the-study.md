@@ -1,11 +1,11 @@
-# Deleting a first job drops the study
+# Deleting a study's first job deleted the study
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. The study's id and its sharing were gone, and its next job was refused.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A set went with its last job, even while more were to come.
 
-**How it shows.** Deleting a study's only job so far deletes the study, and ends its sharing.
+**Fix,** from version 6 of the rules. It stays while more are to come.
 
-**Cause.** `removeMember` in `internal/pool/ledger/sets.go` drops a set with its last job, even while `MoreToCome` is set.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-deleting-a-first-job-drops-the-study.py` is expected to fail.
+**Tests.** `TestAStudyOutlivesItsOnlyJobWhileMoreAreToCome` fails without the fix. The tester's script still fails as it was written, with "upload the job's files first": it expects the deleted job's kernel to stay, and a deletion removes that. With the kernel uploaded again, it passes.

@@ -1,11 +1,11 @@
-# Earlier run's job takes the place
+# A job of an earlier run took a place in the latest
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. Stopping or extending a job of a study's earlier run made the new job current. `seal` then passed over the real one, and the study was called sealed.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** Every new job took its place, whatever it was made from.
 
-**How it shows.** Stopping or extending a job of a study's earlier run makes it the current one, so the study can be called sealed though its real job is not.
+**Fix,** from version 6 of the rules. A job that is made from another becomes current only if that one is of the latest run, and does the same work as the place's current job.
 
-**Cause.** `stopBy` in `internal/pool/ledger/stop.go` and `start` in `submit.go` call `takePlace` for the new job without asking whether the job that it comes from is in the latest run.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-earlier-runs-job-takes-the-place.py` is expected to fail.
+**Tests.** `TestAJobOfAnEarlierRunPassesOnNoPlace` fails without the fix, and the tester's script passes.

@@ -1,11 +1,11 @@
-# Extension escapes its study's terms
+# An extension escaped its study's terms
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A study was shown as sealed at `strict`, though its extension had run at `standard`. A cancelled study took an extension too, and a paused sweep ran one.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** Extensions were excused from the set's assurance, cancellation and pause.
 
-**How it shows.** A study can show as sealed at `strict`, though an extension of one of its jobs ran at `standard`.
+**Fix,** from version 6 of the rules. They are not. An extension that cannot have the set's assurance is refused. A cancelled sweep still takes one, since it has no next run.
 
-**Cause.** `Placed` in `internal/pool/ledger/sets.go` skips both `higherAssurance` and the check of `CutShort` if `order.Extends` is set.
+**Cost.** To extend a job of a cancelled study, run the study again first.
 
-**Test.** `scenarios/known-bug-extension-escapes-its-studys-terms.py` is expected to fail.
+**Tests.** `TestEveryJobThatEntersASetHasItsTerms` fails without the fix, and the tester's script passes.

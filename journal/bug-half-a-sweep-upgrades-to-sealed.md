@@ -1,11 +1,11 @@
-# Half a sweep upgrades to sealed
+# Half a sweep was sealed after an upgrade
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A sweep of 0.5.0 that had broken off after two of four variants was shown as sealed and 100% done.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A set that was gathered from labels never expected more jobs.
 
-**How it shows.** A sweep whose submission broke off on release 0.5.0 is called sealed and complete after the upgrade.
+**Fix,** from version 6 of the rules. It expects them until each place has one. The entry that raises the rules mends the sweeps that 0.6.0 has gathered.
 
-**Cause.** `gatherByLabels` in `internal/pool/ledger/sweeps.go` gives the set its `Places`, but never `MoreToCome`.
+**Cost.** Such a sweep is `running` until it is submitted again or cancelled.
 
-**Test.** `scenarios/known-bug-half-a-sweep-upgrades-to-sealed.py` is expected to fail.
+**Tests.** `TestAStoredSweepThatBrokeOffWaitsForItsOtherVariants` fails without the fix, and the tester's script passes.

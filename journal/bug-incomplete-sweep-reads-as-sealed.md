@@ -1,11 +1,11 @@
-# Incomplete sweep reads as sealed
+# A sweep that lacked a variant was sealed
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. Once its failed variant was deleted, a sweep was sealed, and `wait` exited with 0.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A set's state looked only at the jobs that were left.
 
-**How it shows.** A sweep is called sealed once its failed variant is deleted, or to a reader who sees only its sealed variants.
+**Fix,** from version 6 of the rules. A set with fewer current jobs than places is `failed`, and says how many are gone. A study that is marked complete notes how many places it has.
 
-**Cause.** `setView.state` goes by the jobs that are left, and never compares them with the set's places.
+**Cost.** A set of 0.6.0 that was marked complete with fewer jobs than its `places` is shown as failed too.
 
-**Test.** `scenarios/known-bug-incomplete-sweep-reads-as-sealed.py` is expected to fail.
+**Tests.** `TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain` runs the case on a real pool, and fails without the fix.

@@ -1,11 +1,11 @@
-# Joined jobs count for nothing
+# Jobs that joined a set counted for nothing
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. Jobs that joined through `jobs` were neither sealed nor shared with the set, which was shown as cancelled.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** They got no place and none of the set's settings.
 
-**How it shows.** Jobs that join a set through the API's `jobs` are neither sealed nor shared with it, and the set shows as cancelled.
+**Fix,** from version 6 of the rules. Each gets its id as its place, with the set's readers and pause. The set shows the least assurance of its current jobs. `flood run` has the jobs of a folder from 0.5.0 join as a run of their own.
 
-**Cause.** `openSet` in `internal/pool/ledger/sets.go` only sets `Order.Set`. The job gets no place, so it is never current, and `sealSet` and `setView.state` look only at current jobs. Nor does it get the set's settings, as `settingsIn` gives a new job.
+**Cost.** Such a folder's run makes one more request.
 
-**Test.** `scenarios/known-bug-joined-jobs-count-for-nothing.py` is expected to fail.
+**Tests.** `TestEveryJobThatEntersASetHasItsTerms` fails without the fix, and the tester's script passes.

@@ -1,11 +1,11 @@
-# Old client's variants miss the set's terms
+# Variants from 0.5.0's program missed their sweep's terms
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. They joined a paused and shared sweep, but ran at once and were hidden from its reader.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A job was put into the sweep that its labels name only after it had been made.
 
-**How it shows.** Variants that the program of release 0.5.0 adds to a sweep are neither paused nor shared with it.
+**Fix,** from version 6 of the rules. If that sweep exists, the labels are turned into a place first, and the job enters as any other does.
 
-**Cause.** `submit` in `internal/pool/ledger/submit.go` calls `gatherByLabels` only after the job has been made and started, so it passes neither `Placed` nor `settingsIn`. `gatherByLabels` also never sets `MoreToCome`, without which `settingsIn` passes no pause on.
+**Cost.** A job whose labels name a taken place of a sweep, with another contract, is refused.
 
-**Test.** `scenarios/known-bug-old-clients-variants-miss-the-sets-terms.py` is expected to fail.
+**Tests.** `TestEveryJobThatEntersASetHasItsTerms` fails without the fix, and the tester's script passes.

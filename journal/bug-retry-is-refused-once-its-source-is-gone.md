@@ -1,11 +1,11 @@
-# Retry is refused once its source is gone
+# A repeat was refused once its source was gone
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A submission was repeated with its key after its source had been unshared or deleted. It got 404, which says that no job was made.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** The sources were looked up before the key.
 
-**How it shows.** Repeating a submission is refused once its source has been unshared or deleted, though the job was made.
+**Fix** (`api/sources.go`). A submission whose key has a job takes that job's sources, and makes nothing new. Another contract is still refused.
 
-**Cause.** `submitJob` in `internal/api/submit.go` runs `addKeptInputs` and `addSources` before anything looks up the key. `extend` has `earlierExtension` for just this case.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-retry-is-refused-once-its-source-is-gone.py` is expected to fail.
+**Tests.** `TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob` fails without the fix, and the tester's script passes.

@@ -1,11 +1,11 @@
-# Sealing a set passes the limit
+# Sealing sets passed the limit on running jobs
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. An analyst who sealed three screened sweeps had 1,200 jobs running, against a limit of 1,000.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A set counted as one job.
 
-**How it shows.** Sealing studies or sweeps can run more of one analyst's jobs than the limit of 1,000.
+**Fix** (`api/control.go`). The limit counts the jobs that the seal reopens, by the list that the ledger uses.
 
-**Cause.** `sealJob` in `internal/api/control.go` asks `checkOpenJobs` for room for one job, even if the id is a set's.
+**Cost.** A set of over 1,000 screened jobs must have some of them sealed by themselves first.
 
-**Test.** `scenarios/known-bug-sealing-a-set-passes-the-limit.py` is expected to fail.
+**Tests.** `TestTheSealOfASetNamesEveryJobThatItReopens` checks that list. The limit itself is shown only by the tester's script, which failed before and passes now.

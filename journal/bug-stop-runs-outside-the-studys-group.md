@@ -1,11 +1,11 @@
-# Stop runs outside the study's group
+# A stop ran outside its study's group
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A job had failed before its study was kept to a group. `stop` made a shorter one, which any volunteer ran.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A stop did not ask about the set's terms, as `seal` does.
 
-**How it shows.** `stop` on a job that failed before its study got a group runs that job outside the group.
+**Fix,** from version 6 of the rules. Such a stop is refused. The shorter job takes over votes, so it cannot change its group.
 
-**Cause.** `checkStop` in `internal/pool/ledger/stop.go` does not ask `OutsideItsGroup` as `checkRaise` does, and `shortened` copies the old group. `openSet` cancels only jobs that are `Unfinished`, which one with `FirstShardsKept` is not.
+**Cost.** That job's first shards can still be read, but are sealed only by running them in the group.
 
-**Test.** `scenarios/known-bug-stop-runs-outside-the-studys-group.py` is expected to fail.
+**Tests.** `TestAStopMakesNoJobOutsideItsStudysGroup` fails without the fix, and the tester's script passes.

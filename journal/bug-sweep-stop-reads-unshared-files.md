@@ -1,11 +1,11 @@
-# Sweep stop reads unshared files
+# A sweep's stop read files that were no longer shared
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. `sweep stop` made and sealed new jobs from a colleague's files after the share had ended. `seal` gave new work on them too.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** Only a submission asked whether its analyst may still read them.
 
-**How it shows.** `sweep stop` makes and seals new jobs from files that are no longer shared.
+**Fix** (`api/sets.go`, `api/control.go`). A set's stop asks for each job that it runs again, and a seal for each that it reopens.
 
-**Cause.** `stopSet` in `internal/api/sets.go` books room for the variants that are run again shorter, but does not call `checkMayReadFiles` as `letIn` does for any other new job. Nor does `ledger.runAgainShorter` check.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-sweep-stop-reads-unshared-files.py` is expected to fail.
+**Tests.** `TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob` fails without the fix, and the tester's script passes.

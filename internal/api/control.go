@@ -128,10 +128,20 @@ func (s *server) cancelJob(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) sealJob(c *call, job snapshot) (any, error) {
-	if job.view.State == client.Screened {
-		if err := s.check(func(l *ledger.Ledger) error { return checkOpenJobs(l, job.view.Analyst, 1) }); err != nil {
-			return nil, err
+	err := s.check(func(l *ledger.Ledger) error {
+		reopened := slices.DeleteFunc(l.ToSeal(job.id), (*ledger.Job).Unfinished)
+		for _, j := range reopened {
+			if err := checkMayReadFiles(l, job.view.Analyst, j.Order().KeptBy...); err != nil {
+				return err
+			}
 		}
+		if len(reopened) == 0 {
+			return nil
+		}
+		return checkOpenJobs(l, job.view.Analyst, len(reopened))
+	})
+	if err != nil {
+		return nil, err
 	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Seal{Seal: job.id}})
 }
@@ -238,6 +248,9 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 		}
 		if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
 			order.Assurance = earlier.Order().Assurance // the longer job may have been sealed since
+		}
+		if !l.PassesOnItsPlace(l.Job(job.id)) {
+			order.Place = ""
 		}
 		return nil
 	})

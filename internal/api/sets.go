@@ -161,7 +161,13 @@ func (s *server) stopSet(c *call, id uint64, stop client.Stop) (any, error) {
 		}
 		var reruns room.Request
 		for _, cut := range cuts {
-			if cut.Rerun != nil && !cut.Rerun.Unfinished() {
+			if cut.Rerun == nil {
+				continue
+			}
+			if err := checkMayReadFiles(l, c.account.Name, cut.Rerun.Order().KeptBy...); err != nil {
+				return err
+			}
+			if !cut.Rerun.Unfinished() {
 				terms := *cut.Rerun.Contract()
 				terms.Shards = cut.Shards
 				reruns.Add(room.NeedOf(&terms, cut.Rerun.Order()))

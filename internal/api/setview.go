@@ -26,11 +26,13 @@ type setView struct {
 	reader string
 	// earlier has the jobs that are unfinished, though they are not current.
 	current, earlier []*ledger.Job
+	// unfilled counts the places that have no job, whoever may read it.
+	unfilled int
 }
 
 func newSetView(set *ledger.Set, reader string) setView {
-	v := setView{set: set, reader: reader}
 	current := set.Current()
+	v := setView{set: set, reader: reader, unfilled: max(int(set.Record().Places)-len(current), 0)}
 	for _, j := range set.Jobs() {
 		isCurrent := len(current) > 0 && current[0] == j
 		if isCurrent {
@@ -74,6 +76,8 @@ func (v setView) state() client.State {
 		return client.Running
 	case r.CutShort || len(v.current) == 0:
 		return client.Cancelled
+	case v.unfilled > 0:
+		return client.Failed
 	case v.first(client.Screened) != nil:
 		return client.Screened
 	}
@@ -86,7 +90,7 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 	members := &client.Members{Kind: client.SetKind(ledger.SetKindName(r.Kind)), Count: len(v.current), Places: r.Places, MoreToCome: r.MoreToCome}
 	row := client.Job{
 		ID: ledger.JobName(r.Id), State: v.state(), Members: members,
-		Analyst: r.Analyst, Assurance: coordinator.AssuranceName(r.Assurance), Group: r.Group, Submitted: timeOf(r.Submitted),
+		Analyst: r.Analyst, Assurance: coordinator.AssuranceName(v.set.Assurance()), Group: r.Group, Submitted: timeOf(r.Submitted),
 	}
 	if r.Kind == schema.SetKind_SET_KIND_SWEEP {
 		members.Key = r.Key
@@ -120,6 +124,10 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 	case client.Running:
 		s.viewOutlook(l, d, v, &row)
 	case client.Failed:
+		if v.first(client.Failed) == nil {
+			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted: submit it again to run those", v.unfilled, r.Places)
+			break
+		}
 		failed := viewRecord(l, v.first(client.Failed), v.reader)
 		row.Failure, row.Log, row.WorkKept = fmt.Sprintf("%s (job %s): %s", failed.Place, failed.ID, failed.Failure), failed.Log, failed.WorkKept
 	}

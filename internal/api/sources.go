@@ -13,6 +13,48 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
+// addAllSources has an order rest on all that its submission names.
+func (s *server) addAllSources(c *call, submission client.Submission, terms *contract.Contract, order *schema.Order) error {
+	repeated, err := read(s, func(l *ledger.Ledger) (bool, error) {
+		return repeatSources(l, l.JobByKey(c.account.Name, order.Key), submission.KeptInputs, terms, order), nil
+	})
+	if repeated || err != nil {
+		return err
+	}
+	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
+		return err
+	}
+	keepers, err := s.addKeptInputs(c, submission.KeptInputs, terms, order)
+	if err != nil {
+		return err
+	}
+	return s.addSources(c, order, submission.Sources, keepers...)
+}
+
+// repeatSources gives a repeat the sources of the job that its key has made, since they may be unshared, deleted
+// or changed by now. It makes no new job, whatever else it says. If it names other kept files, it is no repeat.
+func repeatSources(l *ledger.Ledger, earlier *ledger.Job, wanted map[string]client.KeptInput, terms *contract.Contract, order *schema.Order) bool {
+	if earlier == nil || earlier.Deleted() {
+		return false
+	}
+	for i, input := range terms.Inputs {
+		kept, isKept := wanted[input.Name]
+		if !isKept {
+			continue
+		}
+		had, source := earlier.KeptInput(input.Name)
+		if source == 0 || had.Source.Output != kept.Output {
+			return false
+		}
+		if kept.Job != ledger.JobName(source) && !slices.Equal(kept.Result[:], l.Job(source).Result().GetHash()) {
+			return false
+		}
+		terms.Inputs[i] = had
+	}
+	order.RestsOn, order.KeptBy = slices.Clone(earlier.Order().RestsOn), slices.Clone(earlier.Order().KeptBy)
+	return true
+}
+
 // findSources returns the jobs that some results come from. The parameter sealed_as may name the first ones' jobs.
 func (s *server) findSources(c *call, results []contract.Hash) ([]uint64, error) {
 	if len(results) > client.MaxRestsOn {

@@ -49,14 +49,7 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if order.ShardSeconds, err = c.number("shard_seconds", maxShardSeconds); err != nil {
 		return nil, err
 	}
-	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
-		return nil, err
-	}
-	keepers, err := s.addKeptInputs(c, submission.KeptInputs, terms, order)
-	if err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(s.addSources(c, order, submission.Sources, keepers...), s.addPlace(c, order, submission)); err != nil {
+	if err := cmp.Or(s.addAllSources(c, submission, terms, order), s.addPlace(c, order, submission)); err != nil {
 		return nil, err
 	}
 	return s.withFiles(c, func() (any, error) {

@@ -199,7 +199,7 @@ func TestASetsReportOutlivesSweepsAndGoesWithItsRunOrItsLastJob(t *testing.T) {
 		func(uint64) { r.open(&schema.Set{Kind: study}) },
 		func(job uint64) { r.does(r.remove(job)) },
 	} {
-		r.open(&schema.Set{Kind: study})
+		r.open(&schema.Set{Kind: study, Places: 1})
 		job := r.add("years", "a", 1)
 		if r.ledger.Job(job).Running() {
 			r.mustComplete(job, "")

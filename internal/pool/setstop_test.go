@@ -59,7 +59,7 @@ func TestAStopSparesWhatLaterJobsRestOn(t *testing.T) {
 		r.does(r.seal(r.set))
 		r.compute(floods, 8, "right")
 		r.compute(years, 8, "right")
-		r.refuses(r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: floods, NewId: r.newID(), Shards: shards}}}).Err, "rests on all of its shards")
+		r.refuses(r.stopOne(floods, shards), "rests on all of its shards")
 		r.does(r.stopAll(shards))
 		r.mustComplete(floods, "water")
 		r.mustComplete(r.ledger.Job(years).StoppedAs(), "less loss")

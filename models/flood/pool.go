@@ -80,10 +80,15 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 	if err != nil {
 		return err
 	}
-	set, err := p.Client.OpenSet(ctx, client.NewSet{
+	terms := client.NewSet{
 		Kind: client.Study, Key: own.Key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
 		Labels: []string{"flood"}, Jobs: own.Jobs,
-	})
+	}
+	set, err := p.Client.OpenSet(ctx, terms)
+	if err == nil && len(terms.Jobs) > 0 { // they have joined as a run of their own, and this is the next
+		terms.Jobs = nil
+		set, err = p.Client.OpenSet(ctx, terms)
+	}
 	p.set = set.ID
 	return worthRepeating(err)
 }

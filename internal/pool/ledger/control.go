@@ -121,7 +121,7 @@ func (l *Ledger) checkRaise(j *Job) error {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
 	if s := l.SetOf(j); l.OutsideItsGroup(j) {
-		return refuse("job %s would run outside the group %q, to which %s has been kept since", JobName(j.ID()), s.record.Group, s.name())
+		return s.refuseOutsider(j)
 	}
 	if j.isScreened() {
 		return l.checkSealable(j.record.Order)

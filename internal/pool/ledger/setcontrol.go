@@ -32,7 +32,7 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	switch {
 	case err != nil:
 		return err
-	case names("paused") && len(unfinished) == 0 && !r.MoreToCome:
+	case names("paused") && len(unfinished) == 0 && !r.MoreToCome && (!r.Settings.Paused || l.RulesVersion() < termsRules):
 		return refuse("%s has ended", s.name())
 	case change.TimeoutMs != 0 && !resumes:
 		return refuse("the timeout of a %s changes only as it is resumed", SetKindName(r.Kind))
@@ -40,6 +40,9 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 		return refuse("%s has no jobs to report on", s.name())
 	}
 
+	if names("complete") && r.MoreToCome && l.RulesVersion() >= termsRules {
+		r.Places = uint32(len(s.Current())) // so that it shows if one is deleted
+	}
 	former := r.Settings
 	r.Settings, r.MoreToCome = settings, r.MoreToCome && !names("complete")
 	l.replaceReports(r.Analyst, former, settings, change.Fields)
@@ -78,6 +81,7 @@ func (l *Ledger) cancelSet(s *Set) error {
 			l.end(j, schema.State_STATE_CANCELLED)
 		}
 	}
+	s.record.Cancelled = s.record.Kind == schema.SetKind_SET_KIND_STUDY && l.RulesVersion() >= termsRules
 	l.closeSet(s)
 	return nil
 }
@@ -89,9 +93,15 @@ func (book *jobBook) closeSet(s *Set) {
 	book.saveSet(s)
 }
 
-// sealSet raises the assurance of the current jobs, of the members that they rest on, and of those that are yet to come.
-func (l *Ledger) sealSet(s *Set) error {
-	var raised []*Job
+// ToSeal returns the jobs whose assurance a seal of a job or a set raises. A set's are its current jobs, and the members that they rest on.
+func (l *Ledger) ToSeal(id uint64) (raised []*Job) {
+	s := l.Set(id)
+	if s == nil {
+		if j := l.Job(id); j != nil && j.isLive() && j.Screening() {
+			raised = append(raised, j)
+		}
+		return raised
+	}
 	for _, j := range s.Current() {
 		if j.isLive() && j.Screening() {
 			raised = append(raised, j)
@@ -102,6 +112,12 @@ func (l *Ledger) sealSet(s *Set) error {
 			raised = enlist(raised, source)
 		}
 	}
+	return raised
+}
+
+// sealSet also raises the assurance of the jobs that are yet to come.
+func (l *Ledger) sealSet(s *Set) error {
+	raised := l.ToSeal(s.ID())
 	for _, j := range raised {
 		if err := l.checkRaise(j); err != nil {
 			return err
@@ -125,9 +141,9 @@ func (l *Ledger) deleteSet(s *Set) error {
 			return err
 		}
 	}
-	if len(jobs) == 0 {
+	l.deleteAll(jobs)
+	if !s.dropped {
 		l.dropSet(s)
 	}
-	l.deleteAll(jobs)
 	return nil
 }

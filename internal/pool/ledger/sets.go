@@ -55,6 +55,17 @@ func (s *Set) Current() (jobs []*Job) {
 	return jobs
 }
 
+// Assurance returns the set's own, or that of a current job which has less, as one may that joined it.
+func (s *Set) Assurance() schema.Assurance {
+	least := s.record.Assurance
+	for _, j := range s.jobs {
+		if asksLess(j.record.Order.Assurance, least) && s.holderOf(j.record.Order.Place) == j {
+			least = j.record.Order.Assurance
+		}
+	}
+	return least
+}
+
 // holderOf returns a place's current job, or nil.
 func (s *Set) holderOf(place string) (holder *Job) {
 	for _, j := range s.places[place] {
@@ -103,7 +114,7 @@ func (s *Set) add(j *Job) {
 	}
 }
 
-// removeMember is for a job that is about to be deleted. A set goes with its last job.
+// removeMember is for a job that is about to be deleted. A set goes with its last job, unless more are to come.
 func (book *jobBook) removeMember(j *Job) {
 	s, place := book.SetOf(j), j.record.Order.Place
 	if s == nil {
@@ -112,7 +123,8 @@ func (book *jobBook) removeMember(j *Job) {
 	if s.places[place] = unlist(s.places[place], j); len(s.places[place]) == 0 {
 		delete(s.places, place)
 	}
-	if s.jobs = unlist(s.jobs, j); len(s.jobs) == 0 {
+	s.jobs = unlist(s.jobs, j)
+	if len(s.jobs) == 0 && (!s.record.MoreToCome || book.RulesVersion() < termsRules) {
 		book.dropSet(s)
 	}
 }
@@ -147,14 +159,16 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 	}
 	r := s.record
 	r.Settings.Name, r.Group, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Group, wanted.Assurance, wanted.Places
-	r.Began, r.Submitted, r.MoreToCome, r.CutShort = l.index, l.time, true, false
+	isPaused := func(j *Job) bool { return j.record.Settings.Paused }
+	if l.RulesVersion() >= termsRules { // a pause lasts for as long as it shows
+		r.Settings.Paused = r.Settings.Paused && (r.MoreToCome || slices.ContainsFunc(s.jobs, isPaused))
+	}
+	r.Began, r.Submitted, r.MoreToCome, r.CutShort, r.Cancelled = l.index, l.time, true, false, false
 	// The report was of the last run's jobs.
 	l.unused.blobs, r.Settings.Report, r.Settings.PrivateReport = append(l.unused.blobs, reportsIn(r.Settings)...), nil, nil
 	for _, id := range open.Jobs {
 		if j := l.Job(id); j != nil && !j.Deleted() && j.record.Order.Analyst == r.Analyst && j.record.Order.Set == 0 && len(s.jobs) < MaxSetJobs {
-			j.record.Order.Set = s.ID()
-			l.indexMember(j)
-			l.saveJob(j)
+			l.join(s, j)
 		}
 	}
 	for _, j := range s.jobs {
@@ -162,7 +176,9 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 			l.end(j, schema.State_STATE_CANCELLED)
 		}
 	}
-	r.Settings.Paused = r.Settings.Paused && slices.ContainsFunc(s.jobs, func(j *Job) bool { return j.record.Settings.Paused })
+	if l.RulesVersion() < termsRules {
+		r.Settings.Paused = r.Settings.Paused && slices.ContainsFunc(s.jobs, isPaused)
+	}
 	l.saveSet(s)
 	l.outcome.Job = s.ID()
 	return nil
@@ -182,71 +198,6 @@ func (j *Job) Unfinished() bool { return j.Running() || j.WorkKept() }
 
 // Spoilt reports whether the job is disputed, or has ended without a result for good.
 func (j *Job) Spoilt() bool { return j.Dispute() != nil || !j.isLive() }
-
-// Placed returns an order as it is within its set, and the earlier member that stands in for it, if one does.
-//
-// That is one of the same place that gives all that it asks. So a client that was interrupted, or that runs
-// a changed study, need not remember what it has submitted. A job that is spoilt or can never be sealed
-// is replaced, but only by a later run: a repeat within the same one must not undo a cancellation.
-func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier *Job, err error) {
-	order = submit.Order
-	s := book.Set(order.GetSet())
-	switch {
-	case order.GetSet() == 0:
-		order, err = book.withinSourcesGroup(order, "")
-		return order, nil, err
-	case s == nil || s.record.Analyst != order.Analyst:
-		return order, nil, ErrNoSuchSet
-	case order.Group != "" && !s.allows(order.Group) && order.Extends == 0:
-		return order, nil, refuse("%s is kept to the group %q, so its job cannot have the group %q", s.name(), s.record.Group, order.Group)
-	}
-	if order, err = book.withinSourcesGroup(order, s.record.Group); err != nil {
-		return order, nil, err
-	}
-	order = order.CloneVT()
-	order.Group = cmp.Or(s.record.Group, order.Group)
-	if order.Extends == 0 {
-		order.Assurance = higherAssurance(order.Assurance, s.record.Assurance)
-	}
-	if order.Extends == 0 && !submit.Afresh {
-		for _, j := range slices.Backward(s.places[order.Place]) {
-			if fulfils(j.record.Order, order) && (s.inLatestRun(j) || !j.Spoilt() && book.checkSealable(j.record.Order) == nil) {
-				return order, j, nil
-			}
-		}
-		if holder := s.holderOf(order.Place); holder != nil && s.record.Kind == schema.SetKind_SET_KIND_SWEEP {
-			return order, nil, refuse("variant %s of sweep %q is job %s, which has another contract, group or assurance: choose another id",
-				order.Place, s.record.Key, JobName(holder.ID()))
-		}
-	}
-	switch {
-	case s.record.CutShort && order.Extends == 0:
-		return order, nil, refuse("%s was cancelled or stopped, and takes no more jobs", s.name())
-	case len(s.jobs) >= MaxSetJobs:
-		return order, nil, refuse("%s has %d jobs, which is the limit: delete some of its earlier ones", s.name(), len(s.jobs))
-	}
-	return order, nil, nil
-}
-
-// higherAssurance returns the one that asks for more votes.
-func higherAssurance(a, b schema.Assurance) schema.Assurance {
-	if asksLess(a, b) {
-		return b
-	}
-	return a
-}
-
-// settingsIn returns those of a new job, with what its set passes on.
-func (book *jobBook) settingsIn(order *schema.Order, own *schema.Settings) *schema.Settings {
-	settings, s := cmp.Or(own, &schema.Settings{}), book.Set(order.Set)
-	if s == nil {
-		return settings
-	}
-	shared := s.record.Settings
-	settings.SharedWith = edited(settings.SharedWith, shared.SharedWith, nil)
-	settings.Priority, settings.Paused = cmp.Or(settings.Priority, shared.Priority), shared.Paused && s.record.MoreToCome
-	return settings
-}
 
 // edited returns a sorted list without repeats.
 func edited(words, add, remove []string) []string {

@@ -38,7 +38,7 @@ func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
 	}
 	for _, cut := range cuts {
 		if cut.Rerun != nil {
-			if err := book.checkSources(cut.Rerun.record.Order); err != nil {
+			if err := cmp.Or(book.checkSources(cut.Rerun.record.Order), s.checkTakes(true)); err != nil {
 				return nil, err
 			}
 		}
@@ -85,7 +85,7 @@ func (book *jobBook) cutEachByItself(s *Set, shards uint64) (cuts []Cut, err err
 		return nil, refuse("%s has no unfinished job", s.name())
 	}
 	for _, j := range slices.DeleteFunc(jobs, func(j *Job) bool { return !j.Unfinished() }) {
-		length := min(cmp.Or(shards, s.commonLength([]*Job{j})), j.contract.Shards)
+		length := min(cmp.Or(shards, book.commonLength(s, []*Job{j})), j.contract.Shards)
 		switch {
 		case book.CheckNoneRestsOn(j) != nil:
 			length = j.contract.Shards
@@ -107,7 +107,7 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 	case len(live) == 0:
 		return nil, refuse("%s has no unfinished job", s.name())
 	}
-	length := cmp.Or(shards, s.commonLength(live))
+	length := cmp.Or(shards, book.commonLength(s, live))
 	if length == 0 {
 		return nil, refuse("a job of %s has not finished any shard: wait, or name a number of shards", s.name())
 	}
@@ -120,7 +120,7 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 		}
 	}
 	for _, j := range s.Current() {
-		failedLater := j.FirstShardsKept() && j.SettledPrefix() >= length && book.checkStop(j, length) == nil
+		failedLater := j.FirstShardsKept() && book.KeptShards(j) >= length && book.checkStop(j, length) == nil
 		if failedLater && book.RulesVersion() >= ownLengthRules {
 			cuts = append(cuts, Cut{Shards: length, Stopped: j})
 		}
@@ -129,11 +129,11 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 }
 
 // commonLength keeps to the choice of an earlier stop, if some of the jobs have had one.
-func (s *Set) commonLength(jobs []*Job) uint64 {
+func (book *jobBook) commonLength(s *Set, jobs []*Job) uint64 {
 	shortest, slowest := jobs[0].contract.Shards, jobs[0].contract.Shards
 	for _, j := range jobs {
 		done := uint64(0)
-		for _, same := range s.lengthsOf(j) {
+		for _, same := range book.lengthsOf(s, j) {
 			if same == j || same.record.Order.Extends != 0 {
 				done = max(done, same.Done())
 			}
@@ -162,9 +162,10 @@ func (s *Set) wasCut(j *Job) bool {
 }
 
 // lengthsOf returns a job, and the sound ones of its place that differ from it only in their shards.
-func (s *Set) lengthsOf(j *Job) (jobs []*Job) {
+func (book *jobBook) lengthsOf(s *Set, j *Job) (jobs []*Job) {
 	for _, other := range s.places[j.record.Order.Place] {
-		if other == j || !other.Spoilt() && other.Strict() == j.Strict() && differOnlyInShards(other, j) {
+		alike := isOtherLengthOf(other, j) || book.RulesVersion() < termsRules && other.Strict() == j.Strict() && differOnlyInShards(other, j)
+		if other == j || !other.Spoilt() && alike {
 			jobs = append(jobs, other)
 		}
 	}
@@ -173,7 +174,7 @@ func (s *Set) lengthsOf(j *Job) (jobs []*Job) {
 
 func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
 	cut.Shards = length
-	lengths := s.lengthsOf(current)
+	lengths := book.lengthsOf(s, current)
 	for _, j := range lengths {
 		if j.contract.Shards == length && cut.Kept != current && (j == current || current.Screening() || !j.Screening()) {
 			cut.Kept = j

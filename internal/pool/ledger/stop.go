@@ -70,7 +70,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 	shorter.page(shorter.Pages() - 1)
 	do(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
-	l.takePlace(shorter)
+	l.takePlaceOf(j, shorter)
 	for _, b := range entangled {
 		l.carryOver(j, shorter, b)
 	}
@@ -109,9 +109,21 @@ func (book *jobBook) checkStop(j *Job, shards uint64) error {
 	case base != nil && shards <= base.contract.Shards:
 		return refuse("job %s must keep more than the %d shards of job %s, which it extends", name, base.contract.Shards, JobName(base.ID()))
 	case shards < j.contract.Shards && book.RulesVersion() >= ownLengthRules:
-		return book.CheckNoneRestsOn(j)
+		return cmp.Or(book.CheckNoneRestsOn(j), book.checkStopInSet(j))
 	}
 	return nil
+}
+
+// checkStopInSet holds the shorter job to its set's terms. It takes over votes, so it cannot change its group.
+func (book *jobBook) checkStopInSet(j *Job) error {
+	s := book.SetOf(j)
+	switch {
+	case s == nil:
+		return nil
+	case !s.allows(j.record.Order.Group):
+		return s.refuseOutsider(j)
+	}
+	return s.checkTakes(true)
 }
 
 // CheckNoneRestsOn refuses to cut a job whose whole result another job has read, since that one could then never be sealed.

@@ -80,7 +80,7 @@ func (l *Ledger) newJobFor(order *schema.Order, settings *schema.Settings) (*Job
 // start adds a new job that has been checked.
 func (l *Ledger) start(j *Job) {
 	l.indexJob(j)
-	l.takePlace(j)
+	l.takePlaceOf(l.Job(j.record.Order.Extends), j)
 	l.announce(j)
 	l.awaitSources(j)
 }

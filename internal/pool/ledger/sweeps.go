@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,33 +19,71 @@ func (l *Ledger) migrateSweeps() {
 	}
 }
 
-// gatherByLabels puts a job of no set into the sweep that its labels name, if they name one.
-func (book *jobBook) gatherByLabels(j *Job) {
-	order := j.record.Order
-	var key, variant string
-	var variants uint32
-	var parameters []string
-	for _, label := range j.record.Settings.Labels {
+// migrateUnfilledSweeps has those that version 5 gathered wait for their missing variants, as other sweeps do.
+func (l *Ledger) migrateUnfilledSweeps() {
+	for rest := range l.scan(setKeyOf(schema.SetKind_SET_KIND_SWEEP), setKeyOf(schema.SetKind_SET_KIND_SWEEP)) {
+		l.Set(binary.BigEndian.Uint64(rest[len(rest)-8:]))
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.setsByID)) {
+		if s := l.Set(id); s != nil && s.record.Began == 0 && !s.record.CutShort && len(s.places) < int(s.record.Places) {
+			s.record.MoreToCome = true
+			l.saveSet(s)
+		}
+	}
+}
+
+// A labelledVariant is what a job's labels say of its sweep.
+type labelledVariant struct {
+	key, place string
+	places     uint32
+	parameters []string
+}
+
+func readVariant(labels []string) (v labelledVariant, found bool) {
+	for _, label := range labels {
 		if strings.Contains(label, "=") {
-			parameters = append(parameters, label)
+			v.parameters = append(v.parameters, label)
 		} else if id, names := strings.CutPrefix(label, "sweep:"); names {
-			key = id
+			v.key = id
 		} else if numbers, names := strings.CutPrefix(label, "variant:"); names {
 			number, total, _ := strings.Cut(numbers, "/")
 			if smallNumber(number) > 0 && smallNumber(total) > 0 { // or it is a label of the analyst's own
-				variant, variants = number, smallNumber(total)
+				v.place, v.places = number, smallNumber(total)
 			}
 		}
 	}
-	if order.Set != 0 || key == "" || variant == "" {
+	return v, v.key != "" && v.place != ""
+}
+
+// placedByLabels returns the order as if it named its place, if its labels name one in a sweep that exists.
+func (book *jobBook) placedByLabels(submit *schema.Submit) *schema.Order {
+	v, found := readVariant(submit.Settings.GetLabels())
+	if !found || submit.Order.GetSet() != 0 || submit.Order.GetExtends() != 0 || book.RulesVersion() < termsRules {
+		return submit.Order
+	}
+	s := book.setByKey(submit.Order.GetAnalyst(), schema.SetKind_SET_KIND_SWEEP, v.key)
+	if s == nil {
+		return submit.Order
+	}
+	order := submit.Order.CloneVT()
+	order.Set, order.Place, order.Parameters = s.ID(), v.place, v.parameters
+	return order
+}
+
+// gatherByLabels puts a job of no set into the sweep that its labels name, if they name one.
+func (book *jobBook) gatherByLabels(j *Job) {
+	order := j.record.Order
+	v, found := readVariant(j.record.Settings.Labels)
+	if order.Set != 0 || !found {
 		return
 	}
-	s := book.setByKey(order.Analyst, schema.SetKind_SET_KIND_SWEEP, key)
+	s := book.setByKey(order.Analyst, schema.SetKind_SET_KIND_SWEEP, v.key)
 	if s == nil {
 		id := book.freeIDAfter(j.ID())
 		book.indexSet(&schema.Set{
-			Id: id, Analyst: order.Analyst, Kind: schema.SetKind_SET_KIND_SWEEP, Key: key, Group: order.Group, Assurance: order.Assurance,
-			Settings: &schema.Settings{Name: j.record.Settings.Name, Labels: []string{"sweep:" + key}}, Places: variants, Submitted: j.Submitted(),
+			Id: id, Analyst: order.Analyst, Kind: schema.SetKind_SET_KIND_SWEEP, Key: v.key, Group: order.Group, Assurance: order.Assurance,
+			Settings: &schema.Settings{Name: j.record.Settings.Name, Labels: []string{"sweep:" + v.key}}, Places: v.places, Submitted: j.Submitted(),
+			MoreToCome: book.RulesVersion() >= termsRules,
 		})
 		s = book.Set(id)
 	}
@@ -56,9 +96,12 @@ func (book *jobBook) gatherByLabels(j *Job) {
 	if higherAssurance(order.Assurance, s.record.Assurance) != order.Assurance {
 		s.record.Assurance = order.Assurance
 	}
-	order.Set, order.Place, order.Parameters = s.ID(), variant, slices.Clip(parameters)
+	order.Set, order.Place, order.Parameters = s.ID(), v.place, slices.Clip(v.parameters)
 	j.record.PlacedAt = j.LogIndex()
 	book.indexMember(j)
+	if book.RulesVersion() >= termsRules {
+		book.takePlace(j)
+	}
 	book.saveJob(j)
 	book.saveSet(s)
 }

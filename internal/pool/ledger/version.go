@@ -37,6 +37,7 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateBurials()
 		l.migrateArbiters()
 		l.beginWarningSeals()
+		l.migrateUnfilledSweeps()
 	}
 }
 

@@ -2747,7 +2747,9 @@ type Set struct {
 	// Its latest run has jobs that are yet to be submitted.
 	MoreToCome bool `protobuf:"varint,11,opt,name=more_to_come,json=moreToCome,proto3" json:"more_to_come,omitempty"`
 	// It was cancelled or stopped while more were to come, and so takes none until its next run.
-	CutShort      bool `protobuf:"varint,12,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	CutShort bool `protobuf:"varint,12,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	// From version 6 on: the study was cancelled, and so takes not even an extension until its next run.
+	Cancelled     bool `protobuf:"varint,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2862,6 +2864,13 @@ func (x *Set) GetMoreToCome() bool {
 func (x *Set) GetCutShort() bool {
 	if x != nil {
 		return x.CutShort
+	}
+	return false
+}
+
+func (x *Set) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
 	}
 	return false
 }
@@ -5185,7 +5194,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x81\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x9f\x03\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -5200,7 +5209,8 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\x03R\tsubmitted\x12 \n" +
 	"\fmore_to_come\x18\v \x01(\bR\n" +
 	"moreToCome\x12\x1b\n" +
-	"\tcut_short\x18\f \x01(\bR\bcutShort\"\xfe\x01\n" +
+	"\tcut_short\x18\f \x01(\bR\bcutShort\x12\x1c\n" +
+	"\tcancelled\x18\r \x01(\bR\tcancelled\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +

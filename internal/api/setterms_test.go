@@ -1,0 +1,56 @@
+package api_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+func TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
+	u, file := p.analyst, writeRelay(t, 4, 1, "sweep.size = [1, 2]")
+	if err := os.WriteFile(file, bytes.Replace(must(os.ReadFile(file)), []byte("['1']"), []byte("['{size}']"), 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	u.run("sweep", "submit", file, "--id", "s")
+	sweep := u.job("wait", must(u.FindSet(t.Context(), client.Sweep, "s")).ID)
+	u.run("job", "delete", sweep.Members.Jobs[0].ID)
+	u.refused("1 of its 2 jobs were deleted", "wait", sweep.ID)
+	u.run("sweep", "submit", file, "--id", "s")
+	if again := u.job("wait", sweep.ID); again.State != client.Sealed || again.Members.Count != 2 {
+		t.Errorf("submitted again, it is %+v", again)
+	}
+}
+
+func TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
+	u, other := p.analyst, p.addAccount("other")
+	source := u.job("submit", writeRelay(t, 8, 10), "--wait")
+	u.run("job", "share", source.ID, "other")
+	sweep := must(other.OpenSet(t.Context(), client.NewSet{Kind: client.Sweep, Key: "s", Assurance: "screening", Places: 1}))
+	file := must(jobfile.Load(writeRelay(t, 1, 1)))
+	must(other.Submit(t.Context(), file, client.SubmitOptions{})) // which uploads the kernel
+	submit := func(seed int) reply {
+		return other.send("POST", "/jobs", fmt.Sprintf(`{"key": "k", "set": %q, "place": "1", "kernel": "%v", "inputs": {"salt": "%[2]v"}, "args": ["1"], "seed": %d, "shards": 4,
+			"outputs": {"made": {"reduce": "files"}, "x": {"type": "i64", "length": 1, "reduce": "max"}}, "kept_inputs": {"from": {"job": %q, "output": "made"}}}`,
+			sweep.ID, file.Contract.Inputs[0].Hash, seed, source.ID))
+	}
+	reader := decode[client.Job](t, submit(1).body)
+	other.job("wait", reader.ID)
+
+	u.run("job", "unshare", source.ID, "other")
+	other.refused("no longer shared", "sweep", "stop", "s", "--shards", "2")
+	other.refused("no longer shared", "seal", sweep.ID)
+	contains(t, submit(1).body, reader.ID, `"screened"`)
+	contains(t, submit(2).body, "has another contract")
+}

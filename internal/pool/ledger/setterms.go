@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A set's terms are its group, assurance, pause, cancellation and readers. This file gives them to each job that enters it.
+
+// termsRules is the version from which they hold for every job, however it enters.
+const termsRules = 6
+
+// Placed returns an order as it is within its set, and the earlier member that stands in for it, if one does.
+//
+// That is one of the same place that gives all that it asks. So a client that was interrupted, or that runs
+// a changed study, need not remember what it has submitted. A job that is spoilt or can never be sealed
+// is replaced, but only by a later run: a repeat within the same one must not undo a cancellation.
+func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier *Job, err error) {
+	order = book.placedByLabels(submit)
+	s := book.Set(order.GetSet())
+	switch {
+	case order.GetSet() == 0:
+		order, err = book.withinSourcesGroup(order, "")
+		return order, nil, err
+	case s == nil || s.record.Analyst != order.Analyst:
+		return order, nil, ErrNoSuchSet
+	case order.Group != "" && !s.allows(order.Group) && order.Extends == 0:
+		return order, nil, refuse("%s is kept to the group %q, so its job cannot have the group %q", s.name(), s.record.Group, order.Group)
+	}
+	if order, err = book.withinSourcesGroup(order, s.record.Group); err != nil {
+		return order, nil, err
+	}
+	order = order.CloneVT()
+	order.Group = cmp.Or(s.record.Group, order.Group)
+	if order.Extends == 0 || book.RulesVersion() >= termsRules {
+		order.Assurance = higherAssurance(order.Assurance, s.record.Assurance)
+	}
+	if order.Extends == 0 && !submit.Afresh {
+		for _, j := range slices.Backward(s.places[order.Place]) {
+			if fulfils(j.record.Order, order) && (s.inLatestRun(j) || !j.Spoilt() && book.checkSealable(j.record.Order) == nil) {
+				return order, j, nil
+			}
+		}
+		if holder := s.holderOf(order.Place); holder != nil && s.record.Kind == schema.SetKind_SET_KIND_SWEEP {
+			return order, nil, refuse("variant %s of sweep %q is job %s, which has another contract, group or assurance: choose another id",
+				order.Place, s.record.Key, JobName(holder.ID()))
+		}
+	}
+	return order, nil, s.checkTakes(order.Extends != 0)
+}
+
+// higherAssurance returns the one that asks for more votes.
+func higherAssurance(a, b schema.Assurance) schema.Assurance {
+	if asksLess(a, b) {
+		return b
+	}
+	return a
+}
+
+// settingsIn returns those of a new job, with what its set passes on.
+func (book *jobBook) settingsIn(order *schema.Order, own *schema.Settings) *schema.Settings {
+	settings, s := cmp.Or(own, &schema.Settings{}), book.Set(order.Set)
+	if s == nil {
+		return settings
+	}
+	shared := s.record.Settings
+	settings.SharedWith = edited(settings.SharedWith, shared.SharedWith, nil)
+	settings.Priority = cmp.Or(settings.Priority, shared.Priority)
+	settings.Paused = shared.Paused && (s.record.MoreToCome || book.RulesVersion() >= termsRules)
+	return settings
+}
+
+// checkTakes refuses one more job to a set that is closed or full. A job that is made from a member, by an
+// extension or a stop, is no step of the run that was cut short, so only a cancelled study refuses it.
+func (s *Set) checkTakes(fromMember bool) error {
+	switch {
+	case s.record.Cancelled || s.record.CutShort && !fromMember:
+		return refuse("%s was cancelled or stopped, and takes no more jobs", s.name())
+	case len(s.jobs) >= MaxSetJobs:
+		return refuse("%s has %d jobs, which is the limit: delete some of its earlier ones", s.name(), len(s.jobs))
+	}
+	return nil
+}
+
+func (s *Set) refuseOutsider(j *Job) error {
+	return refuse("job %s would run outside the group %q, to which %s has been kept since", JobName(j.ID()), s.record.Group, s.name())
+}
+
+// join makes a member of a job that was submitted by itself. Its id is its place.
+func (l *Ledger) join(s *Set, j *Job) {
+	order := j.record.Order
+	order.Set = s.ID()
+	if l.RulesVersion() >= termsRules {
+		wasPaused := j.record.Settings.Paused
+		order.Place, j.record.Settings = JobName(j.ID()), l.settingsIn(order, j.record.Settings)
+		j.record.Settings.Paused = wasPaused || j.record.Settings.Paused && j.Running()
+		l.announce(j)
+	}
+	l.indexMember(j)
+	l.takePlace(j)
+	l.saveJob(j)
+}
+
+// PassesOnItsPlace reports whether a longer or shorter job that is made from this one becomes current.
+// It does not if this one is of an earlier run, or if other work has replaced it in the latest.
+func (book *jobBook) PassesOnItsPlace(j *Job) bool {
+	s := book.SetOf(j)
+	if s == nil || !s.inLatestRun(j) {
+		return false
+	}
+	holder := s.holderOf(j.record.Order.Place)
+	return holder != nil && isOtherLengthOf(j, holder)
+}
+
+// isOtherLengthOf reports whether one job does another's work on the same terms, but for the number of shards.
+func isOtherLengthOf(other, j *Job) bool {
+	has, wants := other.record.Order, j.record.Order
+	return differOnlyInShards(other, j) && other.Strict() == j.Strict() && has.Group == wants.Group && (has.Vouched || !wants.Vouched)
+}
+
+// takePlaceOf is [jobBook.takePlace] for a job that was made from another, or from none if that is nil.
+func (book *jobBook) takePlaceOf(origin, j *Job) {
+	if origin == nil || book.RulesVersion() < termsRules {
+		book.takePlace(j)
+		return
+	}
+	j.record.PlacedAt = 0 // which a stop has copied
+	if book.PassesOnItsPlace(origin) {
+		book.takePlace(j)
+	}
+}

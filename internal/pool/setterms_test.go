@@ -1,0 +1,155 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func (r *setRig) stopOne(job, shards uint64) error {
+	return r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: job, NewId: r.newID(), Shards: shards}}}).Err
+}
+
+func (r *setRig) shareSet(reader string) {
+	change := &schema.Configure{Job: r.set, Fields: []string{"shared_with"}, Settings: &schema.Settings{SharedWith: []string{reader}}, Share: []string{reader}}
+	r.must(&schema.Command{Op: &schema.Command_Configure{Configure: change}})
+}
+
+// variantByLabels is how release 0.5.0 submits one.
+func variantByLabels(numbers string) func(*schema.Submit) {
+	return func(s *schema.Submit) {
+		s.Order.Set, s.Order.Place, s.Settings = 0, "", &schema.Settings{Labels: []string{"sweep:s", "variant:" + numbers}}
+	}
+}
+
+func TestAJobOfAnEarlierRunPassesOnNoPlace(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	sealed, running := r.mustComplete(r.add("flows", "a", 4), ""), r.add("years", "b", 100)
+	r.compute(running, 5, "right")
+	r.open(&schema.Set{Kind: study})
+	r.add("flows", "changed", 2)
+	r.add("years", "b", 50)
+	r.does(r.stopOne(running, 5))
+	r.add("flows", "a", 8, extending(sealed))
+	r.stands("flows running 0/2, stray flows, stray years, years running 0/50")
+}
+
+func TestAStopTakesUpNoJobWithWeakerTerms(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	r.mustComplete(r.add("years", "a", 4), "")
+	r.open(&schema.Set{Kind: study})
+	r.add("years", "a", 100, func(s *schema.Submit) { s.Order.Vouched = true })
+	r.does(r.stopAll(4))
+	r.stands("years running 0/4")
+}
+
+func TestAStopMakesNoJobOutsideItsStudysGroup(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	job := r.add("years", "a", 100)
+	r.compute(job, 7, "right")
+	r.failAt(job, 7)
+	r.open(&schema.Set{Kind: study, Group: "insurer"})
+	r.refuses(r.stopOne(job, 0), "would run outside the group")
+}
+
+func TestAStudyOutlivesItsOnlyJobWhileMoreAreToCome(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Places: 3})
+	r.does(r.remove(r.mustComplete(r.add("floods", "a", 4), "")))
+	if r.reload(); r.ledger.Set(r.set) == nil {
+		t.Fatal("the study is gone")
+	}
+	if r.does(r.remove(r.set)); r.ledger.Set(r.set) != nil {
+		t.Error("it cannot be deleted")
+	}
+}
+
+func TestTheSealOfASetNamesEveryJobThatItReopens(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Assurance: screening})
+	for _, place := range []string{"1", "2", "3"} {
+		r.screen(r.add(place, place, 40), "")
+	}
+	named := r.ledger.ToSeal(r.set)
+	if r.does(r.seal(r.set)); len(named) != 3 || r.ledger.UnfinishedJobs("analyst") != 3 {
+		t.Errorf("it named %d jobs, and reopened %d", len(named), r.ledger.UnfinishedJobs("analyst"))
+	}
+}
+
+func TestAStoredSweepThatBrokeOffWaitsForItsOtherVariants(t *testing.T) {
+	for _, rules := range []uint32{4, 5, 6} {
+		r := newSetRig(t)
+		r.ledger.Pool().Rules = rules
+		first := r.add("", "a", 4, variantByLabels("1/2"))
+		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 5}})
+		r.reload()
+		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		r.set = r.ledger.Job(first).Order().Set
+		waits := r.ledger.Set(r.set).Record().MoreToCome
+		if r.add("", "b", 4, variantByLabels("2/2")); !waits || r.ledger.Set(r.set).Record().MoreToCome {
+			t.Errorf("from rules %d: it waited with one variant: %t, and is now %v", rules, waits, r.ledger.Set(r.set).Record())
+		}
+	}
+}
+
+// Jobs enter in every way that there is, while the set's terms change.
+func TestEveryJobThatEntersASetHasItsTerms(t *testing.T) {
+	for seed := range uint64(200) {
+		r, random, kind := newSetRig(t), rand.New(rand.NewPCG(seed, 2)), schema.SetKind(seed%2)
+		members, cancelledAt := map[uint64]bool{}, uint64(0)
+		for step := range 50 {
+			s := r.ledger.Set(r.set)
+			var err error
+			switch move := random.IntN(16); {
+			case s == nil || move == 0:
+				var joining []uint64
+				if outcome := r.offer("", "loose", 4, func(s *schema.Submit) { s.Order.Set = 0 }); outcome.Err == nil && kind == study {
+					joining = append(joining, outcome.Job)
+				}
+				wanted := &schema.Set{Id: r.newID(), Analyst: "analyst", Key: "s", Kind: kind, Assurance: schema.Assurance(random.IntN(3))}
+				r.set = r.must(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: wanted, Jobs: joining}}}).Job
+			case move == 1:
+				r.shareSet("reader")
+			case move == 2 && r.cancel(r.set) == nil:
+				cancelledAt = r.ledger.Pool().Applied
+			case move == 3 && len(s.Jobs()) > 0:
+				err = r.stopOne(s.Jobs()[random.IntN(len(s.Jobs()))].ID(), 2)
+			case move == 4 && kind == sweep:
+				err = r.offer("", "9", 6, variantByLabels("9/9")).Err
+			default:
+				err = r.randomStep(random, kind)
+			}
+			if s = r.ledger.Set(r.set); s == nil || err != nil {
+				continue
+			}
+			for _, j := range s.Jobs() {
+				if fault := lacksTerm(j, s, kind == study && cancelledAt > s.Record().Began); fault != "" && !members[j.ID()] {
+					t.Fatalf("seed %d, step %d: a new member lacks the set's %s: %v", seed, step, fault, j.Order())
+				}
+				members[j.ID()] = true
+			}
+		}
+	}
+}
+
+func lacksTerm(j *ledger.Job, s *ledger.Set, cancelled bool) string {
+	terms, strict := s.Record(), schema.Assurance_ASSURANCE_STRICT
+	hasRun := j.Order().Place == ledger.JobName(j.ID()) || j.StoppedFrom() != 0
+	switch {
+	case cancelled:
+		return "cancellation"
+	case slices.Contains(terms.Settings.SharedWith, "reader") && !slices.Contains(j.Settings().SharedWith, "reader"):
+		return "reader"
+	case terms.Settings.Paused && j.Running() && !j.Settings().Paused && j.StoppedFrom() == 0: // a stop resumes its job
+		return "pause"
+	case terms.Assurance == strict && !j.Strict() && !hasRun, s.Assurance() == strict && !j.Strict() && slices.Contains(s.Current(), j):
+		return "assurance"
+	}
+	return ""
+}
