@@ -9,3 +9,5 @@ A tester, a model, found this. Once its failed variant was deleted, a sweep was 
 **Cost.** A set of 0.6.0 that was marked complete with fewer jobs than its `places` is shown as failed too.
 
 **Tests.** `TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain` runs the case on a real pool, and fails without the fix.
+
+**Still open.** A reader who has only the sealed variants is shown a sealed sweep, with no word that there are others.

@@ -1,6 +1,8 @@
-"""One of a sweep's two variants fails, and the analyst deletes it. The sweep must not then pass for sealed.
-In the control the failed variant stays."""
-from harness.accounts import analyst
+"""A reviewer is given only the sealed variant of a sweep whose other variant has failed. To them the sweep is sealed and 100% done,
+with no word that they see only a part of it.
+
+With --control the whole sweep is shared."""
+from harness.accounts import Account, analyst
 from harness.jobs import INTEGERS, integer_order, upload
 from harness.machines import start_fleet
 from harness.nodes import new_pool
@@ -13,7 +15,7 @@ sweep = analyst.fetch("POST", "/sets", {"kind": "sweep", "key": "s", "places": 2
 sound = analyst.fetch("POST", "/jobs", integer_order(1, 10, 2) | {"set": sweep, "place": "1"})["job"]
 trapping = analyst.fetch("POST", "/jobs", integer_order(2, 10, 2) | {"set": sweep, "place": "2", "args": list("220010")})["job"]
 need([analyst.wait(job, 60)["state"] for job in (sound, trapping)] == ["sealed", "failed"], "the variants did not end as planned")
-if not CONTROL:
-    analyst.insist("job", "delete", trapping)
-waited = analyst.call("wait", sweep, timeout=10)
-verdict(waited["exit"] != 0, f"with one variant of two, the sweep is {waited.get('state')}, and wait exits with {waited['exit']}")
+reviewer = Account("reviewer").create()
+analyst.insist("job", "share", sweep if CONTROL else sound, "reviewer")
+seen = reviewer.fetch("GET", f"/jobs/{sweep}")
+verdict(seen["state"] != "sealed" or "partial" in seen["members"], f"to its reviewer the sweep is {seen['state']}, and {seen['members']['done']:.0%} done")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -23,7 +24,9 @@ func TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain(t *testing.T)
 	u.run("sweep", "submit", file, "--id", "s")
 	sweep := u.job("wait", must(u.FindSet(t.Context(), client.Sweep, "s")).ID)
 	u.run("job", "delete", sweep.Members.Jobs[0].ID)
-	u.refused("1 of its 2 jobs were deleted", "wait", sweep.ID)
+	if now := must(u.Status(t.Context(), sweep.ID)); now.State != client.Failed || !strings.Contains(now.Failure, "1 of its 2 jobs were deleted") {
+		t.Errorf("without a variant, it is %+v", now)
+	}
 	u.run("sweep", "submit", file, "--id", "s")
 	if again := u.job("wait", sweep.ID); again.State != client.Sealed || again.Members.Count != 2 {
 		t.Errorf("submitted again, it is %+v", again)
