@@ -102,6 +102,9 @@ func (a *archive) use(name string, limit uint64, read func(body io.Reader, size 
 		return refuse(name, "was altered: it has %d bytes, but can have at most %d", file.UncompressedSize64, limit)
 	}
 	body, err := file.Open()
+	if errors.Is(err, zip.ErrAlgorithm) {
+		return refuse(name, "is neither stored nor deflated: pack the archive again with one of those methods")
+	}
 	sum := crc32.NewIEEE() // the ZIP reader passes over a CRC-32 of zero
 	if err == nil {
 		defer body.Close()

@@ -52,7 +52,8 @@ func (s Sheet) framed(variants []client.Variant) Sheet {
 	if len(variants) > 0 {
 		parameters = slices.Sorted(maps.Keys(variants[0].Parameters))
 	}
-	s.Header = slices.Concat([]string{"variant"}, parameters, []string{"state", "shards"}, s.Header, []string{"job", "result_hash"})
+	before, after := slices.Concat([]string{"variant"}, parameters, []string{"state", "shards"}), []string{"job", "result_hash"}
+	s.Header = slices.Concat(before, distinct(s.Header, slices.Concat(before, after)), after)
 	for i, v := range variants {
 		row, state, shards, hash := []string{strconv.Itoa(v.Number)}, string(v.State), v.ProvisionalShards, ""
 		for _, name := range parameters {
@@ -70,6 +71,21 @@ func (s Sheet) framed(variants []client.Variant) Sheet {
 		s.Rows[i] = slices.Concat(row, []string{state, fmt.Sprint(shards)}, s.Rows[i], []string{v.ID, hash})
 	}
 	return s
+}
+
+// distinct puts "output." before each heading that is taken, since scripts find a column by its name.
+func distinct(headings, others []string) (renamed []string) {
+	taken := map[string]bool{}
+	for _, other := range others {
+		taken[other] = true
+	}
+	for _, heading := range headings {
+		for taken[heading] {
+			heading = "output." + heading
+		}
+		taken[heading], renamed = true, append(renamed, heading)
+	}
+	return renamed
 }
 
 func summarise(job client.Job, outputs []contract.Output, quantiles []float64) (header, row []string) {
