@@ -71,8 +71,8 @@ func (d *download) receive(body *watchedReader, resumed bool) outcome {
 	return outcome{err: fmt.Errorf("the download broke off (%w): if that goes on, an operator finds the reason with `tidepool doctor`", err), uncertain: true}
 }
 
-// ErrLostObjects means that a backup was written to its end, and can be restored, but lacks objects.
-var ErrLostObjects = errors.New("the backup lacks objects that the pool has lost")
+// ErrLostObjects means that a backup was written to its end, but lacks objects, or records of a damaged store.
+var ErrLostObjects = errors.New("the backup lacks files or records that the pool has lost")
 
 // lostNote ends such a backup. A header would come too early, and proxies drop trailers.
 var lostNote = regexp.MustCompile(`\nlacks (\d+) lost objects\.$`)

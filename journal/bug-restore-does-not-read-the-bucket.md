@@ -1,13 +1,13 @@
-# Restore does not read the bucket
+# A restore took a bucket's listing for its objects
 
-This bug is open, and no fix has been tried here.
+**Found by** a reviewer, a model, who read the journal of 0.6.0.
 
-**Found by** a reviewer, a model, in reading [an earlier record](whole-restores.md).
+**How it showed.** A restore beside a bucket with a damaged object named no loss.
 
-**How it shows.** A restore from data folders names no loss if an object in the bucket is damaged.
+**Cause.** It listed the bucket, and read nothing.
 
-**Cause.** It lists the bucket's objects, and reads none. It also names as lacking some inputs that were only moved, which the test does not show.
+**Fix.** It reads and hashes each object that no source has given, unless the pool can make that again. It still names a job whose files were only moved after the newest source was written, and says that they may come back.
 
-**A fix to try.** Read and hash each sealed job's objects.
+**Cost.** A restore from data folders downloads the bucket once, eight objects at a time.
 
-**Test.** `scenarios/known-bug-restore-does-not-read-the-bucket.py` is expected to fail.
+**Test.** `TestARestoreCountsOnlySoundCopiesInABucket`.

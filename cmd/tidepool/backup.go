@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
@@ -33,18 +34,22 @@ func newBackupCommand() *cobra.Command {
 		})
 }
 
-// saveBackup keeps a backup that lacks objects, but never in place of another, which may hold their last copies.
+// saveBackup never replaces a backup that may hold the last copy of something. It keeps one that lacks data under a new name.
 func saveBackup(ctx context.Context, pool *client.Client, path string) (int64, error) {
 	var lost error
 	size, err := atomicfile.Stream(path, 0o600, func(w io.Writer) error {
-		err := pool.Backup(ctx, w)
+		var head backup.Head
+		err := pool.Backup(ctx, io.MultiWriter(w, &head))
+		if err == nil && head.MayLack(path) {
+			return fmt.Errorf("%s has changes that the pool lacks, so it is left as it was. It is of another pool, or this one has been rolled back or restored since: keep it, and back up under a new name", path)
+		}
 		if !errors.Is(err, client.ErrLostObjects) {
 			return err
 		}
 		if _, absent := os.Stat(path); absent == nil {
 			return fmt.Errorf("%w, so %s is left as it was: keep it, back up under a new name, and see `tidepool doctor`", err, path)
 		}
-		lost = fmt.Errorf("wrote %s, but %w: keep your earlier backups, and see `tidepool doctor`", path, err)
+		lost = fmt.Errorf("wrote %s, but %w: keep your earlier backups and the data folders, and see `tidepool doctor`", path, err)
 		return nil
 	})
 	return size, cmp.Or(err, lost)
@@ -57,11 +62,11 @@ func newRestoreCommand() *cobra.Command {
 		"it takes the newest ledger among them, and each file and result from any that has it.\n" +
 		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
 		"Then start them all, and run `tidepool recover` on the same host.\n" +
-		"It refuses, and names the jobs, if some of their files or results are in none.\n" +
+		"It refuses, and says what is lacking, if anything may be lost.\n" +
 		"A pool that still has a majority of its disks needs no restore: it mends itself.\n" +
 		"To try a backup beside a running pool, restore it under new keys from `tidepool init`."
 	replaces := cmd.Flags().Bool("replace-pool", false, "the coordinators that node.toml leaves out are gone, so recover need not hear them")
-	acceptsLoss := cmd.Flags().Bool("accept-loss", false, "go on though the jobs that it names lack files or results")
+	acceptsLoss := cmd.Flags().Bool("accept-loss", false, "go on without what it names as lost")
 	addsOperator := cmd.Flags().Bool("add-operator", false, "add an operator and print its token, if you have none from that time")
 	loadConfig := nodeFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -81,7 +86,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		answer["restored"] = restored
-		caveats := strings.Join(slices.Concat(restored.Notes, restored.Losses, []string{""}), "\n")
+		caveats := strings.Join(append(restored.Losses, ""), "\n")
 		members := slices.Sorted(maps.Keys(config.Coordinators))
 		answer["coordinators"] = members
 		return cli.Printf(cmd, answer,

@@ -249,7 +249,7 @@ func TestALostPoolIsRestored(t *testing.T) {
 
 	p.stop(coordinators...)
 	whole, cut, survivor := filepath.Join(p.dir, "whole"), filepath.Join(p.dir, "cut"), filepath.Join(p.dir, "survivor")
-	if err := errors.Join(os.WriteFile(whole, backup.Bytes(), 0o600), os.WriteFile(cut, backup.Bytes()[:backup.Len()-1], 0o600)); err != nil {
+	if err := errors.Join(os.WriteFile(whole, backup.Bytes(), 0o600), os.WriteFile(cut, backup.Bytes()[:bytes.LastIndex(backup.Bytes()[:4096], []byte("before"))], 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if p.restore("c2", whole) == nil {

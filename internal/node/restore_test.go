@@ -116,7 +116,7 @@ func TestAFailedRestoreLeavesNoObjects(t *testing.T) {
 	p.empty("c1")
 	cut, folder := whole+".cut", filepath.Join(p.config("c1").Data, "objects")
 	saved := must(os.ReadFile(whole))
-	p.check(os.WriteFile(cut, saved[:len(saved)-1], 0o600))
+	p.check(os.WriteFile(cut, saved[:len(saved)-2], 0o600))
 	count := func() int { return len(must(filepath.Glob(filepath.Join(folder, "*")))) }
 	if err := p.restore("c1", cut); err == nil || count() > 0 {
 		t.Fatalf("%v, and it has left %d objects", err, count())

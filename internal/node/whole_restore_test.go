@@ -54,8 +54,12 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 	if got, err := restore(node.RestoreOptions{AcceptLoss: true}, noObjects); err != nil || !slices.Equal(got.Jobs, []backup.Job{{ID: job.ID, Analyst: "analyst"}}) {
 		t.Errorf("with the loss accepted: %+v, %v", got, err)
 	}
+	// Nothing shows that the log which is gone went no further than that of another copy of the same folder.
+	if got, err := restore(node.RestoreOptions{}, noLog, noObjects); !errors.Is(err, backup.ErrNotWhole) || len(got.Jobs) > 0 || len(got.Losses) != 1 || got.From != noObjects {
+		t.Errorf("beside a folder without its log: %+v, %v", got, err)
+	}
 	// In the last, the job is only in the log of a folder that has lost its store.
-	for _, from := range [][]string{{noLog, noObjects}, {rotten, noStore}, {early, noStore}} {
+	for _, from := range [][]string{{rotten, noStore}, {early, noStore}} {
 		if got, err := restore(node.RestoreOptions{}, from...); err != nil || len(got.Losses) > 0 || got.From == early {
 			t.Fatalf("from %v: %+v, %v", from, got, err)
 		}

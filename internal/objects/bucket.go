@@ -230,20 +230,42 @@ func (b *Bucket) folders(ctx context.Context) ([]string, error) {
 	return slices.DeleteFunc(keys, func(key string) bool { return !strings.HasSuffix(key, "/") }), err
 }
 
-// InAnyFolder returns the objects of all epochs.
-func (b *Bucket) InAnyFolder(ctx context.Context) (names []Name, err error) {
+// A bucketFolder is that of any epoch.
+type bucketFolder struct {
+	bucket *Bucket
+	path   string
+}
+
+func (f bucketFolder) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
+	return f.bucket.read(ctx, f.path, name, part)
+}
+
+// Copies are the places that list each object.
+type Copies map[Name][]Source
+
+// Check returns nil once it has read a sound copy.
+func (c Copies) Check(ctx context.Context, name Name) error {
+	_, err := readAny(ctx, c[name], name, name.Whole())
+	return err
+}
+
+// InAnyFolder lists the objects of all epochs.
+func (b *Bucket) InAnyFolder(ctx context.Context) (Copies, error) {
 	folders, err := b.folders(ctx)
 	if err != nil {
 		return nil, err
 	}
+	copies := Copies{}
 	for _, folder := range folders {
 		keys, err := b.keys(ctx, folder)
 		if err != nil {
 			return nil, err
 		}
-		names = append(names, namesAmong(keys)...)
+		for _, name := range namesAmong(keys) {
+			copies[name] = append(copies[name], bucketFolder{b, folder})
+		}
 	}
-	return names, nil
+	return copies, nil
 }
 
 // otherEpochs is where a restored pool finds what it had before.
@@ -254,13 +276,11 @@ func (b otherEpochs) Read(ctx context.Context, name Name, part Range) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	var others []Source
 	for _, folder := range folders {
-		if folder == b.folder() {
-			continue
-		}
-		if data, err := b.read(ctx, folder, name, part); !lacks(err) {
-			return data, err
+		if folder != b.folder() {
+			others = append(others, bucketFolder{b.Bucket, folder})
 		}
 	}
-	return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+	return readAny(ctx, others, name, part)
 }

@@ -24,7 +24,7 @@ func (s *Store) fillBucket(ctx context.Context) {
 	if s.noteTrouble(listing, err); err != nil {
 		return
 	}
-	names = slices.DeleteFunc(names, setOf(listed).has)
+	names = slices.DeleteFunc(names, func(name Name) bool { return len(listed[name]) > 0 })
 	each(names, func(name Name) { s.fetch(ctx, name) })
 	if !slices.ContainsFunc(names, func(name Name) bool { return s.Inventory.isMissing(name) && !s.Inventory.IsLost(name) }) {
 		s.Inventory.setFilled(load)

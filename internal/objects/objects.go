@@ -113,5 +113,23 @@ func ReadChecked(ctx context.Context, from Source, name Name) ([]byte, error) {
 	return data, name.Check(data)
 }
 
+// readAny returns a part from the first source that gives it, and hashes each copy if that is the whole object.
+// The error is [ErrNotFound] only if each has said that it has no sound copy.
+func readAny(ctx context.Context, sources []Source, name Name, part Range) ([]byte, error) {
+	var failed error
+	for _, source := range sources {
+		data, err := source.Read(ctx, name, part)
+		if err == nil && part == name.Whole() {
+			err = name.Check(data)
+		}
+		if err == nil {
+			return data, nil
+		} else if !lacks(err) {
+			failed = cmp.Or(failed, err)
+		}
+	}
+	return nil, cmp.Or(failed, fmt.Errorf("%s: %w", name, ErrNotFound))
+}
+
 // lacks reports whether a source has said for certain that it has no sound copy.
 func lacks(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }

@@ -19,7 +19,7 @@ func TestABackupHasTheObjectsThatOnlyOthersHeld(t *testing.T) {
 	follow(holders, Change{Dropped: []Name{name}, Floor: later.Stamp + 1})
 	eventually(t, "the others deleted the later one", func() bool { return !holders[1].has(later) && !holders[2].has(later) })
 	var archive bytes.Buffer
-	if err := leader.WriteArchive(t.Context(), &archive, []Name{name}, nil, pinned); err != nil || !bytes.Contains(archive.Bytes(), data) {
+	if err := leader.WriteArchive(t.Context(), &archive, []Name{name}, nil, pinned, 0); err != nil || !bytes.Contains(archive.Bytes(), data) {
 		t.Errorf("the archive is %q: %v", &archive, err)
 	}
 	if !pinned() {
@@ -53,11 +53,11 @@ func TestABackupCallsOnlyWantedObjectsLost(t *testing.T) {
 	var archive bytes.Buffer
 	broken := func() bool { return false }
 	follow(holders, Change{Added: []Name{name}})
-	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, nil, broken); err != nil || !bytes.Contains(archive.Bytes(), []byte("lacks 1 lost")) {
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, nil, broken, 0); err != nil || !bytes.Contains(archive.Bytes(), []byte("lacks 1 lost")) {
 		t.Errorf("the archive is %q: %v", &archive, err)
 	}
 	follow(holders, Change{Dropped: []Name{name}, Floor: 2})
-	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, []Name{name}, broken); err == nil {
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, []Name{name}, broken, 0); err == nil {
 		t.Error("a backup went on without an object that was deleted under it")
 	}
 }
@@ -80,7 +80,7 @@ func TestABackupIsWholeWithoutALostValueThatWillBeMadeAgain(t *testing.T) {
 	for _, change := range []Change{{Added: names}, {Dropped: names, Floor: 2}} {
 		follow(holders, change)
 		var archive bytes.Buffer
-		if err := holders[0].WriteArchive(t.Context(), &archive, names, names, pinned); err != nil || archive.String() != heading(filler)+"\n" {
+		if err := holders[0].WriteArchive(t.Context(), &archive, names, names, pinned, 0); err != nil || archive.String() != heading(filler)+"\n" {
 			t.Errorf("the archive is %q: %v", &archive, err)
 		}
 	}

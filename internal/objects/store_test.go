@@ -286,27 +286,40 @@ func TestWriteSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
-func TestArchiveRefusesEveryCutAndFlip(t *testing.T) {
+func TestDamageToAnArchiveCostsOnlyTheObjectsThatItTouches(t *testing.T) {
 	holders := startHolders(t, 1, nil)
 	names := []Name{keepEverywhere(t, holders, []byte("one")), keepEverywhere(t, holders, []byte("two\n\n"))}
 	var archive bytes.Buffer
-	if err := holders[0].WriteArchive(t.Context(), &archive, names, nil, func() bool { return true }); err != nil {
+	if err := holders[0].WriteArchive(t.Context(), &archive, names, nil, func() bool { return true }, 0); err != nil {
 		t.Fatal(err)
 	}
 	read := func(data []byte) (got []Name, err error) {
-		err = ReadArchive(bufio.NewReader(bytes.NewReader(data)), func(n Name, _ []byte) error { got = append(got, n); return nil })
+		_, err = ReadArchive(bufio.NewReader(bytes.NewReader(data)), func(n Name, _ []byte) error { got = append(got, n); return nil })
 		return got, err
 	}
 	if got, err := read(archive.Bytes()); err != nil || !slices.Equal(got, names) {
 		t.Fatalf("read %v, %v", got, err)
 	}
+	second, end := len(heading(names[0])+"one"), archive.Len()-1
 	for at := range archive.Len() {
-		flipped := bytes.Clone(archive.Bytes())
-		flipped[at] ^= 1
-		for _, broken := range [][]byte{archive.Bytes()[:at], flipped} {
-			if _, err := read(broken); err == nil {
-				t.Errorf("took %q", broken)
+		before, others := names, names
+		if at < second {
+			before, others = nil, names[1:]
+		} else if at < end {
+			before, others = names[:1], names[:1]
+		}
+		if got, err := read(archive.Bytes()[:at]); err != nil || !slices.Equal(got, before) {
+			t.Errorf("cut at %d, it gives %v, %v", at, got, err)
+		}
+		for _, wrong := range []byte{archive.Bytes()[at] ^ 1, '7', '\n'} {
+			changed := bytes.Clone(archive.Bytes())
+			changed[at] = wrong
+			if got, err := read(changed); wrong != archive.Bytes()[at] && (err != nil || !slices.Equal(got, others)) {
+				t.Errorf("%q gives %v, %v", changed, got, err)
 			}
+		}
+		if got, _ := read(slices.Delete(bytes.Clone(archive.Bytes()), at, at+1)); at < second && !slices.Equal(got, others) {
+			t.Errorf("without byte %d, it gives %v", at, got)
 		}
 	}
 }

@@ -41,14 +41,18 @@ func (c checkpoint) encode() []byte {
 
 func (c checkpoint) writeTo(batch Writer) { batch.Set(checkpointKey, c.encode()) }
 
-func readCheckpoint(store Reader, log *wal.Log) (checkpoint, error) {
+func checkpointIn(store Reader) (checkpoint, error) {
 	data, err := store.Get(checkpointKey)
 	if errors.Is(err, ErrNotFound) {
 		return checkpoint{}, fmt.Errorf("it is %w: it has no checkpoint", ErrDamaged)
 	} else if err != nil {
 		return checkpoint{}, err
 	}
-	at, err := decodeCheckpoint(data)
+	return decodeCheckpoint(data)
+}
+
+func readCheckpoint(store Reader, log *wal.Log) (checkpoint, error) {
+	at, err := checkpointIn(store)
 	if err == nil && !log.Holds(at.Applied) {
 		err = fmt.Errorf("it or the log is %w: the log lacks its entry %d", ErrDamaged, at.Applied.Index)
 	}

@@ -55,8 +55,8 @@ type Config struct {
 	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
 	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
-	// The store is at the index applied, and the machine will next get the entries, but for empty ones.
-	RestoreRest func(store Reader, applied uint64, entries [][]byte) error
+	// Without it, a restore fails at any gap in the store.
+	RestoreRest func(Draft) error
 	// RestFolder is where in Dir that data goes, if anywhere. A restore that does not finish leaves none of it.
 	RestFolder string
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.

@@ -51,13 +51,18 @@ func FuzzStream(f *testing.F) {
 	machineWriter{batch}.Set([]byte("key"), []byte("value"))
 	must(f, batch.Commit())
 	var sound bytes.Buffer
-	must(f, writeStream(&sound, checkpoint{}, machineReader{store}))
+	must(f, writeStream(&sound, checkpoint{}, allOrNothing(machineReader{store})))
 	f.Add(sound.Bytes())
 	f.Add(sound.Bytes()[:sound.Len()-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		chunks, _, err := openStream(bytes.NewReader(data))
-		if err == nil && chunks.copyTo(store, func(int) error { return nil }) == nil && !bytes.HasPrefix(data, sound.Bytes()) {
+		if err == nil && chunks.scanWhole(func(_, _ []byte) error { return nil }, nil) == nil && !bytes.HasPrefix(data, sound.Bytes()) {
 			t.Error("a changed stream passed its checksums")
 		}
+		openBackup(bytes.NewReader(data)).EachSoundRecord(func(key, value []byte) {
+			if string(key) != "key" || string(value) != "value" {
+				t.Errorf("it has salvaged %q: %q", key, value)
+			}
+		})
 	})
 }

@@ -135,7 +135,7 @@ func TestBackupAndRestore(t *testing.T) {
 	g := startGroup(t, 3)
 	g.write(3, 1<<20)
 	var backup bytes.Buffer
-	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
+	g.backUp(&backup)
 	g.stop(g.members...)
 	first, entry := g.members[1], numbered(1000, 16)
 	if err := restoreFrom(first.cfg, bytes.NewReader(backup.Bytes()), entry); err == nil {

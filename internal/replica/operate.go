@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,8 +58,8 @@ func (h *Host) TransferLeadership(ctx context.Context) error {
 }
 
 // Backup writes everything that was committed before the call, on the leader,
-// which goes on working meanwhile.
-func (h *Host) Backup(ctx context.Context, w io.Writer) error {
+// which goes on working meanwhile. It leaves out what a damaged store cannot give, and counts those gaps.
+func (h *Host) Backup(ctx context.Context, w io.Writer) (gaps int, err error) {
 	taken := make(chan *Snapshot)
 	failed := make(chan error, 1)
 	h.node.Backup(func(s *Snapshot, err error) {
@@ -76,12 +77,12 @@ func (h *Host) Backup(ctx context.Context, w io.Writer) error {
 	})
 	select {
 	case s := <-taken:
-		err := s.Stream(w)
-		s.Finish(err)
-		return err
+		flaws, err := s.salvage(w)
+		s.Finish(cmp.Or(append(flaws, err)...))
+		return len(flaws), err
 	case err := <-failed:
-		return err
+		return 0, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -35,9 +37,7 @@ func RestoreIn(env Env, cfg Config, from Salvage, first ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	return from.Store.withRecords(func(chunks *chunkReader) error {
-		return cfg.restore(env, from.Store.at, former, chunks, append(entries, first...))
-	})
+	return cfg.restore(env, from.Store, from.checkpoint(), former, append(entries, first...))
 }
 
 // BeginRestore marks an empty folder, so that no coordinator starts on it until a restore has succeeded.
@@ -85,7 +85,7 @@ func (c Config) hasRest() bool {
 	return c.RestFolder != "" && len(files) > 0
 }
 
-func (c Config) restore(env Env, at checkpoint, former map[string]string, chunks *chunkReader, entries [][]byte) error {
+func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]string, entries [][]byte) error {
 	lock, err := c.beginRestore()
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (c Config) restore(env Env, at checkpoint, former map[string]string, chunks
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err := c.restoreStore(env, s.Store, at, chunks, entries); err != nil {
+	if err := c.restoreStore(env, s.Store, at, from, entries); err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {
@@ -199,13 +199,41 @@ func (c Config) restoredRoster(from checkpoint, former map[string]string, id uin
 	return roster
 }
 
-func (c Config) restoreStore(env Env, number uint64, at checkpoint, chunks *chunkReader, entries [][]byte) error {
+// A Draft is a store that a restore has filled, before its folder counts.
+type Draft struct {
+	// Reader has the machine's records at the index Applied. The machine will next get the Entries, but for empty ones.
+	Reader
+	Applied uint64
+	Entries [][]byte
+	// Gaps are what the source could not give, and Damage is the cause of the first.
+	Gaps   keyvalue.Gaps
+	Damage error
+
+	store Store
+}
+
+// Change lets the machine make up for the gaps.
+func (d Draft) Change(change func(Writer)) error {
+	batch := d.store.NewBatch()
+	change(machineWriter{batch})
+	return batch.Commit()
+}
+
+func (c Config) restoreStore(env Env, number uint64, at checkpoint, from *Source, entries [][]byte) error {
 	store, err := env.OpenStore(c.storeDir(number), true)
 	if err != nil {
 		return err
 	}
-	if err = c.fillStore(store, at, c.copyOf(chunks)); err == nil && c.RestoreRest != nil {
-		err = c.RestoreRest(machineReader{store}, at.Applied.Index, entries)
+	draft := Draft{Reader: machineReader{store}, Applied: at.Applied.Index, Entries: entries, store: store}
+	err = c.fillStore(store, at, c.copyOf(from.Records, func(gap keyvalue.Gap, damage error) error {
+		draft.Gaps, draft.Damage = append(draft.Gaps, gap), cmp.Or(draft.Damage, damage)
+		if c.RestoreRest == nil {
+			return damage
+		}
+		return nil
+	}))
+	if err == nil && c.RestoreRest != nil {
+		err = errors.Join(c.RestoreRest(draft), store.Flush())
 	}
 	return errors.Join(err, store.Close())
 }

@@ -15,11 +15,16 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
+func openBackup(backup io.Reader) *Source {
+	return OpenBackup("backup", func() (io.Reader, error) { return backup, nil })
+}
+
+func (g *group) backUp(w io.Writer) {
+	must(g.t, g.onLeader(func(h *Host) error { _, err := h.Backup(g.t.Context(), w); return err }))
+}
+
 func restoreFrom(cfg Config, backup io.Reader, first ...[]byte) error {
-	source, err := OpenBackup("backup", backup)
-	if err != nil {
-		return err
-	}
+	source := openBackup(backup)
 	return Restore(cfg, Salvage{Store: source, Log: source}, first...)
 }
 
@@ -41,7 +46,7 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 	g := startGroup(t, 1)
 	m := g.members[0]
 	var backup bytes.Buffer
-	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
+	g.backUp(&backup)
 	g.stop(m)
 	restore := func(fs vfs.FS) error {
 		m.cfg.FS, m.cfg.Dir = fs, "/data"
@@ -122,17 +127,18 @@ func TestARestoreKnowsTheMembersThatItsLogHasAddedAndRemoved(t *testing.T) {
 	m := g.members[0]
 	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), "removed", "127.0.0.1:1") }))
 	var backup bytes.Buffer
-	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
+	g.backUp(&backup)
 	must(t, g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), "removed") }))
 	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), "added", "127.0.0.1:2") }))
 	g.stop(m)
-	store, err := OpenBackup("backup", &backup)
-	must(t, err)
 	log, err := OpenSurvivor(m.cfg, m.cfg.Dir)
 	must(t, err)
 	defer log.Close()
 	m.cfg.Dir = t.TempDir()
-	must(t, Restore(m.cfg, Salvage{Store: store, Log: log}))
+	log.Unusable = ErrDamaged
+	newest, err := Newest(openBackup(&backup), log)
+	must(t, err)
+	must(t, Restore(m.cfg, newest))
 	g.start(m)
 	if former := m.host().Holding().Former[0]; former["added"] == "" || former["removed"] != "" {
 		t.Errorf("it takes the members for %v", former)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/replica/ballast"
 )
 
@@ -23,9 +24,29 @@ type roomGuard struct {
 	unflushed uint64 // at most
 }
 
-// copyOf returns what fills a store with a snapshot's records, as far as there is room.
-func (c Config) copyOf(chunks *chunkReader) func(Store) error {
-	return func(store Store) error { return chunks.copyTo(store, (&roomGuard{cfg: c, store: store}).admit) }
+// copyOf returns what fills a store with records, as far as there is room.
+func (c Config) copyOf(records recordScan, lack func(keyvalue.Gap, error) error) func(Store) error {
+	return func(store Store) error {
+		guard, batch, bytes := &roomGuard{cfg: c, store: store}, store.NewBatch(), 0
+		commit := func() error {
+			if err := guard.admit(bytes); err != nil {
+				return err
+			}
+			return batch.Commit()
+		}
+		err := records(func(key, value []byte) (err error) {
+			machineWriter{batch}.Set(key, value)
+			if bytes += len(key) + len(value); bytes >= chunkBytes {
+				err = commit()
+				batch, bytes = store.NewBatch(), 0
+			}
+			return err
+		}, lack)
+		if err != nil || bytes == 0 {
+			return err
+		}
+		return commit()
+	}
 }
 
 // admit is asked before so many more bytes are stored.

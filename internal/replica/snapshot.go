@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -25,7 +26,18 @@ func (s *Snapshot) Stream(w io.Writer) error {
 	if _, err := w.Write(s.prefix); err != nil {
 		return err
 	}
-	return writeStream(w, s.at, machineReader{s.view})
+	return writeStream(w, s.at, allOrNothing(machineReader{s.view}))
+}
+
+// salvage writes all of the snapshot that can be read. It returns the damage of each range that it has left out.
+func (s *Snapshot) salvage(w io.Writer) (flaws []error, err error) {
+	err = writeStream(w, s.at, func(visit func(key, value []byte) error, lack func(keyvalue.Gap, error) error) error {
+		return machineReader{s.view}.salvage(visit, func(gap keyvalue.Gap, damage error) error {
+			flaws = append(flaws, damage)
+			return lack(gap, damage)
+		})
+	})
+	return flaws, err
 }
 
 // Finish says how the transfer ended, and frees the snapshot.
@@ -155,7 +167,7 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("refused a snapshot from %s: %w", m.From, err)
 	}
-	store, err := n.buildStore(number, at, n.cfg.copyOf(chunks))
+	store, err := n.buildStore(number, at, n.cfg.copyOf(chunks.scanWhole, nil))
 	if errors.Is(err, errNoRoom) {
 		n.do(n.makeRoom)
 	}

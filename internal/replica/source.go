@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"math"
 	"slices"
 	"syscall"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/replica/kv"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
@@ -21,27 +19,47 @@ import (
 type Source struct {
 	Path string
 	// Unusable says why the source has no store to restore from. Its log may still continue another's.
+	// The caller sets it if a [Draft] shows that, and sets Lossy if the store will do only for want of a better.
 	Unusable error
+	Lossy    bool
 
-	at     checkpoint
-	chunks *chunkReader // of a backup, until they have been read
+	// at is the store's checkpoint if that is dated, and otherwise the log's copy of an earlier one.
+	at    checkpoint
+	dated bool
 	// The histories go as far as it knows to be committed, and to its end. They are empty if it cannot be opened.
 	committed, logged History
+	// snapshot reads a backup's from its start.
+	snapshot func() (*chunkReader, error)
 
 	// The rest is for a folder.
 	lock  io.Closer
-	log   *wal.Log
+	log   wal.Remains
 	state state
 	store Store
+	// origin is the empty store with which the group was founded. A log that reaches back to it needs no other.
+	origin *Source
 }
 
-// OpenBackup reads the start of a backup.
-func OpenBackup(path string, backup io.Reader) (*Source, error) {
-	chunks, at, err := openStream(backup)
-	if err != nil {
-		return nil, fmt.Errorf("cannot read the backup %s: %w", path, err)
+// OpenBackup reads the start of a backup's snapshot. It calls open again for each reading of the records but the first.
+// Damage is no error: it makes the source unusable.
+func OpenBackup(path string, open func() (io.Reader, error)) *Source {
+	start := func() (*chunkReader, checkpoint, error) {
+		backup, err := open()
+		if err != nil {
+			return nil, checkpoint{}, err
+		}
+		return openStream(backup)
 	}
-	return &Source{Path: path, at: at, chunks: chunks, committed: at.history(), logged: at.history()}, nil
+	unread, at, err := start()
+	if err != nil {
+		return &Source{Path: path, Unusable: fmt.Errorf("cannot read the backup %s: %w", path, err)}
+	}
+	return &Source{Path: path, at: at, dated: true, committed: at.history(), logged: at.history(), snapshot: func() (chunks *chunkReader, err error) {
+		if chunks, unread = unread, nil; chunks == nil {
+			chunks, _, err = start()
+		}
+		return chunks, err
+	}}
 }
 
 // OpenSurvivor opens the folder of a stopped coordinator, and changes nothing in it. Damage is no error: it makes the source unusable.
@@ -52,7 +70,8 @@ func OpenSurvivor(cfg Config, dir string) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{Path: dir}
-	if stores, _ := cfg.storeNumbers(); len(stores) == 0 && !cfg.hasRest() || cfg.restoring() {
+	logs, _ := cfg.FS.List(cfg.logDir())
+	if stores, _ := cfg.storeNumbers(); len(stores)+len(logs) == 0 && !cfg.hasRest() || cfg.restoring() {
 		return nil, fmt.Errorf("%s is not the data folder of a coordinator", dir)
 	}
 	// Nothing is written there, so a disk that is full or read-only can do without the lock.
@@ -62,33 +81,60 @@ func OpenSurvivor(cfg Config, dir string) (*Source, error) {
 		return nil, err
 	}
 	cfg.FS = kv.ReadOnlyFS{FS: cfg.FS}
-	s.Unusable = s.openFolder(cfg)
+	s.log = wal.Salvage(cfg.FS, cfg.logDir())
+	s.state, _, _ = decodeState(s.log.State) // without one, nothing of the log was read
+	s.Unusable = s.openStore(cfg)
+	s.readHistories()
 	return s, nil
 }
 
-func (s *Source) openFolder(cfg Config) error {
-	if _, err := cfg.FS.Stat(cfg.logDir()); err != nil {
-		return err
+// openStore takes the one that the log names. If the log's end is lost, a later one may have replaced that, so it takes the newest.
+func (s *Source) openStore(cfg Config) (failed error) {
+	numbers, _ := cfg.storeNumbers()
+	if len(numbers) == 0 || !s.log.Open && slices.Contains(numbers, s.state.Store) {
+		numbers = []uint64{s.state.Store}
 	}
-	log, found, err := cfg.openLog()
-	if err = errors.Join(err, found.Damage); err != nil {
-		return err
+	for _, number := range numbers {
+		store, err := openPebble(cfg, cfg.storeDir(number), false, func(error) {})
+		if err != nil {
+			failed = err
+			continue
+		}
+		at, err := checkpointIn(store)
+		if err != nil {
+			failed = fmt.Errorf("%s: %w", cfg.storeDir(number), err)
+		}
+		// Even one without a checkpoint has values that another store may lack.
+		if s.store == nil || at.Applied.Index > s.at.Applied.Index {
+			store, s.store, s.at = s.store, store, at
+		}
+		if store != nil {
+			_ = store.Close() // nothing was written
+		}
 	}
-	if s.state, _, err = decodeState(found.State); err != nil {
-		return err
+	if s.dated = s.at.Applied.Index > 0; s.dated {
+		return nil
 	}
-	s.log = log
-	if s.store, err = openPebble(cfg, cfg.storeDir(s.state.Store), false, func(error) {}); err != nil {
-		return err
+	return failed
+}
+
+// readHistories goes as far as the log can be read, from the store's checkpoint or else from the log's own copy of one.
+func (s *Source) readHistories() {
+	if !s.dated {
+		s.at, _ = decodeCheckpoint(s.log.Note)
 	}
-	if s.at, err = readCheckpoint(s.store, log); err != nil {
-		return fmt.Errorf("%s: %w", cfg.storeDir(s.state.Store), err)
+	if !s.log.Open && s.logEnd().Index < s.at.Applied.Index {
+		s.log.Open, s.log.Damage = true, fmt.Errorf("its log is cut short: it ends at entry %d, and its store has entry %d", s.logEnd().Index, s.at.Applied.Index)
 	}
-	// As far as it can be read: a restore that needs the rest fails then.
-	committed, _ := atCommit(s.at, log, s.state)
-	logged, _ := atCommit(committed, log, state{Commit: s.end().Index})
+	committed, logged := s.at, s.at
+	for _, stretch := range s.log.Stretches {
+		if stretch.Holds(s.at.Applied) {
+			committed, _ = atCommit(s.at, stretch, s.state)
+			logged, _ = atCommit(committed, stretch, state{Commit: math.MaxUint64})
+		}
+	}
 	s.committed, s.logged = committed.history(), logged.history()
-	return nil
+	s.origin = &Source{Path: s.Path, at: checkpoint{Applied: founding, Roster: s.at.Roster}, state: s.state}
 }
 
 // Close releases a folder.
@@ -102,47 +148,53 @@ func (s *Source) Close() (err error) {
 	return err
 }
 
-// SkipSnapshot leaves a backup's reader at whatever follows its snapshot.
-func (s *Source) SkipSnapshot() error {
-	for s.chunks != nil {
-		if chunk, err := s.chunks.read(); err != nil {
-			return err
-		} else if len(chunk) == 0 {
-			s.chunks = nil
-		}
+// Records visits the machine's records in the source's store, in order. It tells lack of each range that it cannot read.
+func (s *Source) Records(visit func(key, value []byte) error, lack func(keyvalue.Gap, error) error) error {
+	if s.store != nil {
+		return machineReader{s.store}.salvage(visit, lack)
+	} else if s.snapshot == nil {
+		return s.Unusable
 	}
-	return nil
+	chunks, err := s.snapshot()
+	if err != nil {
+		return lack(keyvalue.Gap{}, err)
+	}
+	return chunks.salvage(visit, lack)
 }
 
-// withRecords gives the store's records to use, as a snapshot has them.
-func (s *Source) withRecords(use func(*chunkReader) error) error {
-	if chunks := s.chunks; chunks != nil {
-		s.chunks = nil
-		return use(chunks)
-	}
-	snapshot, sink := io.Pipe()
-	streamed := make(chan error)
-	go func() { streamed <- sink.CloseWithError(writeStream(sink, s.at, machineReader{s.store})) }()
-	chunks, _, err := openStream(snapshot)
-	if err == nil {
-		err = use(chunks)
-	}
-	return errors.Join(err, snapshot.Close(), <-streamed)
+// EachSoundRecord is [Source.Records] for a caller that takes whatever there is.
+func (s *Source) EachSoundRecord(visit func(key, value []byte)) {
+	_ = s.Records(func(key, value []byte) error { visit(key, value); return nil }, func(keyvalue.Gap, error) error { return nil })
 }
 
-// end is the last entry that the source has, committed or not.
+// IsTwinOf reports that two sources' stores were written at the same entry of one history.
+func (s *Source) IsTwinOf(other *Source) bool {
+	return s != other && s.dated && s.at.Applied == other.at.Applied && s.sharesGroupWith(other) && !s.partsFrom(other)
+}
+
+// Damage returns what is known against the source's store and its log.
+func (s *Source) Damage() error {
+	if s.Unusable != nil && s.log.Damage != nil {
+		return fmt.Errorf("%w; %w", s.Unusable, s.log.Damage)
+	}
+	return cmp.Or(s.Unusable, s.log.Damage)
+}
+
+func (s *Source) logEnd() (end wal.Position) {
+	if count := len(s.log.Stretches); count > 0 {
+		_, end = s.log.Stretches[count-1].Span()
+	}
+	return end
+}
+
+// end is the last entry that the source is known to have had, committed or not.
 func (s *Source) end() wal.Position {
-	if s.log == nil {
-		return s.at.Applied
-	}
-	last, _ := s.log.LastIndex()
-	term, _ := s.log.Term(last)
-	return wal.Position{Index: last, Term: term}
+	return slices.MaxFunc([]wal.Position{s.at.Applied, s.logEnd()}, comparePositions)
 }
 
 // sharesGroupWith goes by the disks' ids where it must, since a backup does not name its group. No id outlasts a restore.
 func (s *Source) sharesGroupWith(other *Source) bool {
-	if s.log != nil && other.log != nil {
+	if s.state.Group != 0 && other.state.Group != 0 {
 		return s.state.Group == other.state.Group
 	}
 	return slices.ContainsFunc(s.diskIDs(), func(id uint64) bool { return id != 0 && slices.Contains(other.diskIDs(), id) })
@@ -156,9 +208,9 @@ func (s *Source) diskIDs() []uint64 {
 	return ids
 }
 
-// compareEnds ranks as an election would. A restore raises the term, so it comes after the source that it was made from.
-func compareEnds(a, b *Source) int {
-	return cmp.Or(cmp.Compare(a.end().Term, b.end().Term), cmp.Compare(a.end().Index, b.end().Index))
+// comparePositions ranks as an election would. A restore raises the term, so it comes after the source that it was made from.
+func comparePositions(a, b wal.Position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
 // historyBeside leaves a group's uncommitted entries to the election's rule. Between two groups all count, since a disk hears of commits late.
@@ -169,8 +221,8 @@ func (s *Source) historyBeside(other *Source) History {
 	return s.logged
 }
 
-// mayLack reports that another source may have committed entries which this one has not.
-func (s *Source) mayLack(other *Source) bool {
+// MayLack reports that another source may have committed entries which this one has not.
+func (s *Source) MayLack(other *Source) bool {
 	ours, theirs := s.historyBeside(other), other.historyBeside(s)
 	unrelated := ours.Through > 0 && theirs.Through > 0 && !s.sharesGroupWith(other) && !ours.overlaps(theirs)
 	return unrelated || ours.compare(theirs) != 0 || theirs.Through > s.end().Index
@@ -178,96 +230,8 @@ func (s *Source) mayLack(other *Source) bool {
 
 // partsFrom reports that the later of the two does not continue the earlier.
 func (s *Source) partsFrom(other *Source) bool {
-	if compareEnds(s, other) < 0 {
-		return other.mayLack(s)
+	if comparePositions(s.end(), other.end()) < 0 {
+		return other.MayLack(s)
 	}
-	return s.mayLack(other)
-}
-
-// A Salvage is the newest state that some sources hold between them: the store of one, and the entries after it in the log of one.
-type Salvage struct {
-	Store, Log *Source
-	// Newer, if set, has later entries, but its store is unusable and its log continues no other.
-	Newer *Source
-	// Unranked are the sources whose age is unknown, since they cannot be read.
-	Unranked []*Source
-	// Parted are the sources that may have committed entries of another history, as after a restore or a rollback.
-	Parted []*Source
-}
-
-// Newest finds every entry that was committed on any of the sources, or says which have more.
-// Where histories part, it keeps to that of the first usable source.
-func Newest(sources ...*Source) (Salvage, error) {
-	var found Salvage
-	first := slices.IndexFunc(sources, func(s *Source) bool { return s.Unusable == nil })
-	ranked := slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return first < 0 || s.partsFrom(sources[first]) })
-	slices.SortStableFunc(ranked, func(a, b *Source) int { return compareEnds(b, a) })
-	for _, found.Log = range ranked {
-		for _, found.Store = range ranked {
-			if found.Log.continues(found.Store) && found.Store.Unusable == nil && (len(sources) == 1 || found.Store.readsWell()) {
-				if found.Log.end() != ranked[0].end() {
-					found.Newer = ranked[0]
-				}
-				found.noteLeftOut(sources)
-				return found, nil
-			}
-		}
-	}
-	var failures []error
-	for _, s := range sources {
-		failures = append(failures, s.Unusable)
-	}
-	return Salvage{}, errors.Join(failures...)
-}
-
-// continues reports that the source's log has all that follows another's store.
-func (s *Source) continues(store *Source) bool {
-	return s == store || s.log != nil && s.sharesGroupWith(store) && s.log.Holds(store.at.Applied)
-}
-
-func (s *Salvage) noteLeftOut(sources []*Source) {
-	for _, other := range sources {
-		switch {
-		case other == s.Newer:
-		case s.Log.mayLack(other) || s.Store.historyBeside(other).compare(other.historyBeside(s.Store)) != 0:
-			s.Parted = append(s.Parted, other)
-		case other.Unusable != nil && !other.sharesGroupWith(s.Log):
-			s.Unranked = append(s.Unranked, other)
-		}
-	}
-}
-
-// readsWell finds a folder's damage while another source can still be chosen.
-func (s *Source) readsWell() bool {
-	if s.store != nil {
-		s.Unusable = machineReader{s.store}.Scan(nil, func(_, _ []byte) error { return nil })
-	}
-	return s.Unusable == nil
-}
-
-// entries leaves changes of roster empty, so that the other entries keep their indexes. It returns the
-// group's addresses apart, by name: those of the last roster that is known to be committed, and of any later one.
-func (s Salvage) entries() (data [][]byte, members map[string]string, err error) {
-	at := s.Store.at
-	members = at.Roster.addresses()
-	maps.Copy(members, at.Roster.Former) // it may be a staged restore itself
-	if s.Log.log == nil {
-		return nil, members, nil
-	}
-	entries, err := s.Log.log.Entries(at.Applied.Index+1, s.Log.end().Index+1, math.MaxUint64)
-	data = make([][]byte, len(entries))
-	for i, e := range entries {
-		if e.GetType() == pb.EntryNormal {
-			data[i] = e.GetData()
-			continue
-		}
-		if _, err := at.noteChange(e); err != nil {
-			return nil, nil, err
-		}
-		if e.GetIndex() <= s.Log.state.Commit {
-			clear(members)
-		}
-		maps.Copy(members, at.Roster.addresses())
-	}
-	return data, members, err
+	return s.MayLack(other)
 }

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/tidepool-compute/tidepool/internal/replica/kv"
+import (
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
+	"github.com/tidepool-compute/tidepool/internal/replica/kv"
+)
 
 // These are as in package kv, so that a machine and a simulator need only this one.
 type (
@@ -47,6 +50,14 @@ func (r machineReader) Scan(prefix []byte, visit func(key, value []byte) error) 
 
 func (r machineReader) ScanFrom(prefix, first []byte, visit func(key, value []byte) error) error {
 	return r.store.ScanFrom(machineKey(prefix), machineKey(first), func(key, value []byte) error { return visit(key[1:], value) })
+}
+
+// salvage is a [recordScan].
+func (r machineReader) salvage(visit func(key, value []byte) error, lack func(keyvalue.Gap, error) error) error {
+	return kv.Salvage(r.store, machineKey(nil), func(key, value []byte) error { return visit(key[1:], value) },
+		func(gap keyvalue.Gap, damage error) error {
+			return lack(keyvalue.Gap{From: gap.From[1:], To: gap.To[min(1, len(gap.To)):]}, damage)
+		})
 }
 
 type machineWriter struct{ batch Writer }

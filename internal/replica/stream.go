@@ -2,17 +2,23 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 )
 
 // Snapshots and backups are one format: a line with the version, then chunks.
 // A chunk is its length (u32), its bytes, and the CRC-32C of all chunks so far
 // (u32). The first holds the checkpoint, the next ones the machine's records
 // (key and value, each after its length as a varint), and the last is empty.
+//
+// In a backup of a damaged store, a record without a key stands for each range that could not
+// be read. Its value has the range's first key after its length, and then the key after the range.
 const (
 	streamLine = "tidepool snapshot 1\n"
 	chunkBytes = 1 << 20
@@ -37,7 +43,21 @@ func (c *chunkWriter) write(chunk []byte) error {
 	return nil
 }
 
-func writeStream(w io.Writer, at checkpoint, records Reader) error {
+// A recordScan visits the machine's records in order, and tells lack of each range that it cannot read. It ends if either fails.
+type recordScan func(visit func(key, value []byte) error, lack func(keyvalue.Gap, error) error) error
+
+// allOrNothing returns a scan that fails at any damage.
+func allOrNothing(records Reader) recordScan {
+	return func(visit func(key, value []byte) error, _ func(keyvalue.Gap, error) error) error {
+		return records.Scan(nil, visit)
+	}
+}
+
+func appendField(data, field []byte) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
+}
+
+func writeStream(w io.Writer, at checkpoint, records recordScan) error {
 	if _, err := io.WriteString(w, streamLine); err != nil {
 		return err
 	}
@@ -46,14 +66,13 @@ func writeStream(w io.Writer, at checkpoint, records Reader) error {
 		return err
 	}
 	var chunk []byte
-	err := records.Scan(nil, func(key, value []byte) (err error) {
-		chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
-		chunk = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
-		if len(chunk) >= chunkBytes {
+	add := func(key, value []byte) (err error) {
+		if chunk = appendField(appendField(chunk, key), value); len(chunk) >= chunkBytes {
 			err, chunk = chunks.write(chunk), chunk[:0]
 		}
 		return err
-	})
+	}
+	err := records(add, func(gap keyvalue.Gap, _ error) error { return add(nil, append(appendField(nil, gap.From), gap.To...)) })
 	if err == nil && len(chunk) > 0 {
 		err = chunks.write(chunk)
 	}
@@ -79,6 +98,11 @@ func readSized(r io.Reader, buffer *bytes.Buffer, limit uint32) ([]byte, error) 
 	return buffer.Bytes(), err
 }
 
+var (
+	errChecksum     = errors.New("it has a wrong checksum")
+	errTakenDamaged = errors.New("the pool's store was damaged when it was taken")
+)
+
 type chunkReader struct {
 	r      io.Reader
 	sum    uint32
@@ -96,8 +120,9 @@ func (c *chunkReader) read() ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if c.sum = crc32.Update(c.sum, castagnoli, chunk); c.sum != binary.LittleEndian.Uint32(sum[:]) {
-		return nil, errors.New("it has a wrong checksum")
+	computed := crc32.Update(c.sum, castagnoli, chunk)
+	if c.sum = binary.LittleEndian.Uint32(sum[:]); c.sum != computed { // the next chunk's follows from the stated one
+		return nil, errChecksum
 	}
 	return chunk, nil
 }
@@ -117,30 +142,70 @@ func openStream(r io.Reader) (*chunkReader, checkpoint, error) {
 	return chunks, at, err
 }
 
-// copyTo stores the records, as long as admit lets each chunk in.
-func (c *chunkReader) copyTo(store Store, admit func(bytes int) error) error {
+// scanWhole is a [recordScan] that fails at any damage.
+func (c *chunkReader) scanWhole(visit func(key, value []byte) error, _ func(keyvalue.Gap, error) error) error {
 	for {
 		chunk, err := c.read()
 		if err != nil || len(chunk) == 0 {
 			return err
 		}
-		if err := admit(len(chunk)); err != nil {
-			return err
-		}
-		batch := store.NewBatch()
-		for len(chunk) > 0 {
-			key, rest, keyOK := cutSized(chunk)
-			value, rest, valueOK := cutSized(rest)
-			if !keyOK || !valueOK {
-				return errors.New("one of its records is cut short")
-			}
-			machineWriter{batch}.Set(key, value)
-			chunk = rest
-		}
-		if err := batch.Commit(); err != nil {
+		if err := eachRecord(chunk, visit); err != nil {
 			return err
 		}
 	}
+}
+
+// salvage is a [recordScan] that goes on after a damaged chunk.
+func (c *chunkReader) salvage(visit func(key, value []byte) error, lack func(keyvalue.Gap, error) error) error {
+	var next []byte // the lowest key that may yet come
+	var damage error
+	take := func(key, value []byte) (err error) {
+		first, gap := key, keyvalue.Gap{}
+		if len(key) == 0 {
+			gap.From, gap.To, _ = cutSized(bytes.Clone(value))
+			first = gap.From
+		}
+		if damage != nil {
+			if err := lack(keyvalue.Gap{From: bytes.Clone(next), To: bytes.Clone(first)}, damage); err != nil {
+				return err
+			}
+		}
+		if damage = nil; len(key) == 0 {
+			next = append(next[:0], gap.To...)
+			return lack(gap, errTakenDamaged)
+		}
+		next = append(append(next[:0], key...), 0)
+		return visit(key, value)
+	}
+	for {
+		switch chunk, err := c.read(); {
+		case errors.Is(err, errChecksum):
+			damage = err
+		case len(chunk) > 0:
+			if err := eachRecord(chunk, take); err != nil {
+				return err
+			}
+		case err == nil && damage == nil:
+			return nil
+		default:
+			return lack(keyvalue.Gap{From: next}, cmp.Or(damage, err))
+		}
+	}
+}
+
+func eachRecord(chunk []byte, visit func(key, value []byte) error) error {
+	for len(chunk) > 0 {
+		key, rest, keyOK := cutSized(chunk)
+		value, rest, valueOK := cutSized(rest)
+		if !keyOK || !valueOK {
+			return errors.New("one of its records is cut short")
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+		chunk = rest
+	}
+	return nil
 }
 
 func cutSized(data []byte) (field, rest []byte, ok bool) {

@@ -13,8 +13,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-// A backup is backupLine, a snapshot, and an archive of objects. That of a pool without objects is the snapshot alone.
-const backupLine = "tidepool backup 2\n"
+// A backup is backupLine, a snapshot in blocks with parity, and an archive of objects.
+// Format 2 has no blocks, and format 1 is the snapshot alone.
+const backupLine = "tidepool backup 3\n"
 
 // Write writes everything that was committed before the call, on the leader, which goes on working meanwhile.
 func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
@@ -30,14 +31,16 @@ func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
 	pin := c.Objects().Inventory.PinAll()
 	defer pin.Release()
 	var names []objects.Name
-	err = c.Replica().Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
+	blocks := &parityWriter{w: w}
+	gaps, err := c.Replica().Backup(ctx, prefacedWriter{blocks, sync.OnceValue(func() error {
 		names = pin.Names()
-		if len(names) > 0 {
-			_, err = io.WriteString(w, backupLine)
-		}
+		_, err := io.WriteString(w, backupLine)
 		return err
 	})})
-	if err != nil || len(names) == 0 {
+	if err == nil {
+		err = blocks.Close()
+	}
+	if err != nil {
 		return err
 	}
 	if interim, err = stillInterim(c, interim); err != nil {
@@ -45,7 +48,7 @@ func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
 	}
 	// A later leader deletes from a bucket, and knows of no pin.
 	pinned := func() bool { return pinnedOnOthers() && c.Replica().Status().Term == term }
-	return c.Objects().WriteArchive(ctx, w, names, interim, pinned)
+	return c.Objects().WriteArchive(ctx, w, names, interim, pinned, gaps)
 }
 
 func interimObjects(c *coordinator.Coordinator) (interim []objects.Name, err error) {

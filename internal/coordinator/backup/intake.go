@@ -3,9 +3,14 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -18,12 +23,14 @@ type intake struct {
 	pace   objects.Pace
 	// Interim objects hold only values of unfinished jobs, which the pool can make again. All others are lasting.
 	lasting, interim map[ledger.ObjectName]bool
+	// byHash has all that it began with. Bytes that were stored again have another name in an earlier source.
+	byHash map[contract.Hash][]objects.Name
 }
 
 func newIntake(config coordinator.Config, l *ledger.Ledger) (in *intake, err error) {
-	in = &intake{lasting: map[ledger.ObjectName]bool{}, interim: map[ledger.ObjectName]bool{}}
+	in = &intake{lasting: map[ledger.ObjectName]bool{}, interim: map[ledger.ObjectName]bool{}, byHash: map[contract.Hash][]objects.Name{}}
 	for name := range l.Objects() {
-		in.lasting[name] = true
+		in.lasting[name], in.byHash[name.Hash] = true, append(in.byHash[name.Hash], objects.Name(name))
 	}
 	for _, name := range l.InterimObjects() {
 		delete(in.lasting, name)
@@ -33,11 +40,19 @@ func newIntake(config coordinator.Config, l *ledger.Ledger) (in *intake, err err
 	return in, err
 }
 
-func (in *intake) lastingFirst() (names []objects.Name) {
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(in.lasting)), maps.Keys(in.interim)) {
-		names = append(names, objects.Name(name))
+// lacks reports whether an object has the bytes of one that is among some.
+func (in *intake) lacks(among map[ledger.ObjectName]bool, name objects.Name) bool {
+	return slices.ContainsFunc(in.byHash[name.Hash], func(own objects.Name) bool { return among[ledger.ObjectName(own)] })
+}
+
+// takeAlike takes an object's bytes under each name that the ledger has for them.
+func (in *intake) takeAlike(ctx context.Context, name objects.Name, data []byte) error {
+	for _, own := range in.byHash[name.Hash] {
+		if err := in.take(ctx, own, data); err != nil {
+			return fmt.Errorf("storing %s: %w", own, err)
+		}
 	}
-	return names
+	return nil
 }
 
 // take leaves out an interim object that does not fit: each is on only some of a pool's disks, so all of them may not fit one.
@@ -72,13 +87,32 @@ func (in *intake) noteStored(name objects.Name) {
 }
 
 // searchBucket counts what any epoch has left in the bucket, since the restored pool looks there.
+// It takes the listing's word only for an object that the pool can make again.
 func (in *intake) searchBucket(ctx context.Context) error {
+	const readsAtOnce = 8
 	if in.bucket == nil || len(in.lasting)+len(in.interim) == 0 {
 		return nil
 	}
-	names, err := in.bucket.InAnyFolder(ctx)
-	for _, name := range names {
-		in.noteStored(name)
+	copies, err := in.bucket.InAnyFolder(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	maps.DeleteFunc(in.interim, func(name ledger.ObjectName, _ bool) bool { return len(copies[objects.Name(name)]) > 0 })
+	var noting sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	for _, name := range slices.Collect(maps.Keys(in.lasting)) {
+		reads.Go(func() error {
+			err := copies.Check(ctx, objects.Name(name))
+			if errors.Is(err, objects.ErrNotFound) {
+				return nil
+			} else if err == nil {
+				noting.Lock()
+				defer noting.Unlock()
+				in.noteStored(objects.Name(name))
+			}
+			return err
+		})
+	}
+	return reads.Wait()
 }

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -25,15 +27,13 @@ type Options struct {
 type Restored struct {
 	// From is the source that had the newest ledger.
 	From string `json:"from"`
-	// Notes are about sources that gave only objects.
-	Notes []string `json:"notes,omitempty"`
 	// Losses are what only [Options.AcceptLoss] lets a restore go on without.
 	Losses []string `json:"losses,omitempty"`
-	// Jobs lack a kernel, an input, a report or a result.
+	// Jobs lack a kernel, an input, a report, a result or their votes.
 	Jobs []Job `json:"incomplete_jobs,omitempty"`
 }
 
-// A Job is one that a restore does not bring back whole.
+// A Job is one, or a set, that a restore does not bring back whole.
 type Job struct {
 	ID      string `json:"job"`
 	Analyst string `json:"analyst"`
@@ -45,84 +45,151 @@ var ErrNotWhole = errors.New("it would not be whole")
 // Restore fills a stopped coordinator's empty data folder from backup files and surviving data folders.
 // It takes the newest ledger among them, and each object that the ledger names from any that has a sound copy.
 func Restore(ctx context.Context, config coordinator.Config, paths []string, options Options) (Restored, error) {
-	var sources []source
-	var ledgers []*replica.Source
+	r := restoration{config: config, options: options}
 	for _, path := range paths {
 		s, err := openSource(config.Replica, path)
 		if err != nil {
 			return Restored{}, err
 		}
 		defer s.close()
-		sources, ledgers = append(sources, s), append(ledgers, s.Source)
+		r.sources, r.ledgers = append(r.sources, s), append(r.ledgers, s.Source)
 	}
-	newest, err := replica.Newest(ledgers...)
-	if err != nil {
-		return Restored{}, err
-	}
-	restored, member := describe(newest), config.Replica
-	member.RestoreRest = func(store replica.Reader, applied uint64, entries [][]byte) error {
-		l, err := coordinator.LedgerAfter(store, applied, entries)
-		if err == nil {
-			err = restored.gatherObjects(ctx, config, l, sources)
+	member := config.Replica
+	member.RestoreRest = func(draft replica.Draft) error { return r.complete(ctx, draft) }
+	for {
+		var err error
+		if r.newest, err = replica.Newest(r.ledgers...); err != nil {
+			return Restored{}, err
 		}
-		if err == nil && len(restored.Losses) > 0 && !options.AcceptLoss {
-			err = fmt.Errorf("%w. %s", ErrNotWhole, strings.Join(restored.Losses, " "))
+		r.Restored = describe(r.newest)
+		if err := replica.Restore(member, r.newest, coordinator.RestoreEntries(options.Added)...); !errors.Is(err, errChooseAgain) {
+			return r.Restored, err
 		}
-		return err
 	}
-	err = replica.Restore(member, newest, coordinator.RestoreEntries(options.Added)...)
-	return restored, err
+}
+
+// errChooseAgain ends a try that has learnt something against its store. Damage shows only once a store is read.
+var errChooseAgain = errors.New("another store may be better")
+
+// A restoration is one run of [Restore].
+type restoration struct {
+	Restored
+	config  coordinator.Config
+	options Options
+	sources []*source
+	ledgers []*replica.Source
+	newest  replica.Salvage
+}
+
+func (r *Restored) lose(format string, args ...any) {
+	r.Losses = append(r.Losses, fmt.Sprintf(format, args...))
 }
 
 func describe(newest replica.Salvage) Restored {
 	r := Restored{From: newest.Log.Path}
 	for _, s := range newest.Unranked {
-		r.Notes = append(r.Notes, fmt.Sprintf("%s gave only objects, and may be newer than %s: %v.", s.Path, r.From, s.Unusable))
+		r.lose("%s may have had later changes than any that can be read: %v.", s.Path, s.Damage())
 	}
 	for _, s := range newest.Parted {
-		r.Losses = append(r.Losses, fmt.Sprintf("%s has changes that %s may lack: it is of another pool, or a restore or a rollback has parted the two. "+
-			"Name the one that is to count first, and leave the other out.", s.Path, r.From))
+		r.lose("%s has changes that %s may lack: it is of another pool, or a restore or a rollback has parted the two. "+
+			"Name the one that is to count first, and leave the other out.", s.Path, r.From)
 	}
-	if newer := newest.Newer; newer != nil {
-		r.Losses = append(r.Losses, fmt.Sprintf("%s has later changes than %s, but they cannot be used: %v.", newer.Path, r.From, newer.Unusable))
+	for _, s := range newest.Newer {
+		r.lose("%s has later changes, but they cannot be used: %v.", s.Path, cmp.Or(s.Damage(), errors.New("its log continues no store")))
 	}
 	return r
 }
 
-func (r *Restored) gatherObjects(ctx context.Context, config coordinator.Config, l *ledger.Ledger, sources []source) error {
-	in, err := newIntake(config, l)
+// complete gives a draft all else that its ledger needs, or says what it lacks.
+func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
+	store := r.newest.Store
+	var l *ledger.Ledger
+	harm, err := r.fillGaps(draft)
+	if err == nil {
+		l, err = coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
+	}
 	if err != nil {
-		return err
+		store.Unusable = fmt.Errorf("%s: %w", store.Path, err)
+		return errChooseAgain
 	}
-	for _, s := range sources {
-		if err := s.giveTo(ctx, in); err != nil {
-			return fmt.Errorf("%s: %w", s.Path, err)
-		}
+	store.Lossy = !harm.IsNone()
+	if best, _ := replica.Newest(r.ledgers...); best.Store != store {
+		return errChooseAgain
 	}
-	unlisted := in.searchBucket(ctx)
-	if len(in.interim) > 0 && unlisted == nil {
-		slog.Warn("some values of unfinished jobs were not found or do not fit, so their shards will run again", "objects", len(in.interim))
+	if unreadable := ledger.Reading(func() { err = r.gatherObjects(ctx, l, harm) }); unreadable != nil || err != nil {
+		return cmp.Or(unreadable, err)
 	}
-	for _, j := range l.JobsNeeding(in.lasting) {
-		r.Jobs = append(r.Jobs, Job{ID: ledger.JobName(j.ID()), Analyst: j.Order().Analyst})
-	}
-	switch {
-	case len(r.Jobs) == 0: // an upload that no job uses is sent again when one does
-	case unlisted != nil:
-		r.Losses = append(r.Losses, fmt.Sprintf("The bucket cannot be listed (%v), so nothing shows that it has the files or results of %s.", unlisted, nameJobs(r.Jobs)))
-	case in.bucket != nil:
-		r.Losses = append(r.Losses, fmt.Sprintf("Neither the bucket nor a source has all files and results of %s. "+
-			"If a job's files were only moved when another job was deleted, the restored pool will find them.", nameJobs(r.Jobs)))
-	default:
-		r.Losses = append(r.Losses, fmt.Sprintf("No sound copy was found of some files or results of %s.", nameJobs(r.Jobs)))
+	r.nameLostRecords(l, harm)
+	if len(r.Losses) > 0 && !r.options.AcceptLoss {
+		return fmt.Errorf("%w. %s", ErrNotWhole, strings.Join(r.Losses, " "))
 	}
 	return nil
 }
 
-func nameJobs(jobs []Job) string {
+func (r *restoration) gatherObjects(ctx context.Context, l *ledger.Ledger, harm ledger.Harm) error {
+	in, err := newIntake(r.config, l)
+	if err != nil {
+		return err
+	}
+	for _, s := range r.sources {
+		if err := s.giveTo(ctx, in); err != nil {
+			return fmt.Errorf("%s: %w", s.Path, err)
+		}
+	}
+	unread := in.searchBucket(ctx)
+	if err := in.repack(ctx, l, r.sources); err != nil {
+		return err
+	}
+	for _, s := range r.sources {
+		if err := s.searchRemnants(ctx, in); err != nil {
+			return err
+		}
+	}
+	if len(in.interim) > 0 && unread == nil {
+		slog.Warn("some values of unfinished jobs were not found or do not fit, so their shards will run again", "objects", len(in.interim))
+	}
+	switch lacking := l.JobsNeeding(in.lasting, harm.Spoilt); {
+	case len(lacking) == 0: // an upload that no job uses is sent again when one does
+	case unread != nil:
+		r.lose("The bucket cannot be read (%v), so nothing shows that it has the files or results of %s.", unread, r.name(lacking))
+	case in.bucket != nil:
+		r.lose("Neither the bucket nor a source has a sound copy of some files or results of %s. "+
+			"If a job's files were only moved, by a deletion that came after all these sources, the restored pool will find them.", r.name(lacking))
+	default:
+		r.lose("No sound copy was found of some files or results of %s.", r.name(lacking))
+	}
+	return nil
+}
+
+func (r *restoration) nameLostRecords(l *ledger.Ledger, harm ledger.Harm) {
+	if len(harm.Unvoted) > 0 {
+		r.lose("No sound copy was found of the votes of %s. One that has its result keeps that, but is never checked again. Any other loses its work.", r.name(harm.Unvoted))
+	}
+	if harm.Audit {
+		r.lose("The audit log may lack some entries.")
+	}
+	for _, s := range r.newest.Newer {
+		var later []ledger.Loss
+		s.EachSoundRecord(func(key, value []byte) {
+			if job, isJob := ledger.JobIn(key, value); isJob && l.Job(job.ID) == nil {
+				later = append(later, job)
+			}
+		})
+		if len(later) > 0 {
+			r.lose("Among the changes in %s are %s.", s.Path, r.name(later))
+		}
+	}
+}
+
+// name also adds the jobs to those that are not whole.
+func (r *Restored) name(losses []ledger.Loss) string {
 	var names []string
-	for _, j := range jobs {
-		names = append(names, fmt.Sprintf("%s (%s)", j.ID, j.Analyst))
+	earlier := r.Jobs
+	for _, loss := range losses {
+		j := Job{ID: ledger.JobName(loss.ID), Analyst: loss.Analyst}
+		if names = append(names, fmt.Sprintf("%s (%s)", j.ID, j.Analyst)); !slices.Contains(earlier, j) {
+			r.Jobs = append(r.Jobs, j)
+		}
 	}
 	return "these jobs: " + strings.Join(names, ", ")
 }

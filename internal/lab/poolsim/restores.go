@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -80,12 +81,9 @@ func (s *sim) backUp(*member) bool {
 // restored returns a disk with a staged restore, which has every sound object of the members' disks.
 func (s *sim) restored(m *member, backup []byte) *disk {
 	d := newDisk(&s.world)
-	source, err := replica.OpenBackup("backup", bytes.NewReader(backup))
-	if err == nil {
-		config := replica.Config{Name: m.name, Address: m.address(), Peers: s.peers, Dir: dataDir, FS: d, Sizes: s.sizes}
-		err = replica.RestoreIn(replica.Env{OpenStore: d.openStore, Rand: s.rand}, config, replica.Salvage{Store: source, Log: source})
-	}
-	if err != nil {
+	source := replica.OpenBackup("backup", func() (io.Reader, error) { return bytes.NewReader(backup), nil })
+	config := replica.Config{Name: m.name, Address: m.address(), Peers: s.peers, Dir: dataDir, FS: d, Sizes: s.sizes}
+	if err := replica.RestoreIn(replica.Env{OpenStore: d.openStore, Rand: s.rand}, config, replica.Salvage{Store: source, Log: source}); err != nil {
 		s.violate("%s cannot restore a backup: %v", m.name, err)
 	}
 	_ = d.MkdirAll(path.Join(dataDir, objects.FolderName), 0) // this disk cannot fail yet

@@ -1,11 +1,14 @@
 package ledger
 
-// InterimObjects returns the objects that hold nothing but values of open jobs. If one is lost, its shards are run again.
+// InterimObjects returns the objects that hold nothing but values which the pool makes again if they are lost.
 func (l *Ledger) InterimObjects() (interim []ObjectName) {
 	references := map[ObjectName]int{}
 	for _, j := range l.OpenJobs() {
 		for name, count := range l.valueObjectsOf(j) {
 			references[name] += count
+		}
+		for name, count := range l.outputObjectsOf(j, l.NeedsOf(j)) {
+			references[name] -= count
 		}
 	}
 	for name, count := range references {

@@ -18,15 +18,30 @@ const (
 	formatVersion = 1
 )
 
-func (l *Log) checkFormat() error {
+// readFormat returns 0 if the file is missing, or names no version.
+func (l *Log) readFormat() (version int, err error) {
 	const maxFormatBytes = 256
-	path := l.fs.PathJoin(l.dir, formatName)
-	text, _, err := l.readFile(path, maxFormatBytes)
+	text, _, err := l.readFile(l.fs.PathJoin(l.dir, formatName), maxFormatBytes)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	}
+	if _, unread := fmt.Sscanf(string(text), formatLine, &version); unread != nil {
+		version = 0
+	}
+	return version, nil
+}
+
+func (l *Log) errFormat(version int) error {
+	return fmt.Errorf("%s says format %d, and this program reads format %d", l.fs.PathJoin(l.dir, formatName), version, formatVersion)
+}
+
+func (l *Log) checkFormat() error {
+	path := l.fs.PathJoin(l.dir, formatName)
+	version, err := l.readFormat()
+	if err != nil {
 		return err
 	}
-	var version int
-	if _, err := fmt.Sscanf(string(text), formatLine, &version); err != nil {
+	if version == 0 {
 		// Any segments will now count as copies, which is doubt enough.
 		version = formatVersion
 		if err := l.writeFormat(path); err != nil {
@@ -34,7 +49,7 @@ func (l *Log) checkFormat() error {
 		}
 	}
 	if version != formatVersion {
-		return fmt.Errorf("%s says format %d, and this program reads format %d", path, version, formatVersion)
+		return l.errFormat(version)
 	}
 	// The process that wrote it may have been killed before it synced.
 	if err := l.syncFormat(path); err != nil {

@@ -16,9 +16,17 @@ type replay struct {
 	// damage is the last that was met, and inHole holds from then until a batch shows where the log ends.
 	damage error
 	inHole bool
+	state  []byte // the last that was read
+
+	// [Salvage] also keeps what came before each hole.
+	salvaging bool
+	stretches []*Log
 }
 
-func (r *replay) meetHole(damage error) { r.damage, r.inHole = damage, true }
+func (r *replay) meetHole(damage error) {
+	r.keepStretch()
+	r.damage, r.inHole = damage, true
+}
 
 // readHeaders returns those of the segments after the last one that is missing, or has no sound header.
 func (r *replay) readHeaders(numbers []uint64) (headers []header, err error) {
@@ -84,6 +92,7 @@ func (r *replay) readSegment(h header, limit uint64, finished bool) (tail, error
 				r.closeHole(*end)
 			}
 			state, batch, end, s.bytes = body[1:], batch[:0], nil, offset+size
+			r.state = state
 		case body[0] == kindNote:
 			r.note = slices.Clone(body[1:])
 		case body[0] == kindContinued:
