@@ -1,6 +1,6 @@
 # Kit misses unsigned overflow
 
-This bug is open, and no fix has been tried here.
+This bug is open. [The checks of a signed `long`](bug-kit-passes-signed-overflow.md) also miss an explicit cast from a wider integer, which clang does not check, and C++'s `>>`.
 
 **Found by** a reviewer, a model, in reading [an earlier record](porting-kit.md).
 
@@ -8,6 +8,6 @@ This bug is open, and no fix has been tried here.
 
 **Cause.** C defines that wrapping, and hashes depend on it, so the kit traps only signed overflow.
 
-**A fix to try.** Trap implicit truncation, and have `submit` offer the comparison with a native run.
+**A fix to try.** Have `submit` offer the comparison with a native run.
 
 **Test.** `TestKnownBug_kit_misses_unsigned_overflow`, in `kit`, is expected to fail.

@@ -1,13 +1,9 @@
-# Python example seals a changed input
+# The Python example sealed a changed input
 
-This bug is open, and no fix has been tried here.
+A reviewer, a model, found this in reading [an earlier record](bug-python-example-shifts-files.md). `submit.py` submitted an input's old bytes if the file changed during the upload, but kept its size and time.
 
-**Found by** a reviewer, a model, in reading [an earlier record](bug-python-example-shifts-files.md).
+**Cause.** It compared only names, sizes and times before it submitted.
 
-**How it shows.** `submit.py` submits an input's old bytes if the file changes during the upload, but keeps its size and time.
+**Fix.** It compares each file's hash too, which reads the inputs twice more.
 
-**Cause.** It compares only names, sizes and times before it submits.
-
-**A fix to try.** Hash the inputs a last time, as the Go client does.
-
-**Test.** `scenarios/known-bug-python-example-seals-a-changed-input.py` is expected to fail.
+**Test.** `TestThePythonExampleMakesNoJobOfAnInputThatChanges`.

@@ -14,19 +14,25 @@ LARGE_FILE_BITS, SMALL_FILE_BITS, WINDOW_BYTES = 17, 14, 64
 CLUTTER = {".DS_Store", "Thumbs.db", "desktop.ini"}
 GEAR = [int.from_bytes(hashlib.sha256(bytes([byte])).digest()[:8]) for byte in range(256)]
 
-# Each file's size, and when it was last written.
-Listing = dict[Path, tuple[int, int]]
+# Each file's size and stamp.
+Listing = dict[Path, tuple[int, str]]
 
 
 def files_in(path: Path) -> list[Path]:
-    if not path.is_dir():
+    if path.is_file():
         return [path]
     names = sorted(set(os.listdir(path)) - CLUTTER, key=os.fsencode)
     return [file for name in names for file in files_in(path / name)]
 
 
+def stamp(file: Path) -> str:
+    """Return a file's time and its hash, since a writer may keep the time."""
+    with file.open("rb") as stream:
+        return f"{hashlib.file_digest(stream, 'sha256').hexdigest()} {file.stat().st_mtime_ns}"
+
+
 def listing(path: Path) -> Listing:
-    return {file: ((status := file.stat()).st_size, status.st_mtime_ns) for file in files_in(path)}
+    return {file: (file.stat().st_size, stamp(file)) for file in files_in(path)}
 
 
 def changed(path: Path) -> OSError:

@@ -225,16 +225,19 @@ func TestThePythonExampleMakesNoJobOfAnInputThatChanges(t *testing.T) {
 	}
 	// Each change comes once the folder's index has been uploaded.
 	const script = `
-import submit, sys, pathlib
+import os, submit, sys, pathlib
 job = pathlib.Path(sys.argv[1])
 data = job.parent / "data"
 class Pool(submit.Pool):
     def __init__(self): pass
     def call(self, method, path, body=None):
-        if body.startswith(b"tidepool/2/index/"): (data / sys.argv[2]).write_text(sys.argv[3])
+        if body.startswith(b"tidepool/2/index/"):
+            time = (data / "b").stat().st_mtime_ns
+            (data / sys.argv[2]).write_text(sys.argv[3])
+            os.utime(data / "b", ns=(time, time))
         print(method, path)
 Pool().submit(job)`
-	for _, change := range [][]string{{"a", "a longer text"}, {"a", ""}, {"b", "rate=0.031"}, {"c", "new"}} {
+	for _, change := range [][]string{{"a", "a longer text"}, {"a", ""}, {"b", "rate=0.031"}, {"b", "rate=0.04"}, {"c", "new"}} {
 		path := writeJob(t, kernels.Job{Shards: 1, Input: []byte("terrain")})
 		writeFile(t, path, strings.Replace(string(must(os.ReadFile(path))), "[inputs]\n", "[inputs]\ndata = 'data'\n", 1))
 		data := filepath.Join(filepath.Dir(path), "data")
