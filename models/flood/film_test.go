@@ -91,3 +91,18 @@ flows = { unit = "m3/s", log_mean = 1.7, log_sd = 0.15, log_skew = 0 }
 		}
 	}
 }
+
+func TestNoYearHasWaterThatCountsAsDry(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	// The house loses 100,000 for each metre, so 10,000 in the least runoff that counts.
+	site := madeUp(8, 5, 50, func(x, y float64) float64 { return 10 - x/500 + math.Abs(y-125)/100 }, "house,275,125,RES,0,1000000,0\n", `years = 5000
+hydraulics = { series = "s.csv" }
+outflow = [{ edge = "east", slope = 0.002 }]
+rain = { rate = "rain_mm_h", unit = "mm", location = 40, scale = 15, shape = -0.15, sizes = 6, extra_sizes = 0 }
+`).Append("s.csv", "hours,rain_mm_h\n0,0\n0.5,10\n1.5,0\n")
+	losses := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].Ranking
+	if dry := slices.Index(losses, 0); dry < 10 || losses[dry-1] < 9999 || losses[dry-1] > 10_200 {
+		t.Errorf("%d years have a loss, and the least is %v", dry, losses[max(dry-1, 0)])
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A solved is one flood of a flows job or a maps job.
@@ -19,6 +21,7 @@ type solved struct {
 	// Only a flows job has these.
 	later []float64 // each building's depth, had the flood gone on
 	wet   []byte    // a row of sim.WetOutput
+	films []byte    // a row of sim.FilmOutput
 }
 
 func (s solved) flow() float64 { return s.depths[0] }
@@ -31,15 +34,40 @@ func floodsOf(jobs []*Job) (floods []solved) {
 			floods = append(floods, solved{depths: outputs[sim.DepthsOutput].Floats(row), tiles: outputs[sim.TilesOutput].Floats(row), chance: outputs[sim.ChanceOutput].Float(row, 0)})
 		}
 		if table, ofFlows := outputs[sim.WetOutput]; ofFlows {
-			wet, _ := table.File() // only a sum can pass 64 bits
-			rowBytes := contract.ValueBytes * table.Length()
+			wet, films := bytesByRow(table), bytesByRow(outputs[sim.FilmOutput])
 			for row := range table.Rows() {
-				floods[first+row].later, floods[first+row].wet = outputs[sim.LaterOutput].Floats(row), wet[row*rowBytes:][:rowBytes]
+				flood := &floods[first+row]
+				flood.later, flood.wet, flood.films = outputs[sim.LaterOutput].Floats(row), wet[row], films[row]
 			}
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
 	return floods
+}
+
+func bytesByRow(table reduce.Table) [][]byte {
+	file, _ := table.File() // only a sum can pass 64 bits
+	return slices.Collect(slices.Chunk(file, contract.ValueBytes*table.Length()))
+}
+
+// shallowestInput gives a years job the least water with which each building is wet, by the rule of the first flood that wets it.
+func shallowestInput(site *sim.Site, floods []solved) []byte {
+	shallowest := make([]float32, len(site.Plots))
+	for i, plot := range site.Plots {
+		first := slices.IndexFunc(floods, func(flood solved) bool { return flood.depths[1+i] > 0 })
+		if first < 0 {
+			continue
+		}
+		least := plot.Bed - plot.Ground + damage.WetDepth
+		if floods[first].films[i/8]>>(i%8)&1 != 0 {
+			least = plot.Bed - plot.Ground + site.Film
+		}
+		for _, flood := range floods[first:] {
+			least = min(least, cmp.Or(flood.depths[1+i], least))
+		}
+		shallowest[i] = float32(max(least, 0))
+	}
+	return sim.EncodeShallowest(shallowest)
 }
 
 // depthsInput returns the floods' rows as a years job reads them.

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -37,7 +38,9 @@ type Job struct {
 	File   *jobfile.Job
 	Result client.Job // set by a Runner
 
-	tabled uint64 // the rows of its table of years, if it has one
+	tabled uint64      // the rows of its table of years, if it has one
+	floods uint64      // that it interpolates between, if it does
+	maps   *study.Maps // that its years read, if any
 	// A years job may be ofBaseline, and may go on from the years of others that it follows.
 	ofBaseline bool
 	follows    yearsJobs
@@ -59,9 +62,9 @@ type jobFile struct {
 	} `toml:"limits"`
 	Outputs map[string]output `toml:"outputs"`
 
-	site   *sim.Site // the one that it floods, if any
-	tabled uint64    // as in Job
-	first  int       // the number of its first flood, for runInParts
+	site           *sim.Site // the one that it floods, if any
+	tabled, floods uint64    // as in Job
+	first          int       // the number of its first flood, for runInParts
 }
 
 type output struct {
@@ -76,6 +79,7 @@ type output struct {
 func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
 	outputs := rungOutputs(site)
 	outputs[sim.LaterOutput] = output{Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat}
+	outputs[sim.FilmOutput] = output{Type: contract.I64, Length: sim.BitWords(len(site.Plots)), Reduce: contract.Concat}
 	outputs[sim.WetOutput] = output{Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat}
 	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
 	return file, map[string][]byte{sim.LadderInput: sim.Encode(&ladder)}
@@ -135,7 +139,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 	}
 	job, err := writeJob(s, dir, scenario.Name+suffix, file, inputs)
 	if err == nil {
-		job.ofBaseline, job.follows = scenario.Name == study.Baseline, earlier.Begun
+		job.ofBaseline, job.follows, job.maps = scenario.Name == study.Baseline, earlier.Begun, scenario.Maps
 	}
 	return job, err
 }
@@ -145,6 +149,9 @@ func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *Scenari
 	floods := floodsOf(earlier.Flows)
 	if scenario.Maps != nil {
 		floods = mappedFloods(scenario.Maps)
+	} else {
+		inputs[sim.ShallowestInput], file.floods = shallowestInput(&scenario.Site, floods), uint64(len(floods))
+		file.Outputs[sim.ChanceOutput] = output{Type: contract.F64, Length: 1, Reduce: contract.Concat}
 	}
 	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	file.Outputs[sim.RareOutput], file.Outputs[sim.BuildingYearsOutput] = rareOutput, sums(len(s.Buildings))
@@ -226,7 +233,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 			return nil, err
 		}
 	}
-	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), tabled: file.tabled}
+	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName), tabled: file.tabled, floods: file.floods}
 	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }
@@ -281,6 +288,8 @@ func (j *Job) rowsOf(output string) uint64 {
 	switch output {
 	case sim.YearLossOutput, sim.WeightedYearsOutput:
 		return j.tabled
+	case sim.ChanceOutput:
+		return cmp.Or(j.floods, c.Shards)
 	case sim.RareOutput:
 		return sim.FastRareYears
 	case sim.LimitsOutput:

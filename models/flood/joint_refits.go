@@ -24,6 +24,8 @@ type jointRefits struct {
 	fitted []float64              // the logarithm of the copula's density at each year
 	// top is each peak's last band, which takes in all that are too rare to have years of their own.
 	top [sim.MostPeaks]int
+	// groups joins each peak's neighbouring bands until they have enough years to be raked.
+	groups [sim.MostPeaks][sim.RecordMarks + 1]uint8
 }
 
 func newJointRefits(gauges []refits, companions []sim.Companion, years []weightedYear) *jointRefits {
@@ -39,11 +41,28 @@ func newJointRefits(gauges []refits, companions []sim.Companion, years []weighte
 		for i, band := range bands {
 			j.bands[i][peak] = uint8(min(band, j.top[peak]))
 		}
+		j.group(peak)
 	}
 	for _, year := range years {
 		j.fitted = append(j.fitted, j.logCopula(year.scores))
 	}
 	return j
+}
+
+// group starts from a peak's rarest band. With only a few years in each group, no factors could suit all the gauges at once.
+func (j *jointRefits) group(peak int) {
+	const fewestYears = 25
+	var counts [sim.RecordMarks + 1]int
+	for _, bands := range j.bands {
+		counts[bands[peak]]++
+	}
+	group, years := uint8(0), 0
+	for band, count := range slices.Backward(counts[:]) {
+		j.groups[peak][band], years = group, years+count
+		if years >= fewestYears {
+			group, years = group+1, 0
+		}
+	}
 }
 
 // logCopula returns the logarithm of the copula's density at some normal scores, but for a constant.
@@ -83,7 +102,32 @@ func (j *jointRefits) factorsUnder(refit int) []float64 {
 			factors[i] *= portable.Exp(j.logCopula(scores) - j.fitted[i])
 		}
 	}
+	if len(j.companions) > 0 {
+		j.rake(factors, &likelier)
+	}
 	return factors
+}
+
+// rake scales the factors, by one peak after another, until each group's years weigh what its gauge's own refit says (Deming and Stephan, 1940).
+// A ratio of the copula's densities has no bound, so without that one rare year could stand for more than all years together.
+func (j *jointRefits) rake(factors []float64, likelier *[sim.MostPeaks][sim.RecordMarks + 1]float64) {
+	const rounds = 4
+	for range rounds {
+		for peak := range slices.Backward(j.gauges) {
+			var wanted, found [sim.RecordMarks + 1]float64
+			groups := &j.groups[peak]
+			for i, factor := range factors {
+				band, weight := j.bands[i][peak], j.years[i].weight
+				wanted[groups[band]] += float64(weight * likelier[peak][band])
+				found[groups[band]] += float64(weight * factor)
+			}
+			for i := range factors {
+				if group := groups[j.bands[i][peak]]; found[group] > 0 {
+					factors[i] = factors[i] / found[group] * wanted[group] // in that order, since found may be tiny
+				}
+			}
+		}
+	}
 }
 
 // reweigh returns each scenario's losses under the refits.

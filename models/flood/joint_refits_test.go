@@ -46,12 +46,17 @@ type lossByPeaks func(river, sea, rain float64) float64
 
 // weightedByPeaks returns a scenario whose loss is made of each peak's excess.
 func weightedByPeaks(companions []sim.Companion, seed, count int, loss lossByPeaks) Scenario {
+	fitted := excessesOf(shortRecord.Frequency)
+	return weightedByScores(companions, seed, count, func(z [3]float64) float64 { return loss(fitted.at(z[0]), fitted.at(z[1]), fitted.at(z[2])) })
+}
+
+func weightedByScores(companions []sim.Companion, seed, count int, loss func(z [3]float64) float64) Scenario {
 	var years, floods [][]float64
-	copula, source, fitted := (&sim.Draws{Companions: companions}).Copula(), chance.NewSource([32]byte{byte(seed), 1}), excessesOf(shortRecord.Frequency)
+	copula, source := (&sim.Draws{Companions: companions}).Copula(), chance.NewSource([32]byte{byte(seed), 1})
 	for year := range uint64(count) {
 		point := source.Point(year)
 		z, weight := copula.Draw(point)
-		lost := cents * loss(fitted.at(z[0]), fitted.at(z[1]), fitted.at(z[2]))
+		lost := cents * loss(z)
 		years, floods = append(years, []float64{float64(point.Replicate()), weight, lost, weight * lost, z[0], z[1], z[2]}), append(floods, []float64{float64(year), weight, lost})
 	}
 	var s Scenario
@@ -149,6 +154,44 @@ func TestAScenarioThatNeverLosesMoreCostsNoMoreUnderAnyRefit(t *testing.T) {
 		for refit, before := range found[0].averages {
 			if after := found[1].averages[refit]; !(after <= before) {
 				t.Fatalf("with seed %d and refit %d, the levee takes the loss from %v to %v", seed, refit, before, after)
+			}
+		}
+	}
+}
+
+func TestAHarmlessGaugeLeavesTheExpectedLoss(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	var gauges []refits
+	var expected [2]float64
+	peaks := []chance.Frequency{{Location: 0.5, Scale: 0.2, Shape: -0.3}, {Family: chance.GEV, Location: 1.2, Scale: 0.15, Shape: 0.1}}
+	cost := func(peak int, size float64) float64 { return min(max(size/peaks[peak].Flow(20)-1, 0), 1) }
+	for peak, fitted := range peaks {
+		source := chance.NewSource([32]byte{byte(peak)})
+		_, chances := (&sim.Gauge{Frequency: fitted, Years: 20, Unit: 1}).Doubt(source)
+		rows := slices.Collect(slices.Chunk(chances, sim.RecordMarks))
+		gauges = append(gauges, refits{rows[0], rows[1:]})
+		for _, refit := range fitted.Refits(source, sim.Refits, 20) {
+			for score := 0.0; score < 6; score += 0.1 {
+				expected[peak] += cost(peak, refit.OfScore(score)) * (chance.NormalAbove(score-0.05) - chance.NormalAbove(score+0.05)) / sim.Refits
+			}
+		}
+	}
+	for _, correlation := range []float64{0.7, 0.9, -0.7} {
+		var ratios [2][]float64
+		for seed := range 6 {
+			var both []Scenario
+			for peak := range peaks {
+				both = append(both, weightedByScores(correlated(correlation), seed, 1024, func(z [3]float64) float64 { return cost(peak, peaks[peak].OfScore(z[peak])) }))
+			}
+			for peak, found := range newJointRefits(gauges, correlated(correlation), both[0].weighted.years).reweigh(both) {
+				ratios[peak] = append(ratios[peak], ord.MomentsOf(found.averages).Mean/expected[peak])
+			}
+		}
+		for peak, found := range ratios {
+			least, most := slices.Min(found), slices.Max(found)
+			if t.Logf("with a correlation of %v, a loss by peak %d has %.2f to %.2f of its expected loss", correlation, peak, least, most); least < 0.75 || most > 1.25 {
+				t.Fail()
 			}
 		}
 	}

@@ -69,18 +69,18 @@ func weightedMapErrors(jobs yearsJobs, whole exceedance, maps []DepthMap) []MapE
 
 // mapErrors returns fast mode's. A map of depth is a solved flood, and has none. But a cell gets
 // wet somewhere between two solved floods, so its chance may be out by half of the years between them.
-func (w wetRungs) mapErrors(bands []float64, cells int, maps []DepthMap) []MapError {
+func (w wetRungs) mapErrors(cells int, maps []DepthMap) []MapError {
 	const mostCells = 10_000
 	var shares []float64
 	for cell := 0; cell < cells; cell += 1 + cells/mostCells {
 		between := 0.0
 		for rung := 1; rung < len(w.floods); rung++ {
 			if w.wet(rung, cell, 0) != w.wet(rung-1, cell, 0) {
-				between += bands[rung]
+				between += w.floods[rung-1].chance - w.floods[rung].chance
 			}
 		}
 		if chance := w.chance(cell, 0); chance > 0 {
-			shares = append(shares, between/(2*w.years*chance))
+			shares = append(shares, between/(2*chance))
 		}
 	}
 	found := []MapError{mapErrorOf(ChanceMap, shares)}

@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -23,6 +24,34 @@ func mappedFloods(maps *study.Maps) (floods []solved) {
 	}
 	return floods
 }
+
+// mappedCurve is that of a study of maps. Its loss leaps from nothing at the first map's period. A count of
+// the years puts that leap a rank or two to either side, and a line across it gives a loss that no year can have.
+type mappedCurve struct {
+	ord.Ranking
+	firstPeriod float64
+	flooded     int // the years that pass it, or 1 if there are none
+}
+
+func newMappedCurve(ranking ord.Ranking, maps *study.Maps, seed [32]byte) mappedCurve {
+	peaks, first, flooded := chance.NewSource(seed).Peaks(), maps.Floods[0].Period, 0
+	for year := range ranking {
+		if periodOf(peaks, year) >= first {
+			flooded++
+		}
+	}
+	return mappedCurve{ranking, first, max(flooded, 1)}
+}
+
+// Loss implements ord.Curve.
+func (c mappedCurve) Loss(period float64) float64 {
+	if period < c.firstPeriod {
+		return 0
+	}
+	return max(c.Ranking.Loss(period), c.Ranking[c.flooded-1])
+}
+
+func periodOf(peaks *chance.Peaks, year int) float64 { return 1 / (1 - peaks.Chance(uint64(year))) }
 
 // depthsBetween returns the maps of depth whose periods lie among the study's own. Between two of those, depth is linear in the logarithm of the period.
 func depthsBetween(maps *study.Maps) (between []DepthMap) {
@@ -48,7 +77,7 @@ func mapLosses(maps *study.Maps, seed [32]byte, yearLoss []float64) (losses []Ma
 	peaks, floods := chance.NewSource(seed).Peaks(), maps.Floods
 	lines := make([]line, len(floods)-1)
 	for year, loss := range yearLoss {
-		period := 1 / (1 - peaks.Chance(uint64(year)))
+		period := periodOf(peaks, year)
 		if band := sort.Search(len(floods), func(i int) bool { return floods[i].Period > period }) - 1; band >= 0 && band < len(lines) {
 			lines[band].add(portable.Log(period/floods[band].Period), loss)
 		}

@@ -100,9 +100,7 @@ type references []sim.Map
 
 func (s ScenarioJobs) references() (r references) {
 	for _, job := range slices.Concat(s.Maps, s.Worst) {
-		maps := job.Result.Outputs[sim.MapOutput]
-		file, _ := maps.File() // only a sum can pass 64 bits
-		for row := range slices.Chunk(file, contract.ValueBytes*maps.Length()) {
+		for _, row := range bytesByRow(job.Result.Outputs[sim.MapOutput]) {
 			r = append(r, row)
 		}
 	}

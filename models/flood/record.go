@@ -2,16 +2,13 @@ package flood
 
 import (
 	"context"
-	"math"
 	"slices"
-	"sort"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
-	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -42,7 +39,7 @@ func peakLimits(table reduce.Table, unit float64) (limits []PeakLimits) {
 // refits is a record job's answer to: what if the gauge had recorded other years of the same river?
 //
 // Another fit changes how often each flood comes, and not what it costs. So no year need be simulated again:
-// the years between two marks keep their mean loss, and get the chance that the refit gives that stretch.
+// the years whose peaks lie between two marks keep their losses, and get the chance that the refit gives that stretch.
 type refits struct {
 	marks   []float64   // the chance of passing each, falling
 	chances [][]float64 // the same by each refit
@@ -67,43 +64,6 @@ func stretch(chances []float64, mark int) (from, to float64) {
 	return from, to
 }
 
-// averages returns the average annual loss under each refit.
-func (r refits) averages(ranking ord.Ranking) []float64 {
-	averages := make([]float64, len(r.chances))
-	for mark := range sim.RecordMarks + 1 {
-		loss := meanBetween(ranking, r.marks, mark)
-		for i, chances := range r.chances {
-			from, to := stretch(chances, mark)
-			averages[i] += float64(loss * (to - from))
-		}
-	}
-	return averages
-}
-
-func meanBetween(ranking ord.Ranking, marks []float64, mark int) (mean float64) {
-	from, to := stretch(marks, mark)
-	from, to = float64(from*float64(len(ranking))), float64(to*float64(len(ranking)))
-	for rank := math.Floor(from); rank < to; rank++ {
-		mean += float64(ranking[int(rank)]*(min(rank+1, to)-max(rank, from))) / (to - from)
-	}
-	return mean
-}
-
-// periodLosses returns a return period's loss under each refit.
-func (r refits) periodLosses(ranking ord.Ranking, period float64) []float64 {
-	losses := make([]float64, len(r.chances))
-	for i, chances := range r.chances {
-		mark := min(max(sort.Search(len(chances), func(mark int) bool { return chances[mark] < 1/period }), 1), len(chances)-1)
-		// Between two marks, one chance is near enough a power of the other. A refit may put the rarer past its largest flood.
-		along := 0.0
-		if rarer := chances[mark]; rarer > 0 && rarer < chances[mark-1] {
-			along = portable.Log(period*chances[mark-1]) / portable.Log(chances[mark-1]/rarer)
-		}
-		losses[i] = lossAtChance(ranking, r.marks[mark-1]*portable.Pow(r.marks[mark]/r.marks[mark-1], along))
-	}
-	return losses
-}
-
 func rangeOf(values []float64) *Range {
 	low, high := chance.Range(values)
 	return &Range{low, high}
@@ -113,18 +73,6 @@ func rangeOf(values []float64) *Range {
 type refitted struct {
 	averages     []float64
 	periodLosses [][]float64
-}
-
-// reweigh returns each scenario's losses under the refits.
-func (r refits) reweigh(scenarios []Scenario) []refitted {
-	all := make([]refitted, len(scenarios))
-	for i, s := range scenarios {
-		all[i].averages = r.averages(s.Ranking)
-		for _, loss := range s.Losses {
-			all[i].periodLosses = append(all[i].periodLosses, r.periodLosses(s.Ranking, float64(loss.ReturnPeriod)))
-		}
-	}
-	return all
 }
 
 // doubtRecords runs a job for each gauge, which says how far its record can be trusted. Its seed is fixed.
@@ -168,15 +116,15 @@ func (r *Results) addRanges(records []*Job) {
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
 		averages, periodLosses := slices.Clone(all[i].averages), all[i].periodLosses // a range sorts them
-		if against := r.Study.Scenarios[i].Against; s.Difference != nil && (s.AverageAnnualLoss > 0 || r.Scenarios[against].AverageAnnualLoss > 0 || s.Difference.StandardError == 0) {
+		if against := r.Study.Scenarios[i].Against; s.Difference != nil && (s.AverageAnnualLoss > 0 || r.Scenarios[against].AverageAnnualLoss > 0) {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
 				changes[refit] = averages[refit] - all[against].averages[refit]
 			}
 			s.Difference.Range = rangeOf(changes)
 		}
-		if s.AverageAnnualLoss == 0 && s.StandardError > 0 {
-			continue // only rarer floods do damage, and these years cannot say how much the record matters to that
+		if s.AverageAnnualLoss == 0 {
+			continue // another fit may bring larger floods, and these years cannot say what those would cost
 		}
 		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), rangeOf(averages)
 		for j := range s.Losses {

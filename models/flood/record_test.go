@@ -38,15 +38,17 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 	rows := slices.Collect(slices.Chunk(chances, sim.RecordMarks))
 	others := refits{rows[0], rows[1:]}
 
-	var source chance.Source
+	source := chance.NewSource([32]byte{})
 	central, uncertain, peaks := make([]float64, 100_000), make([]float64, 100_000), source.Peaks()
 	for year := range uint64(len(central)) {
 		flow := gauge.Frequency.Quantile(peaks.Chance(year))
 		draw := func(id uint64) float64 { return chance.Normal(source.Uniform(year, chance.Building, id)) }
 		central[year], uncertain[year] = along(damage, along(rating, flow, 0), 0), along(damage, along(rating, flow, draw(1)), draw(2))
 	}
-	mean, within := ord.MomentsOf(central).Mean, rangeOf(others.averages(ord.Rank(central)))
-	expected := ord.MomentsOf(others.averages(ord.Rank(uncertain))).Mean
+	found := others.reweigh([]Scenario{
+		{yearLoss: central, Ranking: ord.Rank(central), Losses: []PeriodLoss{{ReturnPeriod: 5}}}, {yearLoss: uncertain, Ranking: ord.Rank(uncertain)},
+	})
+	mean, within, expected := ord.MomentsOf(central).Mean, rangeOf(found[0].averages), ord.MomentsOf(found[1].averages).Mean
 	t.Logf("%.2f without uncertainty, %.2f with it, and %.1f to %.1f from the record alone", mean, expected, within.Low, within.High)
 	// Refitting each of many records, and integrating its own losses, gives 16.0 to 25.2.
 	if math.Abs(mean/20.74-1) > 0.016 || math.Abs(expected/21.09-1) > 0.032 || math.Abs(within.Low/16-1) > 0.02 || math.Abs(within.High/25.2-1) > 0.02 {
@@ -58,7 +60,7 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 	for i, refit := range gauge.Frequency.Refits(source, sim.Refits, gauge.Years) {
 		flows[i] = along(damage, along(rating, refit.Flow(5), 0), 0)
 	}
-	if got, want := rangeOf(others.periodLosses(ord.Rank(central), 5)), rangeOf(flows); math.Abs(got.Low/want.Low-1)+math.Abs(got.High/want.High-1) > 0.02 {
+	if got, want := rangeOf(found[0].periodLosses[0]), rangeOf(flows); math.Abs(got.Low/want.Low-1)+math.Abs(got.High/want.High-1) > 0.02 {
 		t.Errorf("the 5-year loss lies within %+v, want %+v", got, want)
 	}
 }
@@ -73,6 +75,17 @@ func TestOnlyAScenarioWhoseYearsDoDamageHasARange(t *testing.T) {
 	for _, s := range slices.Concat(with(0, "raise_floors = 1"), with(1, "flow_factor = 3")) {
 		if s.StandardError == 0 || (s.Range == nil) != (s.AverageAnnualLoss == 0) || (s.Range == nil) != (s.ExpectedAnnualLoss == nil) {
 			t.Errorf("%s loses %v ± %v, with the range %v", s.Name, s.AverageAnnualLoss, s.StandardError, s.Range)
+		}
+	}
+}
+
+func TestYearsWithoutDamageStateNoRange(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := oneHouse(275, 20, "years = 16\nmode = 'full'").Replace("study.toml", "sizes = 12", "record_years = 20")
+	for _, s := range run(t, load(t, site.Append("study.toml", "[[scenario]]\nname = 'stilts'\nraise_floors = 1"), nil), t.TempDir(), nil).Scenarios {
+		if s.Range != nil || s.ExpectedAnnualLoss != nil || s.Losses[0].Range != nil || s.Difference != nil && s.Difference.Range != nil {
+			t.Errorf("%s has the range %v, and the difference %+v", s.Name, s.Range, s.Difference)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // z95 is the half-width of a 95% confidence interval, in standard errors.
@@ -99,6 +100,7 @@ type Scenario struct {
 	weighted *weightedYears // in full mode
 
 	// These are fast mode's.
+	seed        [32]byte
 	strata      strata
 	rare        rareYears
 	unseenError float64 // their part of the StandardError
@@ -175,9 +177,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
-			rungs := newWetRungs(floodsOf(jobs.Flows), bands, years, jobs.layout.Size > 1)
+			rungs := newWetRungs(floodsOf(jobs.Flows), outputs[sim.ChanceOutput], jobs.layout.Size > 1)
 			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return references[period].At(cell).Depth() })
-			scenario.passed, scenario.MapErrors = rungs, rungs.mapErrors(bands, cells, scenario.DepthMaps)
+			scenario.passed, scenario.MapErrors = rungs, rungs.mapErrors(cells, scenario.DepthMaps)
 			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
@@ -246,33 +248,29 @@ type wetYears struct {
 
 func (w wetYears) chance(cell int, depth float64) float64 { return w.passed(cell, depth) / w.years }
 
-// wetRungs is fast mode's. A year between two solved floods counts half toward
-// each, and one beyond the smallest or the largest counts as that flood.
+// wetRungs is fast mode's. They come from the distribution, and not from a count of the simulated years. A year between
+// two solved floods counts half toward each, and one beyond the smallest or the largest counts as that flood.
 type wetRungs struct {
-	floods []solved
-	halves []float64 // of years, for each
-	years  float64
-	depths bool // whether the floods give those, and not only which cells are wet
+	floods []solved  // with their chances in this scenario
+	shares []float64 // of all years, for each
+	depths bool      // whether the floods give those, and not only which cells are wet
 }
 
-func newWetRungs(floods []solved, bands []float64, years float64, depths bool) wetRungs {
-	halves := make([]float64, len(floods))
+func newWetRungs(floods []solved, chances reduce.Table, depths bool) wetRungs {
 	for rung := range floods {
-		halves[rung] = bands[rung] + bands[rung+1]
+		floods[rung].chance = chances.Float(rung, 0)
 	}
-	halves[0] += bands[0]
-	halves[len(floods)-1] += bands[len(floods)]
-	return wetRungs{floods, halves, years, depths}
+	return wetRungs{floods, sharesOfYears(floods, func(flood solved) float64 { return flood.chance }), depths}
 }
 
 func (w wetRungs) chance(cell int, depth float64) float64 {
-	halves := 0.0
-	for rung := range w.floods {
-		if w.wet(rung, cell, depth) {
-			halves += w.halves[rung]
+	var wet, all float64
+	for rung, share := range w.shares {
+		if all += share; w.wet(rung, cell, depth) {
+			wet += share
 		}
 	}
-	return halves / (2 * w.years)
+	return wet / all // which is 1 but for rounding
 }
 
 // wet reports whether a cell passes a depth in one of the floods.

@@ -50,12 +50,29 @@ func (s strata) standardError(values []float64, allYears float64) float64 {
 	return math.Sqrt(variance / float64(len(values)) / allYears)
 }
 
-// periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the
-// number of years above the loss, and read the ranking so far to each side.
+// periodError returns the standard error of a return period's loss in fast mode, by Woodruff's method: find that of the number of years
+// above the loss, and read the ranking at the ends of its 95% interval. The further side counts, since the curve may jump on one of them.
+// It is read no further than the flooded years, which are all but for those that flood maps are known to leave dry.
+func (s *Scenario) periodError(flooded ord.Ranking, period float64) float64 {
+	years, loss := float64(len(s.Ranking)), s.Curve.Loss(period)
+	margin := float64(z95 * s.strata.rankError(s.yearLoss, s.Ranking, period))
+	standardError := 0.0
+	for _, end := range []float64{years/period - margin, years/period + margin} {
+		for _, rank := range []float64{end, math.Round(end)} { // a line between two ranks takes in only part of a jump
+			standardError = max(standardError, math.Abs(lossAtChance(flooded, rank/float64(len(flooded)))-loss)/z95)
+		}
+	}
+	if 2*period > years {
+		return max(standardError, s.rare.worstYearError(period))
+	}
+	return standardError
+}
+
+// rankError returns the standard error of the number of years above a return period's loss.
 //
 // That number is in doubt as far as the buildings' draws shuffle the years out of the order of their peaks. If
 // they move a year by a normal error, its variance is the mean distance moved, in ranks, over √2.
-func (s strata) periodError(losses []float64, ranking ord.Ranking, period float64) float64 {
+func (s strata) rankError(losses []float64, ranking ord.Ranking, period float64) float64 {
 	years := float64(len(losses))
 	rank := years / period
 	most, least := lossAtChance(ranking, 0.6/period), lossAtChance(ranking, 1.5/period)
@@ -73,9 +90,7 @@ func (s strata) periodError(losses []float64, ranking ord.Ranking, period float6
 		}
 	}
 	// A third is for the ranking's own steps, and independent years would have a variance of rank.
-	deviation := math.Sqrt(min(moved/max(near, 1)/math.Sqrt2+1.0/3, rank))
-	reach := max(2*deviation, rank/5) / years
-	return float64(deviation*(lossAtChance(ranking, 1/period-reach)-lossAtChance(ranking, 1/period+reach))) / (2 * reach * years)
+	return math.Sqrt(min(moved/max(near, 1)/math.Sqrt2+1.0/3, rank))
 }
 
 // lossAtChance returns the loss that a year passes with a chance, as far as the ranking reaches.

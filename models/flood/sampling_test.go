@@ -73,11 +73,10 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 			for i := part; i < len(estimates); i += 4 {
 				seed := contract.HashOf(fmt.Append(nil, i))
 				losses, rare := simulate(seed, years)
-				ranking, strata := ord.Rank(losses), stratify(seed, years)
-				estimates[i] = [2]estimate{
-					{ord.MomentsOf(losses).Mean, together(strata.standardError(losses, float64(years)), rare.unseenError(losses, float64(years)))},
-					{ranking.Loss(200), strata.periodError(losses, ranking, 200)},
-				}
+				var found Scenario
+				found.setStratified(seed, losses, rare, float64(years), nil)
+				period := found.Losses[slices.Index(headlinePeriods, 200)]
+				estimates[i] = [2]estimate{{ord.MomentsOf(losses).Mean, found.StandardError}, {period.Loss, period.StandardError}}
 			}
 		})
 	}

@@ -89,7 +89,7 @@ func (t *Tracker) Run(ctx context.Context, job *Job) error {
 func (t *Tracker) read(job *Job, outputs reduce.Outputs, shards uint64) {
 	file, terms, brief := *job.File, *job.File.Contract, *t.study
 	file.Contract, terms.Shards = &terms, shards
-	part := &Job{File: &file}
+	part := &Job{File: &file, floods: job.floods}
 	part.Result.Outputs, part.tabled = outputs, min(job.tabled, part.years())
 	all := append(slices.Clone(job.follows), part)
 	if brief.Years = all.years(); brief.Years < fewestYears || part.CheckRows() != nil {

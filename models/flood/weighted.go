@@ -92,7 +92,20 @@ func (w *weightedYears) mean(value func(year int) float64) (mean float64) {
 	return mean / float64(len(w.years))
 }
 
-// standardError returns that of such a mean over all the study's years.
+// deviation returns that of a year's loss. The weights add up to the years only on average, so both moments are shares of their own sum.
+func (w *weightedYears) deviation() float64 {
+	var weight, sum, squares float64
+	for _, flood := range w.floods {
+		weight, sum = weight+flood.weight, sum+float64(flood.weight*flood.loss)
+	}
+	for _, flood := range w.floods {
+		off := flood.loss - sum/weight
+		squares += float64(flood.weight * float64(off*off))
+	}
+	return math.Sqrt(squares / weight)
+}
+
+// standardError returns that of a [weightedYears.mean] over all the study's years.
 func (w *weightedYears) standardError(value func(year int) float64) float64 {
 	values := make([]float64, len(w.years))
 	for year := range values {

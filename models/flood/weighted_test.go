@@ -233,3 +233,13 @@ func TestAPeriodThatIsPlainlyDryHasNoError(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeviationOfWeightedYearsDoesNotDependOnTheirMean(t *testing.T) {
+	t.Parallel()
+	site := standIn{companions: correlated(0.4, 0.4, 0.4), level: byPeak, loss: func(level float64) float64 { return 1000 + level }}
+	for seed := range 10 {
+		if got := site.withSeed(seed).results(512)[0].StandardDeviation; math.Abs(got-1) > 0.1 {
+			t.Errorf("with seed %d the deviation is %v, want 1", seed, got)
+		}
+	}
+}

@@ -65,8 +65,7 @@ func (jobs yearsJobs) cents() float64 {
 // readYears sums up a scenario's years, but for its maps.
 func readYears(s *study.Study, jobs yearsJobs) Scenario {
 	years := float64(s.Years)
-	moments := ord.MomentsFromSums(years, jobs.cents()/cents, jobs.sums(sim.SquaresOutput)[0]/(cents*cents))
-	scenario := Scenario{AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD, BuildingLoss: divided(jobs.sums(sim.BuildingLossOutput), cents*years)}
+	scenario := Scenario{AverageAnnualLoss: jobs.cents() / cents / years, BuildingLoss: divided(jobs.sums(sim.BuildingLossOutput), cents*years)}
 	worst := jobs.rows(sim.WorstYearsOutput)
 	slices.SortStableFunc(worst, func(a, b []float64) int { return cmp.Compare(b[0], a[0]) })
 	for _, row := range worst[:min(len(worst), sim.WorstYears)] {
@@ -83,23 +82,35 @@ func readYears(s *study.Study, jobs yearsJobs) Scenario {
 // readStratified adds the figures of fast mode's years.
 func (s *Scenario) readStratified(of *study.Study, job *Job) {
 	outputs, years := job.Result.Outputs, float64(of.Years)
+	s.StandardDeviation = ord.MomentsFromSums(years, yearsJobs{job}.cents()/cents, outputs[sim.SquaresOutput].Float(0, 0)/(cents*cents)).SD
 	s.BuildingChance = divided(outputs[sim.BuildingYearsOutput].Floats(0), years)
 	byYear := outputs[sim.YearLossOutput]
-	s.yearLoss = make([]float64, byYear.Rows())
-	for year := range s.yearLoss {
-		s.yearLoss[year] = byYear.Float(year, 0) / cents
+	losses := make([]float64, byYear.Rows())
+	for year := range losses {
+		losses[year] = byYear.Float(year, 0) / cents
 	}
-	s.Ranking, s.rare, s.strata = ord.Rank(s.yearLoss), readRare(outputs[sim.RareOutput]), stratify(job.File.Contract.JobSeed(), len(s.yearLoss))
-	s.Curve, s.unseenError = s.Ranking, s.rare.unseenError(s.yearLoss, years)
-	s.StandardError = together(s.strata.standardError(s.yearLoss, years), s.unseenError)
+	s.setStratified(job.File.Contract.JobSeed(), losses, readRare(outputs[sim.RareOutput]), years, job.maps)
+}
+
+// setStratified adds the errors and the periods' losses, from the losses of the first of all the years. A study may have no maps.
+func (s *Scenario) setStratified(seed [32]byte, losses []float64, rare rareYears, allYears float64, maps *study.Maps) {
+	s.seed, s.yearLoss, s.Ranking, s.rare, s.strata = seed, losses, ord.Rank(losses), rare, stratify(seed, len(losses))
+	s.Curve, s.unseenError = s.Ranking, rare.unseenError(losses, allYears)
+	s.StandardError = together(s.strata.standardError(losses, allYears), s.unseenError)
+	flooded := s.Ranking
+	if maps != nil {
+		curve := newMappedCurve(s.Ranking, maps, seed)
+		s.Curve, flooded = curve, s.Ranking[:curve.flooded]
+	}
 	for _, period := range headlinePeriods {
-		if period <= len(s.Ranking) {
-			standardError := s.strata.periodError(s.yearLoss, s.Ranking, float64(period))
-			if 2*period > len(s.Ranking) {
-				standardError = max(standardError, s.rare.worstYearError(float64(period)))
-			}
-			s.Losses = append(s.Losses, PeriodLoss{ReturnPeriod: period, Loss: s.Ranking.Loss(float64(period)), StandardError: standardError})
+		if period > len(losses) {
+			break
 		}
+		loss := PeriodLoss{ReturnPeriod: period, Loss: s.Curve.Loss(float64(period))}
+		if maps == nil || float64(period) >= maps.Floods[0].Period {
+			loss.StandardError = s.periodError(flooded, float64(period))
+		}
+		s.Losses = append(s.Losses, loss)
 	}
 }
 
@@ -130,6 +141,7 @@ func (s *Scenario) readWeighted(of *study.Study, jobs yearsJobs) {
 // setWeighted adds the errors, and the losses of the periods up to the longest.
 func (s *Scenario) setWeighted(w *weightedYears, longest float64) {
 	s.weighted, s.Curve, s.StandardError = w, w.ranking, w.standardError(func(year int) float64 { return w.years[year].value })
+	s.StandardDeviation = w.deviation()
 	for _, year := range w.years {
 		s.yearLoss = append(s.yearLoss, year.loss)
 	}

@@ -47,6 +47,7 @@ func solveRung(first uint64) {
 	flood := read[sim.Site](sim.SiteInput).Solve(ladder.Size(int(first + kernel.Shard())))
 	writeRung(flood, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
 	kernel.WriteI64(sim.WetOutput, flood.Extent()...)
+	kernel.WriteI64(sim.FilmOutput, flood.Films()...)
 	kernel.WriteF64(sim.LaterOutput, flood.LaterDepths()...)
 }
 
@@ -110,7 +111,13 @@ func fastYears(count uint64) {
 	}
 	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))
 	check(sim.DepthsInput, err)
+	check(sim.ShallowestInput, water.SetShallowest(kernel.Input(sim.ShallowestInput)))
 	simulate(water, water.BandYears)
+	var chances []float64
+	if kernel.Shard() == 0 {
+		chances = water.Chances(peaks)
+	}
+	kernel.WriteF64(sim.ChanceOutput, chances...)
 }
 
 func fullYears(count uint64, countersPerWord int, first uint64) {

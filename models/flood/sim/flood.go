@@ -72,6 +72,17 @@ func (f Flood) Depths() []float64 {
 	return row
 }
 
+// Films returns a row of FilmOutput.
+func (f Flood) Films() []int64 {
+	words := make([]int64, BitWords(len(f.site.Plots)))
+	for i, plot := range f.site.Plots {
+		if f.wetDepth(plot.Cell) > damage.WetDepth {
+			words[i/64] |= 1 << (i % 64)
+		}
+	}
+	return words
+}
+
 // LaterDepths runs the flood on until it has settled, and returns a row of LaterOutput. All else must be read first.
 func (f Flood) LaterDepths() []float64 {
 	f.RunOn()

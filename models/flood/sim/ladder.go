@@ -32,16 +32,17 @@ func (l *Ladder) Size(rung int) float64 {
 	if len(l.Chosen) > 0 {
 		return l.Chosen[rung]
 	}
-	fitted, origin := l.Gauge.Fitted(), 0.0
+	fitted, origin, lowest := l.Gauge.Fitted(), 0.0, l.Lowest
 	if l.Gauge.Levels {
 		origin = l.Gauge.Unit * (fitted.Location - originScales*fitted.Scale)
+		lowest = max(lowest, origin+l.Gauge.Unit*fitted.Scale) // hardly a year is lower, and rungs near the origin would crowd there
 	}
 	// A GEV can put a river's common flows below zero.
 	least := (l.Gauge.Unit*fitted.Flow(10) - origin) / 1000
 	above := func(period float64) float64 { return max(l.Gauge.Unit*fitted.Flow(period)-origin, least) }
 	low, high := above(lowestPeriod), Headroom*above(highestPeriod)
 	if l.Lowest != 0 {
-		low = min(l.Lowest-origin, above(commonPeriod))
+		low = min(lowest-origin, above(commonPeriod))
 	}
 	if l.Highest != 0 {
 		high = l.Highest - origin

@@ -36,23 +36,25 @@ const (
 
 // The kernel's inputs.
 const (
-	SiteInput      = "site"      // Site, for all but Record and Fast
-	LadderInput    = "ladder"    // Ladder, for Flows
-	PilotsInput    = "pilots"    // Pilots, for Probe
-	EventInput     = "event"     // Event, for Grid
-	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
-	DepthsInput    = "depths"    // for Fast: see EncodeDepths
-	MarksInput     = "marks"     // for Full: see Marks
+	SiteInput       = "site"       // Site, for all but Record and Fast
+	LadderInput     = "ladder"     // Ladder, for Flows
+	PilotsInput     = "pilots"     // Pilots, for Probe
+	EventInput      = "event"      // Event, for Grid
+	PeaksInput      = "peaks"      // Peaks, for all but Flows and Grid
+	BuildingsInput  = "buildings"  // damage.Portfolio, for Fast and Full
+	DepthsInput     = "depths"     // for Fast: see EncodeDepths
+	ShallowestInput = "shallowest" // for Fast, unless it has flood maps: see EncodeShallowest
+	MarksInput      = "marks"      // for Full: see Marks
 )
 
 // The kernel's outputs.
 const (
 	DepthsOutput  = "depths"  // Flows, Maps, Split and Probe: the flow, then the water above each building's ground
 	LaterOutput   = "later"   // Flows: that water again, once the flood has been run on until it settled
+	FilmOutput    = "film"    // Flows: a bit for each building at which Site.Film holds, lowest bit first
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
 	TilesOutput   = "tiles"   // Flows, Maps and Split: the cubic metres in each tile of the grid, north row first
-	ChanceOutput  = "chance"  // Flows and Maps: that of a year passing the flood's size
+	ChanceOutput  = "chance"  // Flows and Maps: that of a year passing the flood's size. The first shard of Fast: see Interpolated.Chances
 	BalanceOutput = "balance" // Flows, Maps, Grid and Full: see ReadBalance
 	ReachedOutput = "reached" // Flows, Maps and Grid, if rain falls on a sub-grid: a bit for each cell that is wet without it
 	GridOutput    = "grid"    // Grid: each cell's Flooded depth, as two f32 in a word, the first lowest

@@ -9,7 +9,7 @@ import (
 
 // The scatter of fast mode's years says nothing of a flood that none of them met, such as one that tops a
 // levee. So it also prices rare years, which reach far further into the tail and are each weighted by the
-// chance that they stand for. They enter no loss, only its standard error. Every scenario has the same ones.
+// chance that they stand for. They enter no loss, only its standard error and its range. Every scenario has the same ones.
 
 const (
 	// RareLength is the length of a row of RareOutput.
@@ -21,22 +21,21 @@ const (
 	rareMean, rareDeviation = 1.3, 1.55
 )
 
-// rareScore returns the score at a quantile of the rare years', and how much likelier it is in an ordinary year.
-func rareScore(u float64) (score, weight float64) {
-	own := chance.Normal(u)
+// RareYear returns the normal score of one's peak, and how much likelier it is in an ordinary year.
+func RareYear(year uint64) (score, weight float64) {
+	own := chance.Normal((float64(year) + 0.5) / FastRareYears)
 	score = rareMean + rareDeviation*own
 	return min(score, rarestScore), rareDeviation * math.Exp((own*own-score*score)/2)
 }
 
 // InterpolateRare returns fast mode's rows of RareOutput.
 func InterpolateRare(source chance.Source, peaks *Peaks, portfolio *damage.Portfolio, water Water) (rows []float64) {
-	rare := func(year uint64) (score, weight float64) { return rareScore((float64(year) + 0.5) / FastRareYears) }
 	size := peaks.sizes(source, func(year uint64) float64 {
-		score, _ := rare(year)
+		score, _ := RareYear(year)
 		return 1 - chance.NormalAbove(score)
 	})
 	for year, cents := range simulate(source, 0, FastRareYears, size, portfolio, water).YearLoss {
-		_, weight := rare(uint64(year))
+		_, weight := RareYear(uint64(year))
 		rows = append(rows, weight/FastRareYears, float64(cents))
 	}
 	return rows

@@ -96,19 +96,27 @@ func (h *Hazard) EventOf(r Reference) Event {
 
 // sizeOfPeriod returns the size that is passed once in so many years, with a scenario's factor.
 func (h *Hazard) sizeOfPeriod(period float64) float64 {
-	const factors, halvings = 32, 40
+	const halvings = 40
 	peak, factor := h.fitted.Flow(period), h.peaks.Factor
 	low, high := factor.Min, factor.Max
 	for i := 0; i < halvings && low < high && peak > 0; i++ {
-		middle, passed := (low+high)/2, 0.0
-		for j := range factors {
-			passed += h.fitted.Exceedance(peak*middle/factor.Quantile((float64(j)+0.5)/factors)) / factors
-		}
-		if passed > 1/period {
+		if middle := (low + high) / 2; chanceOfPassing(h.fitted, factor, peak*middle) > 1/period {
 			low = middle
 		} else {
 			high = middle
 		}
 	}
 	return h.peaks.Gauge.Unit * peak * high
+}
+
+// chanceOfPassing returns that of a year's peak, times its draw of a factor, passing some peak.
+func chanceOfPassing(fitted chance.Frequency, factor chance.Triangle, peak float64) (passed float64) {
+	if factor.Min == factor.Max {
+		return fitted.Exceedance(peak / factor.Mode)
+	}
+	const factors = 256
+	for i := range factors {
+		passed += fitted.Exceedance(peak/factor.Quantile((float64(i)+0.5)/factors)) / factors
+	}
+	return passed
 }

@@ -209,3 +209,15 @@ func FuzzDepths(f *testing.F) {
 		}
 	})
 }
+
+func TestALadderOfSeaLevelsRisesFromAnyLowest(t *testing.T) {
+	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1.3, Scale: 0.1, Shape: -0.1}, Unit: 1, Levels: true}
+	for _, lowest := range []float64{-50, 0.8, 0.9, 1, 1.25} {
+		ladder := sim.Ladder{Gauge: gauge, Rungs: 36, Under: 4, Lowest: lowest}
+		for rung := 1; rung < ladder.Rungs; rung++ {
+			if step := ladder.Size(rung) - ladder.Size(rung-1); !(step > 0.001 && step < 0.5) {
+				t.Fatalf("with a lowest of %v, rung %d is %v m above the last", lowest, rung, step)
+			}
+		}
+	}
+}
