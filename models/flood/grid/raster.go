@@ -24,6 +24,8 @@ type Raster struct {
 	Heights []crs.Heights
 	Holds   string // such as Depths; empty if the file does not say
 
+	sidecarHeights []crs.Heights // those of the Heights that its .aux.xml file gave
+
 	place placing
 	// inDegrees makes Sample take a longitude and those whole turns from it for one.
 	inDegrees bool

@@ -62,13 +62,25 @@ func (r *Raster) CheckSidecars(path string) error {
 	if what := r.differenceFrom(s); what != "" {
 		return &ConvertError{fmt.Sprintf("the .aux.xml file beside it gives it another %s", what), translate}
 	}
+	own := len(r.Heights)
 	for _, item := range slices.Concat(s.Items, s.Band.Items, []sidecarItem{{"UnitType", s.Band.UnitType}}) {
 		r.note("its .aux.xml file's", item.Key, item.Text)
 	}
 	if system, err := crs.Parse(s.SRS); err == nil {
 		r.AddHeights("its .aux.xml file", system)
 	}
+	r.sidecarHeights = r.Heights[own:]
 	return nil
+}
+
+// OwnUnit returns the unit of heights that the grid names, if any. A sidecar's does not count, since an export lacks that file.
+func (r *Raster) OwnUnit() crs.Unit {
+	for _, heights := range r.Heights {
+		if heights.Unit.Metres > 0 && !slices.Contains(r.sidecarHeights, heights) {
+			return heights.Unit
+		}
+	}
+	return crs.Unit{}
 }
 
 func (r *Raster) differenceFrom(s sidecar) string {

@@ -45,3 +45,15 @@ func TestAFootprintsPlaceLiesInIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAShedInTheYardIsNotTheLargestPart(t *testing.T) {
+	outer, yard, shed, store := box{-50, -50, 50, 50}, box{-40, -40, 40, 40}, box{-2, -2, 2, 2}, box{-10, 60, 10, 90}
+	for name, polygons := range map[string][]polygon{
+		"in parts":          {{outer.ring(), yard.ring()}, {shed.ring()}, {store.ring()}},
+		"as in a Shapefile": {{shed.ring(), yard.ring()}, {outer.ring()}, {store.ring()}},
+	} {
+		if at := placeOf(polygons); !outer.holds(at) || yard.holds(at) {
+			t.Errorf("%s, it has its place at %v", name, at)
+		}
+	}
+}

@@ -189,11 +189,7 @@ func pack(w io.Writer, results *flood.Results, jobs *sealedJobs) (err error) {
 		}
 	}
 	texts := report.Files(results)
-	texts[manifestPart] = func(w io.Writer) error {
-		encoder := json.NewEncoder(w)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(m)
-	}
+	texts[manifestPart] = m.write
 	for _, name := range slices.Sorted(maps.Keys(texts)) {
 		if err := p.add(name, zip.Deflate, texts[name]); err != nil {
 			return err

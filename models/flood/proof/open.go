@@ -26,9 +26,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// maxManifestBytes lists thousands of raw files.
-const maxManifestBytes = 1 << 20
-
 // Study is an export in which every link holds but one, which only running shards can
 // check: that each job's outputs follow from its inputs.
 type Study struct {

@@ -49,29 +49,40 @@ func yearOf(header, cell string) (year int, ok bool) {
 }
 
 // yearsOf returns the rows of each year, by the column of dates or years that has the most. It is nil if there is none.
-func yearsOf(t *table.Table) (best map[int][]int) {
+// It also says which rows have a year in any such column.
+func yearsOf(t *table.Table) (best map[int][]int, hasYear []bool) {
+	hasYear = make([]bool, t.Len())
 	for _, header := range t.Columns() {
 		cells, _ := t.Texts(header)
-		byYear, dated := map[int][]int{}, 0
+		byYear, dated := map[int][]int{}, []int(nil)
 		for row, cell := range cells {
 			if year, ok := yearOf(header, cell); ok {
-				byYear[year], dated = append(byYear[year], row), dated+1
+				byYear[year], dated = append(byYear[year], row), append(dated, row)
 			}
 		}
 		// One date in every row is that of the download.
 		varies := len(slices.Compact(slices.Clone(cells))) > 1 || yearHeader.MatchString(header)
-		if 2*dated > len(cells) && varies && len(byYear) > len(best) {
+		if 2*len(dated) <= len(cells) || !varies {
+			continue
+		}
+		for _, row := range dated {
+			hasYear[row] = true
+		}
+		if len(byYear) > len(best) {
 			best = byYear
 		}
 	}
-	return best
+	return best, hasYear
 }
 
 // checkAnnual refuses a record that is not one value a year, since a fit counts each row as a year.
 // A year of the calendar may hold the peaks of two years that start in another month.
 func checkAnnual(t *table.Table) error {
 	const remedy = "give only each year's highest, with its year"
-	byYear := yearsOf(t)
+	byYear, hasYear := yearsOf(t)
+	if row := slices.Index(hasYear, false); byYear != nil && row >= 0 {
+		return t.Errorf(row, "it has no year, though the other rows have, and would count as a year; delete it if it sums them up, or else give its year")
+	}
 	if byYear == nil && t.Len() > longestUndated {
 		return fmt.Errorf("%s has %d rows and no dates, so they can hardly be years; %s", t.Name(), t.Len(), remedy)
 	}

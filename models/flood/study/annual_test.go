@@ -46,3 +46,13 @@ func TestOnlyOneRowAYearIsARecord(t *testing.T) {
 	expectRefusal(t, peaks("peak_va\n"+strings.Repeat("4000\n5000\n", 200)), "400 rows and no dates")
 	expectRefusal(t, peaks("parameter_code,statistic_id,value\n00060,00003,4000\n"), "not a year's peak")
 }
+
+func TestARowWithoutAYearIsNoRecord(t *testing.T) {
+	text := "peak_m3s,year\n"
+	for i := range 12 {
+		text += fmt.Sprintf("%d,%d\n", 100+10*i, 2000+i)
+	}
+	for _, label := range []string{"Mean annual flood", "Standard deviation", "Q100", ""} {
+		expectRefusal(t, brook.New().Replace("study.toml", parameters, "peaks = 'p.csv'").Append("p.csv", text+"155,"+label), "row 14: it has no year")
+	}
+}

@@ -67,13 +67,21 @@ func (l *loader) plotsOn(terrain *hydro.Terrain) ([]sim.Plot, error) {
 	}
 	for row, plot := range plots {
 		lowest, highest := l.heightsAround(terrain, plot.Cell)
-		if gap := max(lowest-plot.Ground, plot.Ground-highest); gap > maxGroundGap+terrain.CellSize/50 || plot.Ground == 0 && gap > seaLevelSlack {
-			unit := l.grounds.unit
-			return nil, l.inventory.Errorf(row, "%s is %.6g, but the terrain around building %q lies between %.1f and %.1f; correct it, or empty it to use the terrain",
-				l.grounds.column, plot.Ground/unit.SI, l.Buildings[row].ID, lowest/unit.SI, highest/unit.SI)
+		if err := l.checkGround(row, lowest, highest, terrain.CellSize); err != nil {
+			return nil, err
 		}
 	}
 	return plots, nil
+}
+
+// checkGround compares a building's own ground, if it has one, with the terrain's heights around it.
+func (l *loader) checkGround(row int, lowest, highest, cellMetres float64) error {
+	ground, unit := l.grounds.metres[row], l.grounds.unit
+	if gap := max(lowest-ground, ground-highest); gap > maxGroundGap+cellMetres/50 || ground == 0 && gap > seaLevelSlack {
+		return l.inventory.Errorf(row, "%s is %.6g, but the terrain around building %q lies between %.1f and %.1f; correct it, or empty it to use the terrain",
+			l.grounds.column, ground/unit.SI, l.Buildings[row].ID, lowest/unit.SI, highest/unit.SI)
+	}
+	return nil
 }
 
 // cellOf returns the cell whose water a building has. An error completes a sentence about the building.

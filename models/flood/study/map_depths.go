@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
 const (
@@ -46,7 +45,7 @@ func (l *loader) onMaps(c *columns) (err error) {
 		}
 	}
 	if l.file.terrainName() != "" {
-		if err := l.sampleTerrain(c); err != nil {
+		if err := l.onTerrain(l.sampleTerrain); err != nil {
 			return err
 		}
 	}
@@ -81,52 +80,6 @@ func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float
 	}
 	values = converted(values, unit, metre)
 	return slices.Clone(values[:len(l.Buildings)]), values[len(l.Buildings):], nil
-}
-
-// onTerrain lends use the terrain of a study of maps, and the unit of its heights.
-func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
-	f := l.file.Terrain
-	if f.Blocks != nil {
-		return errors.New("terrain.blocks is for the solver, which [maps] replaces; give a terrain of bare ground, or the buildings' own grounds")
-	}
-	unit, err := lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit))
-	if err != nil {
-		return err
-	}
-	return l.baselineTerrain(unit, func(r *grid.Raster) (err error) {
-		if r.System, err = systemOf("terrain.crs", f.CRS, r); err != nil {
-			return err
-		}
-		l.alignLongitudes(r)
-		return cmp.Or(l.checkHeights(r, l.file.terrainName(), grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
-	})
-}
-
-// sampleTerrain reads the terrain for the report's picture, and for the ground under maps of levels.
-func (l *loader) sampleTerrain(c *columns) error {
-	var beds, overview []float64
-	var cellMetres float64
-	if err := l.onTerrain(func(r *grid.Raster, unit Unit) (err error) {
-		cellMetres = l.Length.toSI(r.CellSize())
-		beds, overview, err = l.sample(r, unit)
-		return err
-	}); err != nil {
-		return err
-	}
-	for cell, bed := range overview {
-		overview[cell] = orElse(bed, hydro.Wall)
-	}
-	l.baseline.Site.River.Terrain.Bed = overview
-	if err := l.checkGroundsAsAWhole(beds, cellMetres); err != nil {
-		return err
-	}
-	for row, ground := range l.grounds.metres {
-		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
-			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/l.grounds.unit.SI, l.grounds.unit.Name, l.file.terrainName())
-		}
-		l.grounds.metres[row] = orElse(ground, beds[row])
-	}
-	return nil
 }
 
 func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {

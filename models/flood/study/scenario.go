@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -98,7 +99,11 @@ func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
 	if f.RaiseFloors == 0 && f.RaiseWhere == nil {
 		return nil
 	}
-	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, l.elevation.widened(maxHeight)}); err != nil {
+	unit, err := lengthUnit("raise_floors", cmp.Or(l.file.Terrain.ElevationUnit, l.file.Terrain.Unit, l.file.Buildings.HeightUnit))
+	if err != nil {
+		return err
+	}
+	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, unit.widened(maxHeight)}); err != nil {
 		return err
 	}
 	chosen, err := l.inventory.Matches(asText(f.RaiseWhere))
@@ -108,12 +113,12 @@ func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
 	buildings, count := slices.Clone(s.Portfolio.Buildings), int64(0)
 	for row := range buildings {
 		if chosen[row] {
-			buildings[row].Floor += l.elevation.toSI(f.RaiseFloors)
+			buildings[row].Floor += unit.toSI(f.RaiseFloors)
 			count++
 		}
 	}
 	s.Portfolio.Buildings = buildings
-	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", humanize.Comma(count), f.RaiseFloors, l.elevation.Name))
+	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", humanize.Comma(count), f.RaiseFloors, unit.Name))
 	return nil
 }
 

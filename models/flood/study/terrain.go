@@ -127,17 +127,20 @@ func (l *loader) terrainOf(name string, r *grid.Raster) (grid.Frame, hydro.Terra
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	cellMetres := l.Length.toSI(g.CellSize) / l.MapScale
-	land := surface{g, l.elevation, cellMetres}
-	if err = land.checkValues(); err == nil && !l.file.unitsAreGiven() { // a seam is only a guess
-		err = land.checkSeams()
-	}
-	if err != nil {
+	if err := l.checkLand(surface{g, l.elevation, cellMetres}); err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	for i, value := range g.Values {
 		g.Values[i] = orElse(l.elevation.toSI(value), hydro.Wall)
 	}
 	return g.Frame, hydro.Terrain{Columns: g.Columns, Rows: g.Rows, CellSize: cellMetres, Bed: g.Values}, nil
+}
+
+func (l *loader) checkLand(land surface) error {
+	if err := land.checkValues(); err != nil || l.file.unitsAreGiven() { // a seam is only a guess
+		return err
+	}
+	return land.checkSeams()
 }
 
 // onFrame lends use a grid that must have the terrain's cells.

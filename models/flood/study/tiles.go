@@ -83,13 +83,11 @@ type mosaic struct {
 
 // describe reads all of a tile but its cells.
 func (m *mosaic) describe(file tileFile, r *grid.Raster) (err error) {
-	t := tile{name: file.File, bounds: r.Bounds}
-	if stated := slices.IndexFunc(r.Heights, func(h crs.Heights) bool { return h.Unit.Metres > 0 }); file.ElevationUnit != "" {
+	t := tile{name: file.File, unit: Unit{r.OwnUnit().Name, r.OwnUnit().Metres}, bounds: r.Bounds}
+	if file.ElevationUnit != "" {
 		t.unit, err = lengthUnit("its elevation_unit", file.ElevationUnit)
-	} else if stated >= 0 {
-		t.unit = Unit{r.Heights[stated].Unit.Name, r.Heights[stated].Unit.Metres}
 	}
-	if err = cmp.Or(err, m.checkHeights(r, file.File, grid.Terrain, "its elevation_unit", t.unit)); err != nil {
+	if err = cmp.Or(err, m.checkHeights(r, file.File, grid.Terrain, "its elevation_unit", cmp.Or(t.unit, m.unit))); err != nil {
 		return err
 	}
 	if m.system != nil && r.System != nil && r.System.Contradicts(m.system, r.West, r.North) {

@@ -130,3 +130,13 @@ func TestAnEmptyMarginHidesNoShiftedTile(t *testing.T) {
 		}
 	}
 }
+
+// An export lacks the sidecars, so it could not be verified.
+func TestNoTileIsConvertedByItsSidecar(t *testing.T) {
+	sidecar := func(unit string) string {
+		return "<PAMDataset><PAMRasterBand><UnitType>" + unit + "</UnitType></PAMRasterBand></PAMDataset>"
+	}
+	expectRefusal(t, tiled(brook.New(), 0, inFeet, strings.Replace(mixedTiles, ", elevation_unit = 'ft'", "", 1)).Append("east.asc.aux.xml", sidecar("ft")), "set its elevation_unit")
+	load(t, tiled(brook.New(), 0, inFeet, mixedTiles).Append("east.asc.aux.xml", sidecar("ft")))
+	load(t, tiled(brook.New(), 0, same, plainTiles).Append("east.asc.aux.xml", sidecar("m")))
+}

@@ -13,9 +13,13 @@ var (
 	pointNumber = regexp.MustCompile(`^[-+]?([1-9]\d{0,2}(,\d{3})+(\.\d*)?|\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 	commaNumber = regexp.MustCompile(`^[-+]?([1-9]\d{0,2}(\.\d{3})+(,\d*)?|\d+,?\d*|,\d+)([eE][-+]?\d+)?$`)
 
-	decoration = strings.NewReplacer("$", "", "€", "", "£", "", " ", "", "\u00a0", "", "\u202f", "", "'", "", "’", "", "−", "-")
-	fromPoint  = strings.NewReplacer(",", "")
-	fromComma  = strings.NewReplacer(".", "", ",", ".")
+	decoration = strings.NewReplacer("$", "", "€", "", "£", "", "\u00a0", " ", "\u202f", " ", "’", "'", "−", "-")
+	// A space or an apostrophe marks thousands only before three digits. Elsewhere it may part feet from inches.
+	thousandsMark = regexp.MustCompile(`[ '](\d{3})\b`)
+	partedDigits  = regexp.MustCompile(`\d +\d`)
+
+	fromPoint = strings.NewReplacer(",", "")
+	fromComma = strings.NewReplacer(".", "", ",", ".")
 )
 
 // Numbers returns a column in which every cell must be a number.
@@ -58,7 +62,12 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 }
 
 func undecorated(cell string) string {
-	text := decoration.Replace(cell)
+	text := strings.TrimPrefix(decoration.Replace(cell), "'") // a spreadsheet's mark for text
+	if strings.ContainsAny(text, " '") {
+		if text = thousandsMark.ReplaceAllString(text, "$1"); !partedDigits.MatchString(text) {
+			text = strings.ReplaceAll(text, " ", "")
+		}
+	}
 	if inner, ok := strings.CutPrefix(text, "("); ok && strings.HasSuffix(inner, ")") {
 		return "-" + strings.TrimSuffix(inner, ")") // an accountant's minus
 	}

@@ -58,12 +58,15 @@ func OfFeatures(name string, header []string, rows [][]string, hasText map[int]b
 // comments are skipped. Errors start with name.
 func Parse(name string, text []byte, anyOf ...string) (*Table, error) {
 	t := &Table{name: name}
-	skipped := 0
+	var above [][]byte
 	for line := range bytes.Lines(text) {
 		if len(bytes.TrimSpace(line)) > 0 && t.tryHeader(text[:min(len(text), len(line)+wrappedHeaderBytes)], anyOf) {
-			return t, t.readRows(text, skipped)
+			if err := t.readRows(text, len(above)); err != nil {
+				return t, err
+			}
+			return t, t.checkTitle(above)
 		}
-		if skipped++; skipped == headerSearchLines {
+		if above = append(above, line); len(above) == headerSearchLines {
 			break
 		}
 		text = text[len(line):]
@@ -163,9 +166,12 @@ func (t *Table) index(column string) int {
 func (t *Table) Alias(names map[string]string) error {
 	before := slices.Clone(t.header)
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		at := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(names[name]) })
-		if at < 0 {
-			return fmt.Errorf("%s: no column %s", t.name, names[name])
+		at := slices.Index(before, names[name])
+		if at < 0 || slices.Contains(before[at+1:], names[name]) {
+			var err error
+			if at, err = t.onlyColumn(before, names[name]); err != nil {
+				return err
+			}
 		}
 		if old := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(name) }); old >= 0 {
 			t.header[old] = ""
@@ -195,20 +201,24 @@ func (t *Table) AddColumn(name string, cell func(row []string) string) {
 	}
 }
 
+// onlyColumn finds a column that a header must have once.
+func (t *Table) onlyColumn(header []string, column string) (int, error) {
+	matches := func(name string) bool { return plain(name) == plain(column) }
+	at := slices.IndexFunc(header, matches)
+	switch {
+	case at < 0:
+		return 0, fmt.Errorf("%s: no column %s", t.name, column)
+	case slices.ContainsFunc(header[at+1:], matches):
+		return 0, fmt.Errorf("%s: two columns are called %s", t.name, column)
+	}
+	return at, nil
+}
+
 // Texts returns a column's cells.
 func (t *Table) Texts(column string) ([]string, error) {
-	at := -1
-	for i, name := range t.header {
-		if plain(name) != plain(column) {
-			continue
-		}
-		if at >= 0 {
-			return nil, fmt.Errorf("%s: two columns are called %s", t.name, column)
-		}
-		at = i
-	}
-	if at < 0 {
-		return nil, fmt.Errorf("%s: no column %s", t.name, column)
+	at, err := t.onlyColumn(t.header, column)
+	if err != nil {
+		return nil, err
 	}
 	cells := t.cells(at)
 	for i := range cells {

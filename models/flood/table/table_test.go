@@ -24,6 +24,8 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 		"decimal commas":     "id;val_struct\n1;1234,5\n2;-7\n",
 		"German thousands":   "id;val_struct\n1;1.234,50 €\n2;-7\n",
 		"French thousands":   "id;val_struct\n1;1\u00a0234,5\n2;−7\n",
+		"Swiss thousands":    "id;val_struct\n1;1’234.5\n2;'- 7\n",
+		"facts in a title":   "Station,12345\nYear,\n2020,\ndate,val_struct\n2001-03-04,1234.5\n2002-01-02,-7\n",
 		"accountant":         "id,val_struct\n1,\"$1,234.50\"\n2,($7.00)\n",
 		"title and gaps":     "Inventory, 2020\n\n# note\nid,val_struct,,\n1,1234.5,,\n,,,\n\n2,-7\n",
 		"other names' case":  " ID , Val Struct \n 1 , 1234.5 \n 2 , -7\n",
@@ -84,16 +86,20 @@ func TestPercentSignsOnlyInColumnsOfPercent(t *testing.T) {
 
 func TestErrorsNameTheRow(t *testing.T) {
 	for text, want := range map[string]string{
-		"title\nid,val_struct\n1,5\n\n2,n/a\n": `t.csv row 5: val_struct "n/a" is not a number`,
-		"id,val_struct\n1,NaN\n":               "row 2: val_struct \"NaN\" is not",
-		"id,val_struct\n1,1e999\n":             "row 2: val_struct \"1e999\" is not",
-		"id,val_struct\n1\n":                   "row 2: val_struct is empty",
-		"id,val_struct\n1,1,234\n":             "row 2: 3 cells under a header of 2",
-		"id;val_struct\n1;1,234\n":             `row 2: val_struct "1,234" may have decimals or thousands`,
-		"id;val_struct\n1;1,5\n2;1.5\n":        `row 3: val_struct "1.5" is not a number like 1234,5`,
-		"id,val_struct\n1,5\n\"2,6\n3,7\n":     "row 3: extraneous or missing \"",
-		"val_struct,VAL_STRUCT\n1,2\n":         "two columns are called val_struct",
-		"id,value\n1,2\n":                      "no header with a column val_struct",
+		"title\nid,val_struct\n1,5\n\n2,n/a\n":   `t.csv row 5: val_struct "n/a" is not a number`,
+		"id,val_struct\n1,NaN\n":                 "row 2: val_struct \"NaN\" is not",
+		"id,val_struct\n1,1e999\n":               "row 2: val_struct \"1e999\" is not",
+		"id,val_struct\n1\n":                     "row 2: val_struct is empty",
+		"id,val_struct\n1,1,234\n":               "row 2: 3 cells under a header of 2",
+		"id;val_struct\n1;1,234\n":               `row 2: val_struct "1,234" may have decimals or thousands`,
+		"id;val_struct\n1;1,5\n2;1.5\n":          `row 3: val_struct "1.5" is not a number like 1234,5`,
+		"id,val_struct\n1,5\n\"2,6\n3,7\n":       "row 3: extraneous or missing \"",
+		"val_struct,VAL_STRUCT\n1,2\n":           "two columns are called val_struct",
+		"id,val_struct\n1,1'6\n":                 `row 2: val_struct "1'6" is not a number`,
+		"id,val_struct\n1,1 6\n":                 `row 2: val_struct "1 6" is not a number`,
+		"id,val_struct\n1,6''\n":                 `row 2: val_struct "6''" is not a number`,
+		"COM,5\nIND,6\nkind,val_struct\nRES,7\n": "row 2: it looks like the rows below the header",
+		"id,value\n1,2\n":                        "no header with a column val_struct",
 	} {
 		if _, err := values(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v; want %s", text, err, want)
@@ -164,5 +170,15 @@ func TestDittoMarksLoseNoRows(t *testing.T) {
 	}
 	if parsed, err := Parse("t.csv", []byte("id,address,val\n1,\"2 High St\nMuncie, IN\",5\n"), "id"); err != nil || parsed.Len() != 1 {
 		t.Errorf("an address of two lines: %v", err)
+	}
+}
+
+func TestANamedColumnIsNotItsNamesake(t *testing.T) {
+	for column, want := range map[string]string{"Contents ($)": "[9000] <nil>", "Contents (%)": "[50] <nil>", "contents": "two columns are called contents"} {
+		parsed, _ := Parse("t.csv", []byte("id,Contents (%),Contents ($)\n1,50,9000\n"), "id")
+		err := parsed.Alias(map[string]string{"val_cont": column})
+		if got := fmt.Sprint(parsed.Numbers("val_cont")) + fmt.Sprint(err); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", column, got, want)
+		}
 	}
 }
