@@ -149,10 +149,12 @@ func interpolateYears(s *study.Study, scenario *study.Scenario, earlier *Scenari
 	floods := floodsOf(earlier.Flows)
 	if scenario.Maps != nil {
 		floods = mappedFloods(scenario.Maps)
+		file.Outputs[sim.MapLossOutput] = output{Type: contract.I64, Length: sim.MapDraws, Reduce: contract.Concat}
 	} else {
-		inputs[sim.ShallowestInput], file.floods = shallowestInput(&scenario.Site, floods), uint64(len(floods))
+		inputs[sim.ShallowestInput] = shallowestInput(&scenario.Site, floods)
 		file.Outputs[sim.ChanceOutput] = output{Type: contract.F64, Length: 1, Reduce: contract.Concat}
 	}
+	file.floods = uint64(len(floods))
 	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	file.Outputs[sim.RareOutput], file.Outputs[sim.BuildingYearsOutput] = rareOutput, sums(len(s.Buildings))
 	file.Outputs[sim.YearLossOutput] = output{Type: contract.I64, Length: 1, Reduce: contract.Concat}
@@ -288,7 +290,7 @@ func (j *Job) rowsOf(output string) uint64 {
 	switch output {
 	case sim.YearLossOutput, sim.WeightedYearsOutput:
 		return j.tabled
-	case sim.ChanceOutput:
+	case sim.ChanceOutput, sim.MapLossOutput:
 		return cmp.Or(j.floods, c.Shards)
 	case sim.RareOutput:
 		return sim.FastRareYears

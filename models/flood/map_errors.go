@@ -2,6 +2,7 @@ package flood
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
@@ -31,11 +32,16 @@ func mapErrorOf(name string, margins []float64) MapError {
 }
 
 // weightedMapErrors finds those of full mode's maps from a sample of the cells, as periodError does for a loss.
-func weightedMapErrors(jobs yearsJobs, whole exceedance, maps []DepthMap) []MapError {
+func weightedMapErrors(jobs yearsJobs, tabled *weightedYears, whole exceedance, maps []DepthMap) []MapError {
 	sample, years := whole.marks.Sample(), jobs.weight()
 	replicates := make([]exceedance, chance.Replicates)
 	for i := range replicates {
 		replicates[i] = readExceedance(jobs, sim.SampleWeightOutput, i*sample.Marks.Counters(), sample.Marks)
+	}
+	weightAt := tabled.weightsByChance()
+	var weights byReplicate
+	for _, year := range tabled.years {
+		weights[year.replicate] += year.weight
 	}
 	// marginAt returns that of the years in which a sampled cell passes a depth.
 	marginAt := func(sampled int, depth float64) float64 {
@@ -43,9 +49,13 @@ func weightedMapErrors(jobs yearsJobs, whole exceedance, maps []DepthMap) []MapE
 		for i := range replicates {
 			sums[i] = replicates[i].passed(sampled, depth)
 		}
-		return float64(z95 * sums.errorOfTotal(0))
+		passed := total(sums[:])
+		for i, weight := range weights { // a chance is a share of all the weights, so their own scatter cancels
+			sums[i] -= float64(passed / years * weight)
+		}
+		return float64(z95 * sums.errorOfTotal(min(weightAt(passed/years), passed, max(years-passed, 0))))
 	}
-	var shares []float64
+	shares := unmarkedErrors(whole, years, weightAt)
 	for sampled, cell := range sample.Cells {
 		if wet := whole.passed(cell, 0); wet > 0 {
 			shares = append(shares, marginAt(sampled, 0)/wet)
@@ -65,6 +75,26 @@ func weightedMapErrors(jobs yearsJobs, whole exceedance, maps []DepthMap) []MapE
 		found = append(found, mapErrorOf(DepthMapName(m.ReturnPeriod), metres))
 	}
 	return found
+}
+
+// unmarkedErrors returns those of the chances of cells that no reference flood wets, sampled as thinly as the others are.
+// No replicate counts them apart, so their few years count as independent.
+func unmarkedErrors(whole exceedance, years float64, weightAt func(chance float64) float64) (shares []float64) {
+	var wetYears []float64
+	marked := 0
+	for cell := range whole.starts {
+		if passed, _ := whole.curve(cell); len(passed) > 1 {
+			marked++
+		} else if passed[0] > 0 {
+			wetYears = append(wetYears, float64(passed[0]))
+		}
+	}
+	count := len(wetYears) * sim.SampledCells / max(marked, sim.SampledCells)
+	for i := range count {
+		wet := wetYears[i*len(wetYears)/count]
+		shares = append(shares, z95*math.Sqrt(min(weightAt(wet/years)/wet, 1)))
+	}
+	return shares
 }
 
 // mapErrors returns fast mode's. A map of depth is a solved flood, and has none. But a cell gets

@@ -48,3 +48,25 @@ rain = { rate = "rain_mm_h", unit = "mm", infiltration = `+infiltration+" }").Ap
 		t.Errorf("the hollow has %v m, want %v", got, want)
 	}
 }
+
+func TestFullModesMapOfChancesHoldsWhereFewYearsFlood(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	// The sea passes the level land about once in 16,000 years: in no reference flood, and in two or three of the 64 years.
+	const land, studies = 2.55, 10
+	site := madeUp(4, 2, 50, func(x, _ float64) float64 { return []float64{-3, land, land, land}[int(x/50)] }, "house,75,25,RES,0,1000,0\n", `years = 64
+mode = "full"
+hydraulics = { series = "s.csv" }
+sea = { edge = "west", level = "storm_m", location = -2.3, scale = 0.5, shape = 0 }
+`).Append("s.csv", "hours,storm_m\n0,-2.9\n0.5,2\n1.5,2\n2,-2.9\n")
+	dir, truth, held := t.TempDir(), math.Exp(-(land+2.3)/0.5), 0
+	for seed := range int64(studies) {
+		got := run(t, load(t, site, func(f *study.File) { f.Seed = seed }), dir, nil).Scenarios[0]
+		if math.Abs(got.WetChance[1]-truth) <= got.MapErrors[0].High*got.WetChance[1] {
+			held++
+		}
+	}
+	if held < studies-1 {
+		t.Errorf("the stated error held in %d of %d seeds", held, studies)
+	}
+}

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"math"
 	"sort"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
@@ -8,13 +9,15 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // MapLoss is the mean loss of the flood that one map shows.
 type MapLoss struct {
-	ReturnPeriod float64 `json:"return_period"`
-	File         string  `json:"file"`
-	Loss         float64 `json:"loss"`
+	ReturnPeriod  float64 `json:"return_period"`
+	File          string  `json:"file"`
+	Loss          float64 `json:"loss"`
+	StandardError float64 `json:"standard_error"`
 }
 
 // mappedFloods returns a scenario's maps as floods whose sizes are their return periods.
@@ -71,34 +74,11 @@ func depthsBetween(maps *study.Maps) (between []DepthMap) {
 	return between
 }
 
-// mapLosses reads each map's loss off the simulated years. Between two maps the mean loss is a line
-// in the logarithm of the period, so the line through those years ends at both. A map with too few years is left out.
-func mapLosses(maps *study.Maps, seed [32]byte, yearLoss []float64) (losses []MapLoss) {
-	peaks, floods := chance.NewSource(seed).Peaks(), maps.Floods
-	lines := make([]line, len(floods)-1)
-	for year, loss := range yearLoss {
-		period := periodOf(peaks, year)
-		if band := sort.Search(len(floods), func(i int) bool { return floods[i].Period > period }) - 1; band >= 0 && band < len(lines) {
-			lines[band].add(portable.Log(period/floods[band].Period), loss)
-		}
-	}
-	const fewestYears = 10
-	for i, flood := range floods {
-		if band := max(i-1, 0); lines[band].count >= fewestYears {
-			losses = append(losses, MapLoss{flood.Period, flood.File, max(lines[band].at(portable.Log(flood.Period/floods[band].Period)), 0)})
-		}
+// mapLosses takes a years job's sim.MapLossOutput.
+func mapLosses(maps *study.Maps, priced reduce.Table) (losses []MapLoss) {
+	for row, flood := range maps.Floods {
+		moments := ord.MomentsOf(priced.Floats(row))
+		losses = append(losses, MapLoss{flood.Period, flood.File, moments.Mean / cents, moments.SD / cents / math.Sqrt(sim.MapDraws)})
 	}
 	return losses
-}
-
-// line is fitted by least squares.
-type line struct{ count, x, y, xx, xy float64 }
-
-func (l *line) add(x, y float64) {
-	*l = line{l.count + 1, l.x + x, l.y + y, l.xx + float64(x*x), l.xy + float64(x*y)}
-}
-
-func (l *line) at(x float64) float64 {
-	slope := (l.xy - l.x*l.y/l.count) / (l.xx - l.x*l.x/l.count)
-	return l.y/l.count + float64(slope*(x-l.x/l.count))
 }

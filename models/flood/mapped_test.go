@@ -93,3 +93,19 @@ func TestDepthsBetweenTwoMaps(t *testing.T) {
 		}
 	}
 }
+
+func TestAMapsCostDoesNotDependOnTheYearsThatMeetIt(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	costs := func(seed, years int64) []MapLoss {
+		return run(t, load(t, brook.Mapped("depth"), func(f *study.File) { f.Seed, f.Years = seed, years }), t.TempDir(), nil).Scenarios[0].Maps
+	}
+	want := costs(0, 100_000)
+	for seed := range int64(4) {
+		for i, got := range costs(1+seed, 200) {
+			if math.Abs(got.Loss/want[i].Loss-1) > 0.04 {
+				t.Errorf("with seed %d a map is %+v, want %+v", 1+seed, got, want[i])
+			}
+		}
+	}
+}

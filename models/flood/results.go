@@ -172,7 +172,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		}
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
-			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, job.File.Contract.JobSeed(), scenario.yearLoss)
+			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, outputs[sim.MapLossOutput])
 			scenario.DepthMaps = depthsBetween(maps)
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
@@ -190,7 +190,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			weight := all.weight()
 			scenario.DepthMaps = mapsOf(s, cells, func(period, cell int) float64 { return passed.depth(cell, weight/sim.MapPeriods[period]) })
 			scenario.passed, scenario.MapStep = wetYears{passed, weight}, marks.step
-			scenario.Floods, scenario.MapErrors = balances(s, all...), weightedMapErrors(all, passed, scenario.DepthMaps)
+			scenario.Floods, scenario.MapErrors = balances(s, all...), weightedMapErrors(all, scenario.weighted, passed, scenario.DepthMaps)
 		}
 		for cell := range cells {
 			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))

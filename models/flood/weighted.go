@@ -130,6 +130,16 @@ func typicalOf(values []float64) float64 {
 	return cubes / cmp.Or(squares, 1)
 }
 
+// weightsByChance returns a function for the weight of a year whose flood is passed with some chance. The rarest years are the lightest.
+func (w *weightedYears) weightsByChance() func(chance float64) float64 {
+	outcomes := make([]ord.Outcome, len(w.years))
+	for i, year := range w.years {
+		outcomes[i] = ord.Outcome{Loss: -year.weight, Chance: year.weight / float64(len(w.years))}
+	}
+	lightestFirst := ord.RankWeighted(outcomes)
+	return func(chance float64) float64 { return -lightestFirst.At(chance) }
+}
+
 // periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the chance of passing
 // the loss, and read the ranking so far to each side. The further side counts, since the curve may jump on one of them.
 func (w *weightedYears) periodError(period float64) float64 {

@@ -93,8 +93,8 @@ func doubtRecord() {
 
 func fastYears(count uint64) {
 	peaks, portfolio, depths := read[sim.Peaks](sim.PeaksInput), read[damage.Portfolio](sim.BuildingsInput), kernel.Input(sim.DepthsInput)
+	source := chance.NewSource(kernel.JobSeed())
 	simulate := func(water sim.Water, bandYears []int64) {
-		source := chance.NewSource(kernel.JobSeed())
 		writeTally(sim.Simulate(source, kernel.Shard()*count, count, peaks, portfolio, water))
 		kernel.WriteI64(sim.BandYearsOutput, bandYears...)
 		var rare []float64
@@ -107,6 +107,11 @@ func fastYears(count uint64) {
 		water, err := sim.NewMapped(depths, len(portfolio.Buildings))
 		check(sim.DepthsInput, err)
 		simulate(water, water.BandYears)
+		var cents []int64
+		if kernel.Shard() == 0 {
+			cents = water.PriceMaps(source, portfolio)
+		}
+		kernel.WriteI64(sim.MapLossOutput, cents...)
 		return
 	}
 	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
@@ -38,6 +39,17 @@ func (w *Mapped) Arrange(periods []float64) []int {
 		}
 	}
 	return order
+}
+
+// MapDraws is how many years' draws each map is priced with, to find what it costs.
+const MapDraws = 500
+
+// PriceMaps returns the rows of MapLossOutput.
+func (w *Mapped) PriceMaps(source chance.Source, portfolio *damage.Portfolio) (cents []int64) {
+	for _, period := range w.sizes {
+		cents = append(cents, simulate(source, 0, MapDraws, func(uint64) float64 { return period }, portfolio, w).YearLoss...)
+	}
+	return cents
 }
 
 // recount takes the spared years off each building's years with a loss.

@@ -62,8 +62,9 @@ const (
 	HistoryOutput = "history" // Grid: see hydro.Record
 	PassageOutput = "passage" // Grid: see Flood.Passages
 
-	MapOutput  = "map"  // Maps: each cell's Code, four in a word, the first lowest
-	RareOutput = "rare" // the first shard of Fast: the chance that a rare year stands for, and its cents
+	MapOutput     = "map"      // Maps: each cell's Code, four in a word, the first lowest
+	MapLossOutput = "map_loss" // the first shard of Fast, with flood maps: the cents of one map in each of MapDraws
+	RareOutput    = "rare"     // the first shard of Fast: the chance that a rare year stands for, and its cents
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
