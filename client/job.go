@@ -233,6 +233,8 @@ type Change struct {
 	Unshare []string `json:"unshare,omitempty"`
 	// Complete says that a set's run has submitted all its jobs.
 	Complete bool `json:"complete,omitempty"`
+	// Group keeps a set to that group from now on, as opening it with that group would, but begins no run.
+	Group string `json:"group,omitempty"`
 }
 
 // A Stop cuts a job short.

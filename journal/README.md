@@ -92,6 +92,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
 | | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
 | | [short-shards](short-shards.md) | How large must blocks be for the servers to keep up, from a job's first second? |
+| | [who-may-run-a-job](who-may-run-a-job.md) | How does a job stay in its group when it runs again? |
 | | [one-budget-of-votes](one-budget-of-votes.md) | How does overload slow a pool without collapsing it? |
 | | [a-hint-of-the-cost](a-hint-of-the-cost.md) | What may a pool do with a cost that it has only been told? |
 | | [one-rule-of-rescue](one-rule-of-rescue.md) | How is a late block rescued without giving colluders more chances? |

@@ -1,11 +1,11 @@
-# Draft runs on outside the group
+# A draft ran on outside its study's group
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. An interrupted draft went on running on any volunteer after the study had been run with `pool.group`.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A draft is a set of its own, and only the set that was being run heard of the group.
 
-**How it shows.** After `pool.group` is set, volunteers outside the group still run a study's interrupted draft.
+**Fix.** A run of either gives the other's set the group too. That needed a new key of `PATCH`, `group`, since opening that set again would begin a run and drop its report.
 
-**Cause.** `studyRun.draft` in `cmd/tidepool/flood.go` gives the draft the folder draft/, and so a set of its own. `Pool.open` in `models/flood/pool.go` tells the pool of the new group only for the set that it is running, so neither set ever hears of the other's group.
+**Cost.** A run with a group asks the pool one or two things more, if the study has a draft. In mid-upgrade it can be refused until the coordinators are all upgraded.
 
-**Test.** `scenarios/known-bug-draft-runs-on-outside-the-group.py` is expected to fail.
+**Tests.** `TestAGroupWithdrawsTheJobsOfAStudysDraftToo` fails without the fix, and the tester's script passes.

@@ -1,11 +1,11 @@
-# Extension moves to another group
+# An extension moved to another group
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A study had moved from one group to another. Extending a job of its first run gave that job's input to the second group.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** An extension was excused from the refusal of a job whose group is not its set's.
 
-**How it shows.** Extending a job of one group, in a study that has since moved to another, gives its inputs to the other group's machines.
+**Fix.** From version 6 of the rules, it is not. One that 0.6.0 has stored [runs nowhere](who-may-run-a-job.md), and says why.
 
-**Cause.** `Placed` in `internal/pool/ledger/sets.go` spares an extension the refusal for a group that is not the set's, and then overwrites its group with the set's. That is right only for a base with no group. `withinSourcesGroup` looks at `RestsOn`, and not at `Extends`.
+**Cost.** To extend such a job, first open the study with its group again.
 
-**Test.** `scenarios/known-bug-extension-moves-to-another-group.py` is expected to fail.
+**Tests.** `TestAStudyIsGivenAGroupWithoutANewRunAndMovesNoJobToAnother` fails without the fix, and the tester's script passes.

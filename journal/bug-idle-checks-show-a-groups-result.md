@@ -1,11 +1,11 @@
-# Idle checks show a group's result
+# Idle checks showed a group's result
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A job of 0.5.0 with no group had read a group's result. After the upgrade, any idle volunteer checked it.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** The group was copied into a job's order when it was submitted, and all later work trusted that copy.
 
-**How it shows.** Idle checks give a group's result to outsiders, through a job of release 0.5.0 that read it and named no group.
+**Fix.** The leader asks [one function](who-may-run-a-job.md) for a job's group whenever it takes the job on.
 
-**Cause.** `withinSourcesGroup` in `internal/pool/ledger/keptinputs.go` acts only on a new submission. `raiseRules` (`version.go`) gives a stored reader no group, while its `migratePairs` (`pairs.go`) queues that reader for idle checks, which go by `Order.Group` alone.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-idle-checks-show-a-groups-result.py` is expected to fail.
+**Tests.** `TestNoLeaseLeavesTheGroupOfItsJobOrItsSources` fails without the fix, and the script of this bug passes.

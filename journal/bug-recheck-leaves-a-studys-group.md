@@ -1,13 +1,11 @@
-# Recheck leaves a study's group
+# A recheck left a study's group
 
-This bug is open, and no fix has been tried here.
+A reviewer, a model, found this by reading. After a study was kept to a group, a ban had its earlier jobs run again by any volunteer.
 
-**Found by** a reviewer, a model, in reading [an earlier record](bug-checks-leave-a-studys-group.md).
+**Cause.** The group was copied into a job's order when it was submitted, and all later work trusted that copy.
 
-**How it shows.** After a study is kept to a group, a catch or a ban still has its earlier sealed jobs run by any volunteer.
+**Fix.** The leader asks [one function](who-may-run-a-job.md) for a job's group whenever it takes the job on.
 
-**Cause.** Only idle checks ask `OutsideItsGroup`. A recheck goes by the job's own group.
+**Cost.** Such a recheck waits for the group's machines.
 
-**A fix to try.** Have rechecks draw from the set's group.
-
-**Test.** `scenarios/known-bug-recheck-leaves-a-studys-group.py` is expected to fail.
+**Tests.** `TestNoLeaseLeavesTheGroupOfItsJobOrItsSources` fails without the fix, and the script of this bug passes.

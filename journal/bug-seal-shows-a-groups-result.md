@@ -1,11 +1,11 @@
-# Seal shows a group's result
+# A seal showed a group's result
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A screened job of 0.5.0 with no group had read a group's result. `seal` gave it to any volunteer.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** The group was copied into a job's order when it was submitted, and all later work trusted that copy.
 
-**How it shows.** `seal` gives a group's result to outsiders, through a screened job of release 0.5.0 that read it and named no group.
+**Fix.** The leader asks [one function](who-may-run-a-job.md) for a job's group whenever it takes the job on.
 
-**Cause.** `withinSourcesGroup` acts only on a new submission, so a stored reader keeps no group.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-seal-shows-a-groups-result.py` is expected to fail.
+**Tests.** `TestNoLeaseLeavesTheGroupOfItsJobOrItsSources` fails without the fix, and the script of this bug passes.

@@ -1,11 +1,11 @@
-# Sweep stop shows a group's result
+# A sweep's stop showed a group's result
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. A sweep of 0.5.0 with no group had read a group's result. `sweep stop` made new jobs, which any volunteer ran.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** The group was copied into a job's order when it was submitted, and all later work trusted that copy.
 
-**How it shows.** `sweep stop` gives a group's result to outsiders, through a sweep of release 0.5.0 that read it and named no group.
+**Fix.** The leader asks [one function](who-may-run-a-job.md) for a job's group whenever it takes the job on.
 
-**Cause.** `runAgainShorter` in `internal/pool/ledger/setstop.go` copies the old order's group, and does not go through `withinSourcesGroup`.
+**Cost.** None.
 
-**Test.** `scenarios/known-bug-sweep-stop-shows-a-groups-result.py` is expected to fail.
+**Tests.** `TestNoLeaseLeavesTheGroupOfItsJobOrItsSources` fails without the fix, and the script of this bug passes.

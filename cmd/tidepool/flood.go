@@ -109,7 +109,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
 			defer pool.Close()
-			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Name: run.study.Name}
+			run.pool = &flood.Pool{Client: pool, Progress: progress.set, Name: run.study.Name, Twin: filepath.Join(run.dir, draftFolder)}
 			progress.Runner = run.pool
 		}
 		release, err := holdResults(run.dir)
@@ -153,13 +153,15 @@ func newFloodRunCommand() *cobra.Command {
 	return cmd
 }
 
+const draftFolder = "draft"
+
 // draft has a folder of its own, and so a set of its own on a pool. It replaces no job or result of the study's.
 func (run studyRun) draft(cmd *cobra.Command) error {
 	if run.pool != nil {
-		run.pool.Name = "Draft of " + run.pool.Name
+		run.pool.Name, run.pool.Twin = "Draft of "+run.pool.Name, run.dir
 	}
 	run.runner.ExpectDraft()
-	draft, err := flood.RunDraft(cmd.Context(), run.study, filepath.Join(run.dir, "draft"), run.runner)
+	draft, err := flood.RunDraft(cmd.Context(), run.study, filepath.Join(run.dir, draftFolder), run.runner)
 	if err != nil {
 		return err
 	}

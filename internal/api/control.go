@@ -27,16 +27,24 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 	if change.Complete && job.view.Members == nil {
 		return nil, invalid("only a study or a sweep can be complete")
 	}
+	if change.Group != "" && job.view.Members == nil {
+		return nil, invalid("only a study or a sweep can be given a group later")
+	}
+	if change.Paused != nil && !*change.Paused {
+		if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id) }); err != nil {
+			return nil, err
+		}
+	}
 	configure := configuration(job, change)
 	if change.Timeout != "" {
 		if configure.TimeoutMs, err = parseTimeout(change.Timeout); err != nil {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(checkSettings(configure.Settings), s.checkAnalysts(change.Share)); err != nil {
+	if err := cmp.Or(checkSettings(configure.Settings), checkText("group", change.Group), s.checkAnalysts(change.Share)); err != nil {
 		return nil, err
 	}
-	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 {
+	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 && configure.Group == "" {
 		return s.withReceipt(job), nil
 	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
@@ -63,7 +71,7 @@ func configuration(job snapshot, change client.Change) *schema.Configure {
 	if change.Complete {
 		fields = append(fields, "complete")
 	}
-	configure := &schema.Configure{Job: job.id, Settings: settings, Fields: fields}
+	configure := &schema.Configure{Job: job.id, Settings: settings, Fields: fields, Group: change.Group}
 	if job.view.Members != nil {
 		configure.Share, configure.Unshare = editSet(nil, change.Share, nil), editSet(nil, change.Unshare, nil)
 	}

@@ -78,6 +78,20 @@ func checkMayReadFiles(l *ledger.Ledger, analyst string, sources ...uint64) erro
 	return nil
 }
 
+// checkMayResume asks that for a job, or for each of a set's, if it stands still.
+func checkMayResume(l *ledger.Ledger, id uint64) (err error) {
+	jobs := []*ledger.Job{l.Job(id)}
+	if set := l.Set(id); set != nil {
+		jobs = set.Jobs()
+	}
+	for _, j := range jobs {
+		if j != nil && j.Unfinished() && stateOf(j) != client.Running {
+			err = cmp.Or(err, checkMayReadFiles(l, j.Order().Analyst, j.Order().KeptBy...))
+		}
+	}
+	return err
+}
+
 // lostKeptFiles says so if some of the files that a job reads must be made again. Its agents would only say that they cannot fetch them.
 func lostKeptFiles(l *ledger.Ledger, j *ledger.Job) string {
 	for _, id := range j.Order().KeptBy {

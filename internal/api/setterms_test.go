@@ -50,8 +50,11 @@ func TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob(t *testing.T) {
 	}
 	reader := decode[client.Job](t, submit(1).body)
 	other.job("wait", reader.ID)
+	paused := other.job("submit", writeRelay(t, 4, 2, filesOf(source), "group = 'of no machine'"))
+	other.run("job", "pause", paused.ID)
 
 	u.run("job", "unshare", source.ID, "other")
+	other.refused("no longer shared", "job", "resume", paused.ID)
 	other.refused("no longer shared", "sweep", "stop", "s", "--shards", "2")
 	other.refused("no longer shared", "seal", sweep.ID)
 	contains(t, submit(1).body, reader.ID, `"screened"`)

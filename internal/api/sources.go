@@ -55,6 +55,17 @@ func repeatSources(l *ledger.Ledger, earlier *ledger.Job, wanted map[string]clie
 	return true
 }
 
+// keepToSourcesGroup does for an order what the ledger does by itself once it has sets. A leader of an earlier release may yet run the job.
+func keepToSourcesGroup(l *ledger.Ledger, order *schema.Order) error {
+	if earlier := l.JobByKey(order.Analyst, order.Key); l.RulesVersion() >= setRules || earlier != nil && earlier.Order().Group == order.Group {
+		return nil
+	}
+	if order.Group = l.GroupFor(order); order.Group == ledger.Nobody {
+		return refuse(http.StatusConflict, "it reads from a job that is kept to a group, so it cannot run in another group or read from one")
+	}
+	return nil
+}
+
 // findSources returns the jobs that some results come from. The parameter sealed_as may name the first ones' jobs.
 func (s *server) findSources(c *call, results []contract.Hash) ([]uint64, error) {
 	if len(results) > client.MaxRestsOn {

@@ -120,6 +120,9 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 			order.ShardSeconds = 0
 		}
 		keepEarlierSandbox(l, terms, submit)
+		if err := keepToSourcesGroup(l, order); err != nil {
+			return err
+		}
 		release, err = s.letIn(l, terms, submit)
 		submit.LostPacks = s.lostPacks(l, order)
 		return err

@@ -196,7 +196,7 @@ func (t *sessionTable) shutOut(w *ledger.Worker) {
 		for _, id := range slices.Sorted(maps.Keys(l.announced)) {
 			if j := t.ledger.Job(id); j.Contract() == nil { // it has been deleted
 				l.retire(id)
-			} else if j.Order().Group == "" || j.Order().Group == w.Group() {
+			} else if group := t.ledger.GroupOf(j); group == "" || group == w.Group() {
 				l.announceAfresh(j)
 			}
 		}

@@ -125,7 +125,7 @@ func (l *Link) announce(j *ledger.Job) {
 
 func (l *Link) announceAfresh(j *ledger.Job) {
 	r := l.core.reignOf(l.cell)
-	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(j.Order().Group)}
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: r.dispatcher.TimeoutMs(j), CacheSecret: r.cacheSecret(r.ledger.GroupOf(j))}
 	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()

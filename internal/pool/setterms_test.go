@@ -58,6 +58,19 @@ func TestAStopMakesNoJobOutsideItsStudysGroup(t *testing.T) {
 	r.refuses(r.stopOne(job, 0), "would run outside the group")
 }
 
+func TestALaterRunResumesAJobThatRanOutOfTime(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	job := r.add("years", "a", 4)
+	r.compute(job, 2, "right")
+	r.must(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: job, Failure: &schema.Failure{Shard: new(uint64(2))}}}})
+	r.open(&schema.Set{Kind: study})
+	if r.add("years", "a", 4, func(s *schema.Submit) { s.Order.TimeoutMs = 9000 }); r.ledger.Job(job).Order().TimeoutMs != 9000 {
+		t.Error("it has its old timeout")
+	}
+	r.stands("years running 2/4")
+}
+
 func TestAStudyOutlivesItsOnlyJobWhileMoreAreToCome(t *testing.T) {
 	r := newSetRig(t)
 	r.open(&schema.Set{Kind: study, Places: 3})

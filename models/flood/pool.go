@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Pool struct {
 	Progress Progress
 	// Name is the study's.
 	Name string
+	// Twin is the results folder of the study's draft, or of the study if this is its draft. Both have the same data, and so keep to one group.
+	Twin string
 
 	first     sync.Once
 	set       string
@@ -76,7 +79,13 @@ func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 
 // open begins a run of the study's set, with the group and assurance that all its jobs have.
 func (p *Pool) open(ctx context.Context, first *Job) error {
-	own, err := ownNote(ctx, p.Client, filepath.Dir(filepath.Dir(first.Path)))
+	dir := filepath.Dir(filepath.Dir(first.Path))
+	if p.Twin != "" && first.File.Group != "" {
+		if err := p.keepToGroup(ctx, filepath.Join(p.Twin, filepath.Base(dir)), first.File.Group); err != nil {
+			return worthRepeating(err)
+		}
+	}
+	own, err := ownNote(ctx, p.Client, dir)
 	if err != nil {
 		return err
 	}
@@ -91,6 +100,30 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 	}
 	p.set = set.ID
 	return worthRepeating(err)
+}
+
+// keepToGroup gives the set of a folder of jobs a group, if it has a set.
+func (p *Pool) keepToGroup(ctx context.Context, dir, group string) error {
+	if saved, err := readKeyNote(dir); err != nil || saved.Key == "" {
+		return err
+	}
+	own, err := ownNote(ctx, p.Client, dir)
+	if err != nil {
+		return err
+	}
+	set, err := p.Client.FindSet(ctx, client.Study, own.Key)
+	if err == nil && set.Group != group {
+		_, err = p.Client.Change(ctx, set.ID, client.Change{Group: group})
+	}
+	if isNotFound(err) {
+		return nil
+	}
+	return err
+}
+
+func isNotFound(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && refusal.Status == http.StatusNotFound
 }
 
 func worthRepeating(err error) error {

@@ -113,10 +113,12 @@ func (p lazyPool) job(label string, shards uint64, group string) *Job {
 
 // interrupt runs a study of one job until the pool has that. Of what the run has written by then, only the set's key
 // is kept, which it wrote before it asked the pool anything. So it is as if the run had never heard an answer.
-func (p lazyPool) interrupt(job *Job) {
+func (p lazyPool) interrupt(job *Job) { p.interruptBeside("", job) }
+
+func (p lazyPool) interruptBeside(twin string, job *Job) {
 	ctx, cancel := context.WithCancel(p.Context())
 	defer cancel()
-	if err := (&Pool{Client: p.Client, Progress: func(*Job, uint64, string) { cancel() }}).Run(ctx, job); !errors.Is(err, context.Canceled) {
+	if err := (&Pool{Client: p.Client, Twin: twin, Progress: func(*Job, uint64, string) { cancel() }}).Run(ctx, job); !errors.Is(err, context.Canceled) {
 		p.Fatal(err)
 	}
 	if err := os.RemoveAll(filepath.Dir(job.Path)); err != nil {
@@ -151,6 +153,18 @@ func TestAGroupWithdrawsTheJobsOfEveryEarlierVersionOfAStudy(t *testing.T) {
 	}
 	p.interrupt(p.job("flows", 3, "insurer"))
 	if groups := p.runningGroups(); !slices.Equal(groups, []string{"insurer"}) {
+		t.Errorf("jobs are running in the groups %q", groups)
+	}
+}
+
+func TestAGroupWithdrawsTheJobsOfAStudysDraftToo(t *testing.T) {
+	tier.Long(t)
+	study := startLazyPool(t)
+	draft := study
+	draft.dir = filepath.Join(t.TempDir(), filepath.Base(study.dir))
+	draft.interrupt(draft.job("flows", 2, ""))
+	study.interruptBeside(filepath.Dir(draft.dir), study.job("flows", 3, "insurer"))
+	if groups := study.runningGroups(); !slices.Equal(groups, []string{"insurer"}) {
 		t.Errorf("jobs are running in the groups %q", groups)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,7 +50,7 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 // A folder that was made after them did not submit them, and so is a copy.
 func (n *keyNote) inherit(ctx context.Context, pool *client.Client, born time.Time, key string, jobs []string) (failure error) {
 	isOwn := func(found client.Job, err error) bool {
-		if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status != http.StatusNotFound) {
+		if err != nil && !isNotFound(err) {
 			failure = err
 		}
 		return err == nil && born.Unix() <= found.Submitted.Unix()

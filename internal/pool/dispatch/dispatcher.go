@@ -156,6 +156,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
+	if outcome.Regrouped {
+		d.regroup()
+	}
 	d.moveUpStirred()
 	freed := d.closeLeases(command.GetVotes().GetVotes(), outcome)
 	if (command.GetBan().GetBanned() || command.GetLeave() != nil) && outcome.Err == nil {

@@ -102,7 +102,7 @@ func (d *Dispatcher) unwantedPages(w *work) (pages []uint32) {
 		a := d.agentOf(m)
 		return a.MayVote() && d.available(a) && w.trust.Suits(m) && !d.isResting(a, w)
 	}
-	if slices.ContainsFunc(d.referee.Connected(w.job.Order().Group), couldRun) {
+	if slices.ContainsFunc(d.referee.Connected(w.trust.Group()), couldRun) {
 		return nil
 	}
 	w.pagesRefused++

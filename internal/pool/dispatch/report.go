@@ -124,6 +124,9 @@ const mustTryAgain = "a shard crashed or ran out of time on a machine whose owne
 
 func (d *Dispatcher) findWhyWaiting(w *work) string {
 	j := w.job
+	if w.trust.Group() == ledger.Nobody {
+		return "it and the jobs that it rests on are kept to different groups, so no machine may run it: cancel it"
+	}
 	if why := w.waitsForVoters(); why != "" {
 		return why
 	}
@@ -141,7 +144,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		}
 	}
 	owners, caught, tooSmall, tooOld, unable, cramped, miscompiling := map[uint32]bool{}, 0, 0, 0, 0, 0, 0
-	for _, m := range d.referee.Connected(j.Order().Group) {
+	for _, m := range d.referee.Connected(w.trust.Group()) {
 		switch a := d.agentOf(m); {
 		case len(owners) >= wanted:
 			return ""
@@ -168,8 +171,8 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		return mustTryAgain
 	}
 	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
-	if j.Order().Group != "" {
-		why += fmt.Sprintf(" in group %q", j.Order().Group)
+	if w.trust.Group() != "" {
+		why += fmt.Sprintf(" in group %q", w.trust.Group())
 	}
 	if len(owners) >= quorum.Trusted {
 		why += w.trust.Absentees()

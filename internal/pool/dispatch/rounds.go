@@ -251,7 +251,7 @@ func (d *Dispatcher) beginRound() {
 // growCrew starts with the agents that the job itself started with, and doubles them as they earn their downloads.
 func (d *Dispatcher) growCrew(r *round) {
 	r.crewSize, r.crewShards = max(float64(int(minCrew)<<min(r.rests, 16)), 2*r.crewSize), 0
-	rank := r.crewSize / float64(len(d.referee.Connected(r.job.Order().Group)))
+	rank := r.crewSize / float64(len(d.referee.Connected(r.trust.Group())))
 	for range r.trust.Recruit(rank, rank) {
 		continue
 	}

@@ -61,7 +61,7 @@ func (w *work) usedShare() float64 {
 
 // goesBefore reports whether the work takes machines from another of its analyst's until it is done.
 func (w *work) goesBefore(other *work) bool {
-	group, otherGroup := w.job.Order().Group, other.job.Order().Group
+	group, otherGroup := w.trust.Group(), other.trust.Group()
 	if !w.job.Running() || group != "" && group != otherGroup {
 		return false
 	}

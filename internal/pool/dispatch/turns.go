@@ -38,7 +38,7 @@ func (d *Dispatcher) kindOf(j *ledger.Job) kind {
 	const mib = 1 << 20
 	order := j.Order()
 	k := kind{
-		analyst: order.Analyst, group: order.Group, assurance: order.Assurance, vouched: order.Vouched, contractVersion: j.VersionNeeded(),
+		analyst: order.Analyst, group: d.ledger.GroupOf(j), assurance: order.Assurance, vouched: order.Vouched, contractVersion: j.VersionNeeded(),
 		memoryBytes: j.Contract().MemoryBytes, diskMiB: (d.ledger.DiskNeeded(j) + mib - 1) / mib,
 		faultyEngines: j.FaultyEngines(), needsLittleRoom: j.Need().Little() && !order.Abreast, // a sweep shares its room, and must stay in one line
 	}

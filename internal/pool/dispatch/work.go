@@ -1,7 +1,9 @@
 package dispatch
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -107,9 +109,25 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 	}
 }
 
+// regroup takes every job and check from the machines that may no longer run it.
+func (d *Dispatcher) regroup() {
+	for _, r := range slices.Clone(d.checking.rounds) {
+		if !d.wantsChecks(r.job, r.kind) || r.trust.Group() != d.ledger.GroupOf(r.job) {
+			d.endRound(r)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(d.workByID)) {
+		if w := d.workByID[id]; w != nil && w.trust.Group() != d.ledger.GroupOf(w.job) {
+			d.retire(w)
+			d.follow(w.job)
+		}
+	}
+}
+
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1, roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, inAgenda: -1}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
+	w.roster = d.roster(w.trust.Group())
 	w.faultyEngines = j.FaultyEngines()
 	d.readLedger(w)
 	w.confinedTo = d.out.Begin(j.ID())

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,40 +84,4 @@ func (j *Job) hasLostItsFiles() bool { return !j.isLive() || j.Result() == nil &
 
 func (book *jobBook) lacksFiles(order *schema.Order, source *Job) string {
 	return fmt.Sprintf("it reads the files of job %s, which no longer has them: submit that job again, and read the new one's", book.SourceName(order.Analyst, source.ID()))
-}
-
-// withinSourcesGroup returns the order as it must run: what a job of a group has computed is shown only to that group.
-// Jobs with one result stand for each other, so it is enough to suit any of them.
-func (book *jobBook) withinSourcesGroup(order *schema.Order, setGroup string) (*schema.Order, error) {
-	if book.RulesVersion() < 5 {
-		return order, nil
-	}
-	group, shownTo := cmp.Or(setGroup, order.GetGroup()), map[[2]string]bool{}
-	resultOf := func(j *Job) string {
-		if !j.hasBeenSealed() {
-			return JobName(j.ID())
-		}
-		// A job that earlier rules buried has lost its group, and its root. It must not pass for a public twin.
-		return string(j.Result().Hash) + string(j.Result().Root)
-	}
-	var sources []*Job
-	for _, id := range order.GetRestsOn() {
-		if source := book.Job(id); source != nil {
-			sources, shownTo[[2]string{resultOf(source), source.record.Order.Group}] = append(sources, source), true
-		}
-	}
-	for _, source := range sources {
-		switch result, its := resultOf(source), source.record.Order.Group; {
-		case shownTo[[2]string{result, ""}] || shownTo[[2]string{result, group}]:
-		case group == "":
-			group = its
-		default:
-			return order, refuse("it reads from job %s, which is kept to the group %q, so it cannot run in the group %q", book.SourceName(order.Analyst, source.ID()), its, group)
-		}
-	}
-	if group != cmp.Or(setGroup, order.GetGroup()) {
-		order = order.CloneVT()
-		order.Group = group
-	}
-	return order, nil
 }

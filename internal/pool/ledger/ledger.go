@@ -65,6 +65,8 @@ type Outcome struct {
 	ToCheck []*Job
 	// Objects lists those that the ledger has come to hold, spares nobody any more, or has let go of.
 	Objects []ObjectName
+	// Regrouped says that [jobBook.GroupOf] may have changed for any job.
+	Regrouped bool
 
 	// newToken says that an account which was there before has been given another token.
 	newToken bool

@@ -46,6 +46,9 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	former := r.Settings
 	r.Settings, r.MoreToCome = settings, r.MoreToCome && !names("complete")
 	l.replaceReports(r.Analyst, former, settings, change.Fields)
+	if change.Group != "" {
+		l.keepToGroup(s, change.Group)
+	}
 	l.saveSet(s)
 	for _, j := range s.jobs {
 		own := j.record.Settings

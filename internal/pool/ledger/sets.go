@@ -123,6 +123,9 @@ func (book *jobBook) removeMember(j *Job) {
 	if s.places[place] = unlist(s.places[place], j); len(s.places[place]) == 0 {
 		delete(s.places, place)
 	}
+	if book.RulesVersion() >= termsRules { // it may be checked again after the set has gone
+		j.record.Order.Group = cmp.Or(j.record.Order.Group, s.record.Group)
+	}
 	s.jobs = unlist(s.jobs, j)
 	if len(s.jobs) == 0 && (!s.record.MoreToCome || book.RulesVersion() < termsRules) {
 		book.dropSet(s)
@@ -158,7 +161,7 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 		return nil
 	}
 	r := s.record
-	r.Settings.Name, r.Group, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Group, wanted.Assurance, wanted.Places
+	r.Settings.Name, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Assurance, wanted.Places
 	isPaused := func(j *Job) bool { return j.record.Settings.Paused }
 	if l.RulesVersion() >= termsRules { // a pause lasts for as long as it shows
 		r.Settings.Paused = r.Settings.Paused && (r.MoreToCome || slices.ContainsFunc(s.jobs, isPaused))
@@ -171,11 +174,7 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 			l.join(s, j)
 		}
 	}
-	for _, j := range s.jobs {
-		if j.Unfinished() && !s.allows(j.record.Order.Group) { // it would go on handing the set's files to other machines
-			l.end(j, schema.State_STATE_CANCELLED)
-		}
-	}
+	l.keepToGroup(s, wanted.Group)
 	if l.RulesVersion() < termsRules {
 		r.Settings.Paused = r.Settings.Paused && slices.ContainsFunc(s.jobs, isPaused)
 	}

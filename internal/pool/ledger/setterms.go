@@ -26,7 +26,7 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 		return order, nil, err
 	case s == nil || s.record.Analyst != order.Analyst:
 		return order, nil, ErrNoSuchSet
-	case order.Group != "" && !s.allows(order.Group) && order.Extends == 0:
+	case order.Group != "" && !s.allows(order.Group) && (order.Extends == 0 || book.RulesVersion() >= termsRules):
 		return order, nil, refuse("%s is kept to the group %q, so its job cannot have the group %q", s.name(), s.record.Group, order.Group)
 	}
 	if order, err = book.withinSourcesGroup(order, s.record.Group); err != nil {
@@ -101,6 +101,14 @@ func (l *Ledger) join(s *Set, j *Job) {
 	l.indexMember(j)
 	l.takePlace(j)
 	l.saveJob(j)
+}
+
+// takeUp makes a job of an earlier run current, in place of a new one. If it had run out of time, it goes on with the new order's.
+func (l *Ledger) takeUp(j *Job, order *schema.Order) {
+	l.takePlace(j)
+	if j.WorkKept() && !l.SetOf(j).record.Settings.Paused && l.RulesVersion() >= termsRules {
+		_ = l.configure(j, &schema.Configure{Fields: []string{"paused"}, TimeoutMs: order.TimeoutMs}) // which refuses no such job
+	}
 }
 
 // PassesOnItsPlace reports whether a longer or shorter job that is made from this one becomes current.

@@ -25,7 +25,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 		return misplaced
 	case member != nil:
 		if !l.SetOf(member).inLatestRun(member) {
-			l.takePlace(member)
+			l.takeUp(member, order)
 		}
 		l.takeFilesOf(submit)
 		l.outcome.Job = member.ID()

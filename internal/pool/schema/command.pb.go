@@ -3097,8 +3097,10 @@ type Configure struct {
 	// The new limit on a shard's running time, or zero to leave it.
 	TimeoutMs uint64 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// For a set, who is added to the readers of each of its jobs, and who is taken from them.
-	Share         []string `protobuf:"bytes,240,rep,name=share,proto3" json:"share,omitempty"`
-	Unshare       []string `protobuf:"bytes,241,rep,name=unshare,proto3" json:"unshare,omitempty"`
+	Share   []string `protobuf:"bytes,240,rep,name=share,proto3" json:"share,omitempty"`
+	Unshare []string `protobuf:"bytes,241,rep,name=unshare,proto3" json:"unshare,omitempty"`
+	// For a set, the group that it is kept to from now on, or empty to leave that.
+	Group         string `protobuf:"bytes,400,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3173,6 +3175,13 @@ func (x *Configure) GetUnshare() []string {
 		return x.Unshare
 	}
 	return nil
+}
+
+func (x *Configure) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 // Cancels a job, and makes a shorter one that takes over its first blocks.
@@ -4357,7 +4366,7 @@ const file_command_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\x06R\x03set\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\x04R\x06shards\x12)\n" +
-	"\x04jobs\x18\x04 \x03(\v2\x15.tidepool.schema.StopR\x04jobs\"\xbd\x01\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x15.tidepool.schema.StopR\x04jobs\"\xd4\x01\n" +
 	"\tConfigure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -4365,7 +4374,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\x12\x15\n" +
 	"\x05share\x18\xf0\x01 \x03(\tR\x05share\x12\x19\n" +
-	"\aunshare\x18\xf1\x01 \x03(\tR\aunshare\"y\n" +
+	"\aunshare\x18\xf1\x01 \x03(\tR\aunshare\x12\x15\n" +
+	"\x05group\x18\x90\x03 \x01(\tR\x05group\"y\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x16\n" +

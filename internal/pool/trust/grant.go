@@ -134,7 +134,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 
 	v.Class, v.Maker = m.model.Class, m.model.Maker
 	if job.Runs() == 0 {
-		roster := r.Roster(job.Order().Group)
+		roster := r.Roster(r.ledger.GroupOf(job))
 		if c.Job == nil { // it is paused, and may count on all
 			for _, m := range roster.machines {
 				c.Slots += m.slots
@@ -160,7 +160,7 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 // ownersFor takes each machine for an owner, if the job needs no runs and so has no survey.
 func (r *Referee) ownersFor(job *ledger.Job, surveyed *Job) int {
 	if surveyed == nil {
-		return len(r.Connected(job.Order().Group))
+		return len(r.Connected(r.ledger.GroupOf(job)))
 	}
 	return surveyed.odds().Owners
 }

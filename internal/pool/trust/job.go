@@ -36,7 +36,7 @@ type Job struct {
 func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 	j := &Job{
 		referee: r, job: job,
-		needs: needs{group: job.Order().Group, memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded()},
+		needs: needs{group: r.ledger.GroupOf(job), memoryBytes: job.Contract().MemoryBytes, diskBytes: r.ledger.DiskNeeded(job), contractVersion: job.VersionNeeded()},
 		since: r.ledger.Pool().Applied, wasScreening: job.Screening() || r.raised != 0 && (r.raised == job.ID() || r.raised == job.Order().Set),
 	}
 	j.fleet = r.Roster(j.group)
@@ -50,6 +50,9 @@ func (r *Referee) NewJob(job *ledger.Job, withCrew bool) *Job {
 
 // Roster returns the machines that the job's draws are from.
 func (j *Job) Roster() *Roster { return j.roster }
+
+// Group returns the one that the job had to keep to when it was taken on.
+func (j *Job) Group() string { return j.group }
 
 // shows reports whether a worker may see the job at all.
 func (j *Job) shows(w *ledger.Worker) bool { return j.group == "" || j.group == w.Group() }

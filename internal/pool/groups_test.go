@@ -1,0 +1,180 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+var someGroups = []string{"", "north", "south"}
+
+// A groupRig has five machines in each of someGroups, and a leader that hands out their work.
+type groupRig struct {
+	*setRig
+	leases int
+}
+
+func newGroupRig(t *testing.T, version uint32) *groupRig {
+	r := &groupRig{setRig: &setRig{rig: newRigAt(t, ledger.DefaultRules(), version), lastID: 1000}}
+	r.mixed = true
+	for i := range 15 {
+		name := fmt.Sprint("machine", i)
+		hash := contract.HashOf([]byte(name))
+		r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: name, Group: someGroups[i%3], MaxUses: 1}}})
+		r.ids[name] = r.must(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: []byte(name), InvitationHash: hash[:], Name: name}}}).Worker
+	}
+	r.changeLeader()
+	return r
+}
+
+func (r *groupRig) changeLeader() {
+	r.reload()
+	r.lead()
+	for _, w := range r.ledger.Workers() {
+		if r.holds[w.ID()] = nil; !w.Banned() {
+			r.connection("attach", w.ID())
+		}
+	}
+	r.dispatcher.Start(r.now)
+}
+
+// work has every machine answer what it holds, and ends the jobs that this settles.
+func (r *groupRig) work() {
+	r.wait(time.Second)
+	for _, w := range r.ledger.Workers() {
+		for _, lease := range slices.Clone(r.holds[w.ID()]) {
+			if !w.Banned() {
+				r.answerLease(w.ID(), lease, "right", 1)
+			}
+		}
+	}
+	for _, j := range r.ledger.Jobs() {
+		if r.job = j.ID(); j.Running() && j.Unsettled() == 0 {
+			_ = r.finishWith(fmt.Append(nil, j.ID())) // it may wait for a source
+		}
+	}
+}
+
+// leak returns a lease since the last call that went to a machine which may not see its job, or nothing.
+func (r *groupRig) leak() (found string) {
+	for id, leases := range r.issued {
+		for _, lease := range leases {
+			submittedIn, keptTo := r.groupsBehind(lease.Job)
+			if len(submittedIn) > 0 {
+				keptTo = submittedIn
+			}
+			own := r.ledger.Worker(id).Group()
+			if r.leases++; slices.ContainsFunc(keptTo, func(group string) bool { return group != own }) {
+				found = fmt.Sprintf("job %d has the data of %q, and was leased to a machine of %q", lease.Job, keptTo, own)
+			}
+		}
+	}
+	clear(r.issued)
+	return found
+}
+
+// groupsBehind returns the groups of a job and of all its sources, and those of their sets.
+func (r *groupRig) groupsBehind(id uint64) (ofJobs, ofSets []string) {
+	if id == 0 {
+		return nil, nil
+	}
+	order := r.ledger.Job(id).Order()
+	if order.Group != "" {
+		ofJobs = append(ofJobs, order.Group)
+	}
+	if s := r.ledger.Set(order.Set); s != nil && s.Record().Group != "" {
+		ofSets = append(ofSets, s.Record().Group)
+	}
+	for _, source := range append([]uint64{order.Extends}, order.RestsOn...) {
+		jobs, sets := r.groupsBehind(source)
+		ofJobs, ofSets = append(ofJobs, jobs...), append(ofSets, sets...)
+	}
+	return ofJobs, ofSets
+}
+
+// request sends one of any kind. Many are refused.
+func (r *groupRig) request(random *rand.Rand) {
+	r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
+	group, name := someGroups[random.IntN(3)*random.IntN(2)], fmt.Sprint(r.newID())
+	terms := func(s *schema.Submit) {
+		s.Order.Group, s.Order.Assurance = group, []schema.Assurance{standard, standard, screening}[random.IntN(3)]
+		s.Order.Set *= random.Uint64N(2)
+	}
+	jobs := slices.DeleteFunc(slices.Clone(r.ledger.Jobs()), (*ledger.Job).Deleted)
+	if len(jobs) == 0 {
+		r.offer(name, name, 3, terms)
+		return
+	}
+	switch j := jobs[random.IntN(len(jobs))]; random.IntN(12) {
+	case 0, 1:
+		r.offer(name, name, 3, terms)
+	case 2, 3, 4:
+		r.offer(name, name, 3, terms, func(s *schema.Submit) { s.Order.RestsOn = []uint64{j.ID()} })
+	case 5:
+		r.offer(j.Order().Place, j.Contract().Seed, j.Contract().Shards+2, extending(j.ID()), func(s *schema.Submit) { s.Order.Set, s.Order.Group = j.Order().Set, j.Order().Group })
+	case 6:
+		_ = r.seal(j.ID())
+	case 7:
+		_ = r.stopOne(j.ID(), 2)
+	case 8:
+		_ = r.remove(j.ID())
+	case 9:
+		r.setBanned(fmt.Sprint("machine", random.IntN(6)), true)
+	default:
+		if r.ledger.RulesVersion() >= 5 {
+			r.open(&schema.Set{Kind: study, Group: group})
+		}
+	}
+}
+
+// The pool starts under the rules of 0.5.0, which store a reader of a group's job with no group, and is upgraded twice.
+func TestNoLeaseLeavesTheGroupOfItsJobOrItsSources(t *testing.T) {
+	for seed := range uint64(30) {
+		r, random := newGroupRig(t, schema.OldestVersion), rand.New(rand.NewPCG(seed, 3))
+		for step := range 120 {
+			if step == 30 || step == 70 {
+				r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: r.ledger.RulesVersion() + 1}})
+				r.changeLeader()
+			}
+			for _, act := range []func(){r.work, func() { r.request(random) }} {
+				act()
+				if leak := r.leak(); leak != "" {
+					t.Fatalf("seed %d, step %d: %s", seed, step, leak)
+				}
+			}
+			r.checkBooks()
+		}
+		if r.leases < 50 {
+			t.Errorf("seed %d had only %d leases", seed, r.leases)
+		}
+	}
+}
+
+func TestAStoredReaderOfAnotherGroupSaysWhyNobodyRunsIt(t *testing.T) {
+	r := newGroupRig(t, schema.OldestVersion)
+	source := r.add("", "a", 2, func(s *schema.Submit) { s.Order.Group = "north" })
+	for range 8 {
+		r.work()
+	}
+	reader := r.add("", "b", 2, func(s *schema.Submit) { s.Order.Group, s.Order.RestsOn = "south", []uint64{source} })
+	if r.work(); !strings.Contains(r.dispatcher.Waiting(reader), "different groups") {
+		t.Errorf("it waits because %q", r.dispatcher.Waiting(reader))
+	}
+}
+
+func TestAStudyIsGivenAGroupWithoutANewRunAndMovesNoJobToAnother(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Group: "north"})
+	sealed := r.mustComplete(r.add("flows", "a", 2), "")
+	r.add("years", "b", 2)
+	r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Group: "south"}}})
+	r.refuses(r.offer("flows", "a", 4, extending(sealed), func(s *schema.Submit) { s.Order.Group = "north" }).Err, `cannot have the group "north"`)
+	r.stands("flows sealed 2/2, years cancelled 0/2")
+}

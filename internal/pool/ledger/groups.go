@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A machine can read all that it runs, so what a job of a group has computed is shown only to that group.
+// A new job's order gets the group that it must keep to. That is not enough, since a set can be given a group
+// later, and earlier releases stored readers with none. So whoever hands a job out asks [jobBook.GroupOf].
+
+// Nobody is the group of a job that would have to keep to two. No invitation can have that name.
+const Nobody = "\x00"
+
+// GroupOf returns the group whose machines alone may run the job now, or nothing if any may.
+//
+// That is the group that the job or its sources were submitted in. If they have none, it is the one that their
+// sets have been kept to since. It differs between releases under one version of the rules, so Apply must not ask it.
+func (book *jobBook) GroupOf(j *Job) string {
+	asSubmitted := func(j *Job) string { return j.record.Order.Group }
+	if group := book.inheritedGroup(j, asSubmitted, map[*Job]string{}); group != "" {
+		return group
+	}
+	return book.inheritedGroup(j, book.groupOfSet, map[*Job]string{})
+}
+
+// GroupFor is [jobBook.GroupOf] for an order that is no job yet.
+func (book *jobBook) GroupFor(order *schema.Order) string {
+	return book.GroupOf(&Job{record: &schema.Job{Order: order}})
+}
+
+// groupOfSet takes a mender for the job whose files it makes again.
+func (book *jobBook) groupOfSet(j *Job) string {
+	if j.record.Order.Mends != 0 {
+		j = book.Job(j.record.Order.Mends)
+	}
+	if s := book.Set(j.record.Order.Set); s != nil {
+		return s.record.Group
+	}
+	return ""
+}
+
+// inheritedGroup returns the one group that suits a job and all its sources. known remembers answers, since many chains may lead to one job.
+func (book *jobBook) inheritedGroup(j *Job, own func(*Job) string, known map[*Job]string) string {
+	if len(j.directSources()) == 0 {
+		return own(j)
+	}
+	group, isKnown := known[j]
+	if !isKnown {
+		group, _ = book.suitSources(own(j), j.directSources(), func(source *Job) string { return book.inheritedGroup(source, own, known) })
+		known[j] = group
+	}
+	return group
+}
+
+// suitSources narrows a group to that of some sources. If it cannot, it returns [Nobody] and the source that stands in the way.
+// Jobs with one result stand for each other, so it is enough to suit any of them.
+func (book *jobBook) suitSources(group string, ids []uint64, groupOf func(*Job) string) (narrowed string, unsuited *Job) {
+	resultOf := func(j *Job) string {
+		if !j.hasBeenSealed() {
+			return JobName(j.ID())
+		}
+		// A job that earlier rules buried has lost its group, and its root. It must not pass for a public twin.
+		return string(j.Result().Hash) + string(j.Result().Root)
+	}
+	var sources []*Job
+	shownTo := map[[2]string]bool{}
+	for _, id := range ids {
+		if source := book.Job(id); source != nil {
+			sources, shownTo[[2]string{resultOf(source), groupOf(source)}] = append(sources, source), true
+		}
+	}
+	for _, source := range sources {
+		switch result := resultOf(source); {
+		case shownTo[[2]string{result, ""}] || shownTo[[2]string{result, group}]:
+		case group == "":
+			group = groupOf(source)
+		default:
+			return Nobody, source
+		}
+	}
+	return group, nil
+}
+
+// withinSourcesGroup returns a new order with the group that its own sources were submitted in.
+func (book *jobBook) withinSourcesGroup(order *schema.Order, setGroup string) (*schema.Order, error) {
+	if book.RulesVersion() < 5 {
+		return order, nil
+	}
+	wanted := cmp.Or(setGroup, order.GetGroup())
+	group, unsuited := book.suitSources(wanted, order.GetRestsOn(), func(j *Job) string { return j.record.Order.Group })
+	if unsuited != nil {
+		return order, refuse("it reads from job %s, which is kept to the group %q, so it cannot run in another group or read from one",
+			book.SourceName(order.Analyst, unsuited.ID()), unsuited.record.Order.Group)
+	}
+	if group != wanted {
+		order = order.CloneVT()
+		order.Group = group
+	}
+	return order, nil
+}
+
+// keepToGroup gives a set a group, and cancels the jobs that would go on handing its files to other machines.
+func (l *Ledger) keepToGroup(s *Set, group string) {
+	s.record.Group = group
+	for _, j := range s.jobs {
+		if j.Unfinished() && !s.allows(j.record.Order.Group) {
+			l.end(j, schema.State_STATE_CANCELLED)
+		}
+	}
+	l.outcome.Regrouped = len(s.jobs) > 0
+}
