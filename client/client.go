@@ -40,10 +40,15 @@ type Client struct {
 	gatewayPin, coordinatorPin *pki.Follower
 	// gateway is the index of the gateway to try first.
 	gateway atomic.Int64
+	// clockAhead is for [Client.ClockAhead].
+	clockAhead atomic.Int64
 
 	receipts receipts
 	permit   permit
 }
+
+// ClockAhead returns by how many whole seconds this machine's clock was ahead of the pool's at its last answer.
+func (c *Client) ClockAhead() time.Duration { return time.Duration(c.clockAhead.Load()) }
 
 // New returns a client. It does not connect yet.
 func New(config Config) (*Client, error) {

@@ -219,7 +219,13 @@ func (c *Client) send(message *http.Request) (*http.Response, error) {
 	}()
 	select {
 	case got := <-replies:
-		return got.response, got.err
+		if got.err != nil {
+			return nil, got.err
+		}
+		if date, err := http.ParseTime(got.response.Header.Get("Date")); err == nil {
+			c.clockAhead.Store(int64(time.Since(date).Truncate(time.Second)))
+		}
+		return got.response, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}

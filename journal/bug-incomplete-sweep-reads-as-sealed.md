@@ -6,7 +6,7 @@ A tester, a model, found this. Once its failed variant was deleted, a sweep was 
 
 **Fix,** from version 6 of the rules. A set with fewer current jobs than places is `failed`, and says how many are gone. A study that is marked complete notes how many places it has.
 
-**Cost.** A set of 0.6.0 that was marked complete with fewer jobs than its `places` is shown as failed too.
+**Cost.** A sweep of 0.6.0 that was marked complete with fewer jobs than its `places` is shown as failed too, until it is marked so again. The upgrade takes each stored study that has ended for complete.
 
 **Tests.** `TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain` runs the case on a real pool, and fails without the fix.
 

@@ -139,7 +139,7 @@ func (s *server) sealJob(c *call, job snapshot) (any, error) {
 	err := s.check(func(l *ledger.Ledger) error {
 		reopened := slices.DeleteFunc(l.ToSeal(job.id), (*ledger.Job).Unfinished)
 		for _, j := range reopened {
-			if err := checkMayReadFiles(l, job.view.Analyst, j.Order().KeptBy...); err != nil {
+			if err := checkMayGoOn(l, j); err != nil {
 				return err
 			}
 		}

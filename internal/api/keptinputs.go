@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -78,6 +79,12 @@ func checkMayReadFiles(l *ledger.Ledger, analyst string, sources ...uint64) erro
 	return nil
 }
 
+// checkMayGoOn asks that for a job which exists. The files of a source that was only deleted stay for its sake.
+func checkMayGoOn(l *ledger.Ledger, j *ledger.Job) error {
+	sources := slices.DeleteFunc(slices.Clone(j.Order().KeptBy), func(id uint64) bool { return id == 0 || l.Job(id).Deleted() })
+	return checkMayReadFiles(l, j.Order().Analyst, sources...)
+}
+
 // checkMayResume asks that for a job, or for each of a set's, if it stands still.
 func checkMayResume(l *ledger.Ledger, id uint64) (err error) {
 	jobs := []*ledger.Job{l.Job(id)}
@@ -86,7 +93,7 @@ func checkMayResume(l *ledger.Ledger, id uint64) (err error) {
 	}
 	for _, j := range jobs {
 		if j != nil && j.Unfinished() && stateOf(j) != client.Running {
-			err = cmp.Or(err, checkMayReadFiles(l, j.Order().Analyst, j.Order().KeptBy...))
+			err = cmp.Or(err, checkMayGoOn(l, j))
 		}
 	}
 	return err

@@ -59,4 +59,8 @@ func TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob(t *testing.T) {
 	other.refused("no longer shared", "seal", sweep.ID)
 	contains(t, submit(1).body, reader.ID, `"screened"`)
 	contains(t, submit(2).body, "has another contract")
+
+	u.run("job", "share", source.ID, "other")
+	u.run("job", "delete", source.ID)
+	other.run("seal", sweep.ID)
 }

@@ -125,7 +125,7 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 		s.viewOutlook(l, d, v, &row)
 	case client.Failed:
 		if v.first(client.Failed) == nil {
-			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted: submit it again to run those", v.unfilled, r.Places)
+			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted, or never submitted: submit it again to run those", v.unfilled, r.Places)
 			break
 		}
 		failed := viewRecord(l, v.first(client.Failed), v.reader)

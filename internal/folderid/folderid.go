@@ -1,12 +1,5 @@
 // Package folderid tells a folder from its copies, by what the file system knows and no copy takes along.
+//
+// [Of] returns a text that is the same for as long as a folder stays on its file system, under whatever name, and differs
+// for every copy. [WrittenAt] returns when a file was last written or copied, which no program can set.
 package folderid
-
-import "time"
-
-// An ID is the same for as long as a folder stays on its file system, under whatever name.
-type ID struct {
-	// Text differs for every copy.
-	Text string
-	// Born is when the folder was made. It is zero where the system does not say, or lets a copy keep that date.
-	Born time.Time
-}

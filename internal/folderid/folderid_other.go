@@ -8,11 +8,11 @@ import (
 	"syscall"
 )
 
-// Of returns a folder's ID. The file systems of macOS give no number to a second folder.
-func Of(folder string) (ID, error) {
+// Of returns a folder's identity. The file systems of macOS give no number to a second folder.
+func Of(folder string) (string, error) {
 	var stat syscall.Stat_t
 	if err := syscall.Stat(folder, &stat); err != nil {
-		return ID{}, &os.PathError{Op: "stat", Path: folder, Err: err}
+		return "", &os.PathError{Op: "stat", Path: folder, Err: err}
 	}
-	return ID{Text: fmt.Sprint(stat.Ino)}, nil
+	return fmt.Sprint(stat.Ino), nil
 }

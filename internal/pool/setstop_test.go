@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -62,7 +64,8 @@ func TestAStopSparesWhatLaterJobsRestOn(t *testing.T) {
 		r.refuses(r.stopOne(floods, shards), "rests on all of its shards")
 		r.does(r.stopAll(shards))
 		r.mustComplete(floods, "water")
-		r.mustComplete(r.ledger.Job(years).StoppedAs(), "less loss")
+		r.mustComplete(cmp.Or(r.ledger.Job(years).StoppedAs(), years), "loss")
+		r.stands(fmt.Sprintf("floods sealed 40/40, years sealed %d/%[1]d", cmp.Or(shards, 40)))
 	}
 }
 
@@ -98,6 +101,38 @@ func TestStoppingASweepCutsAVariantThatFailedAtALaterShard(t *testing.T) {
 	r.stands("1 running 9/100, 2 failed 7/100")
 	r.does(r.stopAll(5))
 	r.stands("1 running 5/5, 2 running 5/5")
+}
+
+func TestStoppingASweepTakesAFailedExtensionBackToItsBase(t *testing.T) {
+	for shards, want := range map[uint64]string{4: "1 sealed 4/4, 2 sealed 4/4", 3: "1 running 0/3, 2 running 0/3"} {
+		r, _, second := sealedSweep(t)
+		failing := r.add("2", "b", 100, extending(second))
+		r.compute(failing, 7, "right")
+		r.failAt(failing, 7)
+		r.does(r.stopAll(shards))
+		r.stands(want)
+	}
+}
+
+func TestAStudysStopKeepsTheWorkOfAnEarlierRunsExtension(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	r.compute(r.add("years", "a", 200, extending(r.mustComplete(r.add("years", "a", 4), ""))), 12, "right")
+	r.open(&schema.Set{Kind: study})
+	r.compute(r.add("years", "a", 100), 5, "right")
+	r.does(r.stopAll(0))
+	r.stands("years running 12/12")
+}
+
+func TestAnOperatorCancelsAJobThatAnotherWaitsFor(t *testing.T) {
+	r := newSetRig(t)
+	r.must(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "keeper", Role: schema.Role_ROLE_OPERATOR, TokenHash: testKernel[:]}}})
+	r.open(&schema.Set{Kind: study, Assurance: screening})
+	floods := r.screen(r.add("floods", "a", 40), "water")
+	r.screen(r.add("years", "b", 40, reading(floods, "water")), "loss")
+	r.does(r.seal(r.set))
+	r.refuses(r.cancel(floods), "cancel it first")
+	r.must(&schema.Command{Actor: "keeper", Op: &schema.Command_Cancel{Cancel: floods}})
 }
 
 func TestNoStopOfAStudyFailsAJobOrShrinksWhatItHasDone(t *testing.T) {

@@ -95,20 +95,31 @@ func TestTheSealOfASetNamesEveryJobThatItReopens(t *testing.T) {
 	}
 }
 
-func TestAStoredSweepThatBrokeOffWaitsForItsOtherVariants(t *testing.T) {
-	for _, rules := range []uint32{4, 5, 6} {
-		r := newSetRig(t)
-		r.ledger.Pool().Rules = rules
-		first := r.add("", "a", 4, variantByLabels("1/2"))
-		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 5}})
-		r.reload()
-		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
-		r.set = r.ledger.Job(first).Order().Set
-		waits := r.ledger.Set(r.set).Record().MoreToCome
-		if r.add("", "b", 4, variantByLabels("2/2")); !waits || r.ledger.Set(r.set).Record().MoreToCome {
-			t.Errorf("from rules %d: it waited with one variant: %t, and is now %v", rules, waits, r.ledger.Set(r.set).Record())
+func TestAnUpgradeTellsASweepThatBrokeOffFromAStudyThatIsComplete(t *testing.T) {
+	r := newSetRig(t)
+	r.ledger.Pool().Rules = 4
+	first := r.add("", "a", 4, variantByLabels("1/2"), func(s *schema.Submit) { s.Order.Key = "sweep:s:1" })
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 5}})
+	r.open(&schema.Set{Kind: study, Places: 3})
+	r.add("years", "a", 4)
+	r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Fields: []string{"complete"}}}})
+	r.reload()
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	for id, unfilled := range map[uint64]int{r.set: 0, r.ledger.Job(first).Order().Set: 1} {
+		if s := r.ledger.Set(id); int(s.Record().Places)-len(s.Current()) != unfilled || s.Record().MoreToCome != (unfilled > 0) {
+			t.Errorf("%v has %d jobs", s.Record(), len(s.Current()))
 		}
 	}
+}
+
+func TestAPauseEndsOnceEachJobIsResumed(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 1})
+	job := r.add("1", "a", 4)
+	r.does(r.pause(r.set, true))
+	r.does(r.pause(job, false))
+	r.add("1", "a", 8, extending(r.mustComplete(job, "")))
+	r.stands("1 running 4/8")
 }
 
 // Jobs enter in every way that there is, while the set's terms change.
@@ -118,6 +129,8 @@ func TestEveryJobThatEntersASetHasItsTerms(t *testing.T) {
 		members, cancelledAt := map[uint64]bool{}, uint64(0)
 		for step := range 50 {
 			s := r.ledger.Set(r.set)
+			wasPaused := s != nil && s.Record().Settings.Paused &&
+				(s.Record().MoreToCome || slices.ContainsFunc(s.Jobs(), func(j *ledger.Job) bool { return j.Running() && j.Settings().Paused }))
 			var err error
 			switch move := random.IntN(16); {
 			case s == nil || move == 0:
@@ -142,7 +155,7 @@ func TestEveryJobThatEntersASetHasItsTerms(t *testing.T) {
 				continue
 			}
 			for _, j := range s.Jobs() {
-				if fault := lacksTerm(j, s, kind == study && cancelledAt > s.Record().Began); fault != "" && !members[j.ID()] {
+				if fault := lacksTerm(j, s, wasPaused, kind == study && cancelledAt > s.Record().Began); fault != "" && !members[j.ID()] {
 					t.Fatalf("seed %d, step %d: a new member lacks the set's %s: %v", seed, step, fault, j.Order())
 				}
 				members[j.ID()] = true
@@ -151,7 +164,7 @@ func TestEveryJobThatEntersASetHasItsTerms(t *testing.T) {
 	}
 }
 
-func lacksTerm(j *ledger.Job, s *ledger.Set, cancelled bool) string {
+func lacksTerm(j *ledger.Job, s *ledger.Set, paused, cancelled bool) string {
 	terms, strict := s.Record(), schema.Assurance_ASSURANCE_STRICT
 	hasRun := j.Order().Place == ledger.JobName(j.ID()) || j.StoppedFrom() != 0
 	switch {
@@ -159,7 +172,7 @@ func lacksTerm(j *ledger.Job, s *ledger.Set, cancelled bool) string {
 		return "cancellation"
 	case slices.Contains(terms.Settings.SharedWith, "reader") && !slices.Contains(j.Settings().SharedWith, "reader"):
 		return "reader"
-	case terms.Settings.Paused && j.Running() && !j.Settings().Paused && j.StoppedFrom() == 0: // a stop resumes its job
+	case paused && terms.Settings.Paused && j.Running() && !j.Settings().Paused && j.StoppedFrom() == 0: // a stop resumes its job
 		return "pause"
 	case terms.Assurance == strict && !j.Strict() && !hasRun, s.Assurance() == strict && !j.Strict() && slices.Contains(s.Current(), j):
 		return "assurance"

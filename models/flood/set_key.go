@@ -33,12 +33,12 @@ type keyNote struct {
 func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, error) {
 	saved, unread := readKeyNote(folder)
 	here, unknown := folderid.Of(folder)
-	if err := errors.Join(unread, unknown); err != nil || saved.FolderID == here.Text {
+	if err := errors.Join(unread, unknown); err != nil || saved.FolderID == here {
 		return saved, err
 	}
-	note := keyNote{Key: rand.Text(), FolderID: here.Text}
-	if saved.FolderID == "" && !here.Born.IsZero() {
-		if err := note.inherit(ctx, pool, here.Born, saved.Key, looseJobs(folder)); err != nil {
+	note := keyNote{Key: rand.Text(), FolderID: here}
+	if saved.FolderID == "" {
+		if err := note.inherit(ctx, pool, folder, saved.Key); err != nil {
 			return note, err
 		}
 	}
@@ -46,34 +46,32 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 	return note, atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
 }
 
-// inherit takes over the set and the jobs that an earlier release noted, but only those that are younger than the folder.
-// A folder that was made after them did not submit them, and so is a copy.
-func (n *keyNote) inherit(ctx context.Context, pool *client.Client, born time.Time, key string, jobs []string) (failure error) {
-	isOwn := func(found client.Job, err error) bool {
+// inherit takes over the set and the jobs that an earlier release noted, if each note was written as they were submitted.
+// One that was written later has been copied from elsewhere.
+func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder, key string) (failure error) {
+	const slack = 1500 * time.Millisecond // the pool gives whole seconds, and a job is noted after its answer
+	owns := func(note string, found client.Job, err error) bool {
 		if err != nil && !isNotFound(err) {
 			failure = err
 		}
-		return err == nil && born.Unix() <= found.Submitted.Unix()
+		return err == nil && folderid.WrittenAt(note).Before(found.Submitted.Add(pool.ClockAhead()+slack))
 	}
-	if key != "" && isOwn(pool.FindSet(ctx, client.Study, key)) {
-		n.Key = key
+	if key != "" {
+		if set, err := pool.FindSet(ctx, client.Study, key); owns(filepath.Join(folder, keyNoteFile), set, err) {
+			n.Key = key
+		}
 	}
-	for _, id := range jobs {
-		if failure == nil && isOwn(pool.Status(ctx, id)) {
-			n.Jobs = append(n.Jobs, id)
+	jobs, _ := os.ReadDir(folder)
+	for i := 0; i < len(jobs) && failure == nil; i++ {
+		note := filepath.Join(folder, jobs[i].Name(), "job.id") // of release 0.5.0, or an earlier one
+		ids, _ := os.ReadFile(note)
+		for id := range strings.FieldsSeq(string(ids)) {
+			if job, err := pool.Status(ctx, id); owns(note, job, err) {
+				n.Jobs = append(n.Jobs, id)
+			}
 		}
 	}
 	return failure
-}
-
-// looseJobs returns those that release 0.5.0 or an earlier one noted in a results folder.
-func looseJobs(folder string) (ids []string) {
-	jobs, _ := os.ReadDir(folder)
-	for _, job := range jobs {
-		noted, _ := os.ReadFile(filepath.Join(folder, job.Name(), "job.id"))
-		ids = append(ids, strings.Fields(string(noted))...)
-	}
-	return ids
 }
 
 // readKeyNote returns the zero note for a folder that has none.

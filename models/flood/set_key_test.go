@@ -64,29 +64,26 @@ func TestALinkToAFolderIsThatFolder(t *testing.T) {
 	}
 }
 
-func TestAFolderOfAnEarlierReleaseOwnsOnlyWhatIsYoungerThanItself(t *testing.T) {
+// The folder itself may be older than the set, if the copy was made over an earlier trial.
+func TestANoteOfAnEarlierReleaseCountsOnlyIfItIsAsOldAsWhatItNames(t *testing.T) {
 	t.Parallel()
-	stored := fstest.MapFS{keyNoteFile: {Data: []byte(`{"key":"old","host":"h","folder":"/gone"}`)}, "flows/job.id": {Data: []byte("\n00000000000000aa")}}
-	for _, isCopy := range []bool{false, true} {
-		folder := t.TempDir()
-		id, err := folderid.Of(folder)
-		if err == nil && id.Born.IsZero() {
-			t.Skip("this file system does not date its folders")
-		}
-		submitted := id.Born.Truncate(time.Second)
-		if isCopy {
-			submitted = submitted.Add(-time.Second)
-		}
-		pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: submitted})
-		}))
-		if err := os.CopyFS(folder, stored); err != nil {
-			t.Fatal(err)
-		}
-		for range 2 {
-			note, err := ownNote(t.Context(), pool, folder)
-			if err != nil || (note.Key == "old") == isCopy || slices.Contains(note.Jobs, "00000000000000aa") == isCopy {
-				t.Errorf("a folder (a copy: %t) owns %+v: %v", isCopy, note, err)
+	stored := fstest.MapFS{keyNoteFile: {Data: []byte(`{"key":"old","host":"another host","folder":"/another"}`)}, "flows/job.id": {Data: []byte("\n00000000000000aa")}}
+	for _, poolsClock := range []time.Duration{0, -time.Minute, time.Minute} {
+		for isCopy, since := range map[bool]time.Duration{false: 0, true: 20 * time.Second} {
+			folder := t.TempDir()
+			if err := os.CopyFS(folder, stored); err != nil {
+				t.Fatal(err)
+			}
+			submitted := folderid.WrittenAt(filepath.Join(folder, keyNoteFile)).Add(poolsClock - since).Truncate(time.Second)
+			pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Date", time.Now().Add(poolsClock).UTC().Format(http.TimeFormat))
+				_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: submitted})
+			}))
+			for range 2 {
+				note, err := ownNote(t.Context(), pool, folder)
+				if err != nil || (note.Key == "old") == isCopy || slices.Contains(note.Jobs, "00000000000000aa") == isCopy {
+					t.Errorf("with the pool's clock off by %v, a folder (a copy: %t) owns %+v: %v", poolsClock, isCopy, note, err)
+				}
 			}
 		}
 	}

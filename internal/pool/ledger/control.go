@@ -84,12 +84,26 @@ func (book *fileBook) hasReport(hash []byte) bool {
 	return isHash(hash) && book.blobs[contract.Hash(hash)] != nil
 }
 
+// checkCancellation is for a job or a set. An operator is never refused, since only their analyst could remove the jobs that wait.
+func (l *Ledger) checkCancellation(id uint64, actor string) (err error) {
+	if l.Account(actor).GetRole() == schema.Role_ROLE_OPERATOR {
+		return nil
+	}
+	s, jobs := l.Set(id), []*Job{l.Job(id)}
+	if s != nil {
+		jobs = s.jobs
+	}
+	for _, j := range jobs {
+		if err == nil && j != nil && j.Unfinished() {
+			err = l.checkWaiters(j, s)
+		}
+	}
+	return err
+}
+
 func (l *Ledger) cancel(j *Job) error {
 	switch {
 	case j.Unfinished():
-		if err := l.checkWaiters(j, nil); err != nil {
-			return err
-		}
 		l.end(j, schema.State_STATE_CANCELLED)
 	case j.record.State == schema.State_STATE_CANCELLED:
 	default:

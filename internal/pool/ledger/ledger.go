@@ -303,6 +303,9 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Configure:
 		return l.withJobOrSet(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) }, func(s *Set) error { return l.configureSet(s, op.Configure) })
 	case *schema.Command_Cancel:
+		if err := l.checkCancellation(op.Cancel, command.Actor); err != nil {
+			return err
+		}
 		return l.withJobOrSet(op.Cancel, l.cancel, l.cancelSet)
 	case *schema.Command_Stop:
 		return l.withJob(op.Stop.Job, func(j *Job) error { return l.stop(j, op.Stop) })

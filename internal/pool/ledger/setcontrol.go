@@ -32,7 +32,7 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	switch {
 	case err != nil:
 		return err
-	case names("paused") && len(unfinished) == 0 && !r.MoreToCome && (!r.Settings.Paused || l.RulesVersion() < termsRules):
+	case names("paused") && len(unfinished) == 0 && !r.MoreToCome:
 		return refuse("%s has ended", s.name())
 	case change.TimeoutMs != 0 && !resumes:
 		return refuse("the timeout of a %s changes only as it is resumed", SetKindName(r.Kind))
@@ -71,14 +71,6 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 }
 
 func (l *Ledger) cancelSet(s *Set) error {
-	for _, j := range s.jobs {
-		if !j.Unfinished() {
-			continue
-		}
-		if err := l.checkWaiters(j, s); err != nil {
-			return err
-		}
-	}
 	for _, j := range s.jobs {
 		if j.Unfinished() {
 			l.end(j, schema.State_STATE_CANCELLED)

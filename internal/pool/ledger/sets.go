@@ -162,9 +162,8 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 	}
 	r := s.record
 	r.Settings.Name, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Assurance, wanted.Places
-	isPaused := func(j *Job) bool { return j.record.Settings.Paused }
-	if l.RulesVersion() >= termsRules { // a pause lasts for as long as it shows
-		r.Settings.Paused = r.Settings.Paused && (r.MoreToCome || slices.ContainsFunc(s.jobs, isPaused))
+	if l.RulesVersion() >= termsRules {
+		r.Settings.Paused = s.isPaused()
 	}
 	r.Began, r.Submitted, r.MoreToCome, r.CutShort, r.Cancelled = l.index, l.time, true, false, false
 	// The report was of the last run's jobs.
@@ -176,7 +175,7 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 	}
 	l.keepToGroup(s, wanted.Group)
 	if l.RulesVersion() < termsRules {
-		r.Settings.Paused = r.Settings.Paused && slices.ContainsFunc(s.jobs, isPaused)
+		r.Settings.Paused = r.Settings.Paused && slices.ContainsFunc(s.jobs, func(j *Job) bool { return j.record.Settings.Paused })
 	}
 	l.saveSet(s)
 	l.outcome.Job = s.ID()

@@ -59,7 +59,7 @@ func (book *jobBook) CheckCuts(s *Set, cuts []Cut, namesShards bool) error {
 			if err := book.CheckNoneRestsOn(j); err != nil {
 				return err
 			}
-			furthest = max(furthest, j.Done())
+			furthest = max(furthest, j.Screened())
 		}
 		done, kept = done+furthest, kept+min(furthest, cut.Shards)
 	}
@@ -102,6 +102,7 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 	isSweep := s.record.Kind == schema.SetKind_SET_KIND_SWEEP
 	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
 	switch {
+	case slices.ContainsFunc(s.Current(), func(j *Job) bool { return book.keepsFirstShards(j, shards) }):
 	case len(live) == 0 && isSweep:
 		return nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
 	case len(live) == 0:
@@ -120,12 +121,20 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 		}
 	}
 	for _, j := range s.Current() {
-		failedLater := j.FirstShardsKept() && book.KeptShards(j) >= length && book.checkStop(j, length) == nil
-		if failedLater && book.RulesVersion() >= ownLengthRules {
-			cuts = append(cuts, Cut{Shards: length, Stopped: j})
+		if book.keepsFirstShards(j, length) {
+			cut := book.planCut(s, j, length)
+			if cut.Rerun != nil && book.checkStop(j, length) == nil {
+				cut.Rerun, cut.Stopped = nil, j
+			}
+			cuts = append(cuts, cut)
 		}
 	}
 	return cuts, nil
+}
+
+// keepsFirstShards reports whether a job has failed, but so late that it can be cut to a length and sealed.
+func (book *jobBook) keepsFirstShards(j *Job, length uint64) bool {
+	return book.RulesVersion() >= ownLengthRules && j.FirstShardsKept() && 0 < length && length <= book.KeptShards(j) && book.checkStranded(j) == nil
 }
 
 // commonLength keeps to the choice of an earlier stop, if some of the jobs have had one.
@@ -135,7 +144,7 @@ func (book *jobBook) commonLength(s *Set, jobs []*Job) uint64 {
 		done := uint64(0)
 		for _, same := range book.lengthsOf(s, j) {
 			if same == j || same.record.Order.Extends != 0 {
-				done = max(done, same.Done())
+				done = max(done, book.worthKeeping(same))
 			}
 		}
 		shortest, slowest = min(shortest, j.contract.Shards), min(slowest, j.contract.Shards, done)
@@ -144,6 +153,14 @@ func (book *jobBook) commonLength(s *Set, jobs []*Job) uint64 {
 		return shortest
 	}
 	return slowest
+}
+
+// worthKeeping counts the shards that have outputs. A job that is being sealed has those of all, though few are accepted.
+func (c *clerk) worthKeeping(j *Job) uint64 {
+	if c.RulesVersion() < ownLengthRules {
+		return j.Done()
+	}
+	return j.Screened()
 }
 
 // Done returns the shards that have met the job's assurance as it is now.
@@ -228,7 +245,10 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
 			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: cut.Shards, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
-		case cut.Rerun != nil && cut.Rerun.isLive() && l.checkSources(cut.Rerun.record.Order) == nil:
+			if shorter := l.Job(cut.Stopped.StoppedAs()); shorter != nil && l.RulesVersion() >= termsRules {
+				l.takePlace(shorter) // even if its work is that of an earlier run's extension
+			}
+		case cut.Rerun != nil && (cut.Rerun.isLive() || l.keepsFirstShards(cut.Rerun, cut.Shards)) && l.checkSources(cut.Rerun.record.Order) == nil:
 			l.runAgainShorter(cut.Rerun, seed, cut.Shards)
 		}
 		for _, j := range cut.Cancelled {

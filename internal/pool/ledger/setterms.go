@@ -68,7 +68,7 @@ func (book *jobBook) settingsIn(order *schema.Order, own *schema.Settings) *sche
 	shared := s.record.Settings
 	settings.SharedWith = edited(settings.SharedWith, shared.SharedWith, nil)
 	settings.Priority = cmp.Or(settings.Priority, shared.Priority)
-	settings.Paused = shared.Paused && (s.record.MoreToCome || book.RulesVersion() >= termsRules)
+	settings.Paused = s.isPaused() && (s.record.MoreToCome || book.RulesVersion() >= termsRules)
 	return settings
 }
 
@@ -105,8 +105,9 @@ func (l *Ledger) join(s *Set, j *Job) {
 
 // takeUp makes a job of an earlier run current, in place of a new one. If it had run out of time, it goes on with the new order's.
 func (l *Ledger) takeUp(j *Job, order *schema.Order) {
+	paused := l.SetOf(j).isPaused()
 	l.takePlace(j)
-	if j.WorkKept() && !l.SetOf(j).record.Settings.Paused && l.RulesVersion() >= termsRules {
+	if j.WorkKept() && !paused && l.RulesVersion() >= termsRules {
 		_ = l.configure(j, &schema.Configure{Fields: []string{"paused"}, TimeoutMs: order.TimeoutMs}) // which refuses no such job
 	}
 }
@@ -137,5 +138,26 @@ func (book *jobBook) takePlaceOf(origin, j *Job) {
 	j.record.PlacedAt = 0 // which a stop has copied
 	if book.PassesOnItsPlace(origin) {
 		book.takePlace(j)
+	}
+}
+
+// isPaused reports whether the set's pause still shows. It ends once its jobs have all been resumed one by one.
+func (s *Set) isPaused() bool {
+	return s.record.Settings.Paused && (s.record.MoreToCome || slices.ContainsFunc(s.jobs, func(j *Job) bool { return j.Running() && j.record.Settings.Paused }))
+}
+
+// migrateUnfilledSets notes why a set has fewer jobs than places, which version 5 did not.
+func (l *Ledger) migrateUnfilledSets() {
+	for _, id := range l.setIDs() {
+		s := l.Set(id)
+		if s == nil || s.record.MoreToCome || s.record.CutShort {
+			continue
+		}
+		if s.record.Kind == schema.SetKind_SET_KIND_STUDY {
+			s.record.Places = uint32(len(s.Current())) // it was marked complete
+		} else {
+			s.record.MoreToCome = l.brokeOff(s)
+		}
+		l.saveSet(s)
 	}
 }

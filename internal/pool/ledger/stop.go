@@ -127,11 +127,12 @@ func (book *jobBook) checkStopInSet(j *Job) error {
 }
 
 // CheckNoneRestsOn refuses to cut a job whose whole result another job has read, since that one could then never be sealed.
+// As in [jobBook.checkWaiters], a colleague's job holds nobody up.
 func (book *jobBook) CheckNoneRestsOn(j *Job) error {
 	for _, dependant := range book.dependantsOf(j) {
-		if dependant.mayHaveResult() && !dependant.Deleted() {
+		if dependant.mayHaveResult() && !dependant.Deleted() && dependant.record.Order.Analyst == j.record.Order.Analyst {
 			return refuse("job %s cannot be cut short, since job %s rests on all of its shards: let it end, or cancel it if neither is needed",
-				JobName(j.ID()), book.SourceName(j.record.Order.Analyst, dependant.ID()))
+				JobName(j.ID()), JobName(dependant.ID()))
 		}
 	}
 	return nil

@@ -1,8 +1,7 @@
 package ledger
 
 import (
-	"encoding/binary"
-	"maps"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,17 +18,12 @@ func (l *Ledger) migrateSweeps() {
 	}
 }
 
-// migrateUnfilledSweeps has those that version 5 gathered wait for their missing variants, as other sweeps do.
-func (l *Ledger) migrateUnfilledSweeps() {
-	for rest := range l.scan(setKeyOf(schema.SetKind_SET_KIND_SWEEP), setKeyOf(schema.SetKind_SET_KIND_SWEEP)) {
-		l.Set(binary.BigEndian.Uint64(rest[len(rest)-8:]))
+// brokeOff reports whether release 0.5.0 never submitted a sweep's last variant. It gave each a key, which even a deleted job keeps.
+func (book *jobBook) brokeOff(s *Set) bool {
+	wasSubmitted := func(variant uint32) bool {
+		return book.JobByKey(s.record.Analyst, fmt.Sprintf("sweep:%s:%d", s.record.Key, variant)) != nil
 	}
-	for _, id := range slices.Sorted(maps.Keys(l.setsByID)) {
-		if s := l.Set(id); s != nil && s.record.Began == 0 && !s.record.CutShort && len(s.places) < int(s.record.Places) {
-			s.record.MoreToCome = true
-			l.saveSet(s)
-		}
-	}
+	return len(s.places) < int(s.record.Places) && wasSubmitted(1) && !wasSubmitted(s.record.Places)
 }
 
 // A labelledVariant is what a job's labels say of its sweep.

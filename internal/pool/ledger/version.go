@@ -37,7 +37,7 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateBurials()
 		l.migrateArbiters()
 		l.beginWarningSeals()
-		l.migrateUnfilledSweeps()
+		l.migrateUnfilledSets()
 	}
 }
 
