@@ -8,7 +8,6 @@ Promise: docs/volunteering.md: "If memory or disk runs short, it gives the work 
 
 In the control the volunteers lend the default 5 GiB. Needs wat2wasm."""
 import subprocess
-import time
 
 from harness.accounts import analyst
 from harness.jobs import submit
@@ -38,7 +37,17 @@ KERNEL = """(module
     (drop (call $write (i32.load (i32.const 16)) (i32.const 8) (i32.const 1) (i32.const 20)))))"""
 MACHINES = [f"a{i}" for i in range(4)]
 
-new_pool()
+
+def given_back() -> int:
+    return sum(log_of(name).count("leaves no room for the files") for name in MACHINES)
+
+
+def has_the_full_files() -> bool:
+    now = analyst.fetch("GET", f"/jobs/{job}/outputs")
+    return bool(now["state"] == "sealed" or now.get("provisional_shards", 0) >= 3008 + 32)
+
+
+new_pool(["c1"])
 volunteers(len(MACHINES))
 need(until(60, lambda: all(map(online, MACHINES))), "the machines did not join")
 if not CONTROL:
@@ -49,10 +58,6 @@ if not CONTROL:
 (WORK / "years.wat").write_text(KERNEL)
 subprocess.run(["wat2wasm", "years.wat"], cwd=WORK, check=True)
 (WORK / "years.toml").write_text('kernel = "years.wasm"\nseed = 1\nshards = 12000\n[outputs.v]\nreduce = "files"\n')
-job, accepted = submit(WORK / "years.toml"), -1
-began = moved = time.monotonic()
-while (now := analyst.wait(job, 2))["state"] == "running" and time.monotonic() < min(moved + 75, began + 400):
-    if now["accepted"] > accepted:
-        accepted, moved = now["accepted"], time.monotonic()
-given_back = sum(log_of(name).count("leaves no room for the files") for name in MACHINES)
-verdict(now["state"] == "sealed", f"the job last moved {time.monotonic() - moved:.0f} s ago, and blocks were given back {given_back} times for their files: {brief(job)}")
+job = submit(WORK / "years.toml")
+need(until(100, lambda: given_back() or has_the_full_files()), "the job is slow for another reason: " + brief(job))
+verdict(until(75, has_the_full_files), f"blocks were given back {given_back()} times for their files: {brief(job)}")

@@ -34,7 +34,7 @@ func muncieLoss(t *testing.T, height func(g *grid.Grid, cell int) float64) float
 		_ = grid.Field{Frame: g.Frame, At: func(cell int) float64 { return height(g, cell) }}.Write(&changed) // a buffer takes anything
 		return changed.Bytes()
 	})
-	s, err := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Years, f.Flows.Sizes = 10_000, 6 })
+	s, err := study.Load(filepath.Join(dir, muncie.StudyFile), func(f *study.File) { f.Years, f.Flows.Sizes, f.Inflow.CalmFlow = 10_000, 6, new(200.0) })
 	var results *flood.Results
 	if err == nil {
 		s.ExtraSizes = 0
