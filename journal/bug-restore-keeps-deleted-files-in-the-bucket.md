@@ -1,11 +1,13 @@
-# Restore keeps deleted files in the bucket
+# A restore left a second copy of every object in the bucket
 
-This bug is open, and no fix has been tried here.
+**Found by** a tester, a model, on 0.6.0.
 
-**Found by** a tester, a model, on release 0.6.0.
+**How it showed.** A job was deleted after a restore, and its input stayed in a folder `0/` for good.
 
-**How it shows.** A restore leaves a second copy of every object in the bucket, which no deletion removes.
+**Cause.** A restore cannot know the next epoch, so it wrote to that folder. A pool deletes only in its own.
 
-**Cause.** `intake.store` (`internal/coordinator/backup/intake.go`) writes to `Bucket.folder`, whose epoch is zero in a restore. The restored leader copies from there (`otherEpochs.Read` in `internal/objects/bucket.go`), and deletes only in its own folder.
+**Fix.** Each restore has a folder that is named for the group which it makes. That group's leader empties it once it has copied all, and a restore that fails does so itself. One shared folder could not be emptied, since another restore may be waiting there.
 
-**Test.** `scenarios/known-bug-restore-keeps-deleted-files-in-the-bucket.py` is expected to fail.
+**Cost.** A new leader lists one more folder. A restore that is killed or never confirmed leaves its folder, as earlier releases have left `0/`.
+
+**Test.** `TestARestoreLeavesNoSecondCopyInTheBucket`.

@@ -57,26 +57,17 @@ func (s *server) someKeptFiles(c *call) (keptRange, error) {
 }
 
 func (s *server) getKeptDigests(c *call) (any, error) {
-	const shardsAtOnce = 4096
 	r, err := s.someKeptFiles(c)
 	if err != nil {
 		return nil, err
 	}
 	return resumed(c, download{"application/octet-stream", "", func(w io.Writer) error {
-		for start := r.start; start < r.end; start += shardsAtOnce {
-			digests, err := s.node.KeptDigests(c.Context(), r.job.id, r.output, start, min(start+shardsAtOnce, r.end))
-			if err != nil {
-				return err
-			}
+		return s.node.EachKeptDigest(c.Context(), r.job.id, r.output, r.start, r.end, func(digest contract.Digest) error {
 			var encoded contract.Encoder
-			for _, digest := range digests {
-				encoded.Digest(digest)
-			}
-			if _, err := w.Write(encoded); err != nil {
-				return err
-			}
-		}
-		return nil
+			encoded.Digest(digest)
+			_, err := w.Write(encoded)
+			return err
+		})
 	}}), nil
 }
 

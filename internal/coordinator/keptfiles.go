@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // listedShards is how many shards' files are looked up at once.
@@ -20,7 +23,7 @@ var ErrFileLost = errors.New("the pool has lost some of the job's files, and run
 
 // KeptDigests returns the digests of an output's files, from one shard up to another, in a job that has its result.
 func (c *Coordinator) KeptDigests(ctx context.Context, job uint64, output string, start, end uint64) (digests []contract.Digest, err error) {
-	err = c.listKept(ctx, job, output, start, end, func(files []keeper.KeptFile) error {
+	err = c.listKept(c.keeper(ctx), job, output, start, end, func(files []keeper.KeptFile) error {
 		for _, file := range files {
 			digests = append(digests, file.Digest)
 		}
@@ -29,18 +32,85 @@ func (c *Coordinator) KeptDigests(ctx context.Context, job uint64, output string
 	return digests, err
 }
 
-// EachKeptFile passes those files to use in order, each checked against its hash. use must not keep them.
-func (c *Coordinator) EachKeptFile(ctx context.Context, job uint64, output string, start, end uint64, use func(file []byte) error) error {
-	return c.listKept(ctx, job, output, start, end, func(files []keeper.KeptFile) error { return c.keeper(ctx).ReadFiles(files, use) })
+// EachKeptDigest passes those digests to use, for a reader who does not check them.
+func (c *Coordinator) EachKeptDigest(ctx context.Context, job uint64, output string, start, end uint64, use func(contract.Digest) error) error {
+	return c.listTrusted(ctx, job, output, start, end, func(files []keeper.KeptFile) (err error) {
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = use(files[i].Digest)
+		}
+		return err
+	})
 }
 
-// KeptFile returns one of them.
+// EachKeptFile does the same with the files. use must not keep them.
+func (c *Coordinator) EachKeptFile(ctx context.Context, job uint64, output string, start, end uint64, use func(file []byte) error) error {
+	return c.listTrusted(ctx, job, output, start, end, func(files []keeper.KeptFile) error { return c.keeper(ctx).ReadFiles(files, use) })
+}
+
+// KeptFile returns one file, for a reader who checks it against the job's result.
 func (c *Coordinator) KeptFile(ctx context.Context, job uint64, output string, shard uint64) (kept []byte, err error) {
-	err = c.EachKeptFile(ctx, job, output, shard, shard+1, func(file []byte) error { kept = bytes.Clone(file); return nil })
+	k := c.keeper(ctx)
+	err = c.listKept(k, job, output, shard, shard+1, func(files []keeper.KeptFile) error {
+		return k.ReadFiles(files, func(file []byte) error { kept = bytes.Clone(file); return nil })
+	})
 	return kept, err
 }
 
-func (c *Coordinator) listKept(ctx context.Context, job uint64, output string, start, end uint64, use func([]keeper.KeptFile) error) error {
+// listTrusted does not take a bucket's word for a part of a crate. The digests in each kept subtree must join to
+// the one in the job's outputs. Where they do not, or there is none, it reads whole crates, which are hashed.
+func (c *Coordinator) listTrusted(ctx context.Context, job uint64, output string, start, end uint64, use func([]keeper.KeptFile) error) error {
+	k := c.keeper(ctx)
+	if c.objects.Bucket == nil {
+		return c.listKept(k, job, output, start, end, use)
+	}
+	var terms *contract.Contract
+	var pieces []ledger.Piece
+	err := c.readJob(ctx, job, func(j *ledger.Job) error {
+		terms, pieces = j.Contract(), j.KeptPiecesAtHand()
+		return checkKept(j, output, start, end)
+	})
+	pieces = slices.DeleteFunc(pieces, func(p ledger.Piece) bool { return p.Span.End() <= start || p.Span.Start >= end })
+	for len(pieces) > 0 && err == nil {
+		some := pieces[:min(len(pieces), max(1, int(listedShards/pieces[0].Span.Size())))]
+		from, to := some[0].Span.Start, some[len(some)-1].Span.End()
+		var files []keeper.KeptFile
+		err = c.listKept(k, job, output, from, to, func(more []keeper.KeptFile) error { files = append(files, more...); return nil })
+		isUnproven := func(p ledger.Piece) bool {
+			return !proves(k, terms, output, p, files[p.Span.Start-from:p.Span.End()-from])
+		}
+		if err != nil || slices.ContainsFunc(some, isUnproven) {
+			break
+		}
+		err = use(files[start-from : min(to, end)-from])
+		start, pieces = to, pieces[len(some):]
+	}
+	if err != nil || start >= end {
+		return err
+	}
+	k.Objects = wholeObjects{k.Objects}
+	return c.listKept(k, job, output, start, end, use)
+}
+
+// proves reports whether a kept subtree's value shows that these are its files.
+func proves(k keeper.Keeper, terms *contract.Contract, output string, subtree ledger.Piece, files []keeper.KeptFile) (same bool) {
+	digests := make([]contract.Digest, len(files))
+	for i, file := range files {
+		digests[i] = file.Digest
+	}
+	_ = k.Read(subtree, func(encoded []byte) error {
+		value, err := reduce.Decode(terms, subtree.Span, encoded)
+		same = err == nil && value.Digest(terms.OutputIndex(output)) == contract.JoinAll(digests)
+		return err
+	})
+	return same
+}
+
+// wholeObjects give no part, so that a keeper gets each whole.
+type wholeObjects struct{ keeper.Objects }
+
+func (wholeObjects) ReadParts(parts []objects.Part) [][]byte { return make([][]byte, len(parts)) }
+
+func (c *Coordinator) listKept(k keeper.Keeper, job uint64, output string, start, end uint64, use func([]keeper.KeptFile) error) error {
 	for from := start; from < end || from == start; from += listedShards {
 		var terms *contract.Contract
 		var runs []ledger.CratedRun
@@ -57,7 +127,7 @@ func (c *Coordinator) listKept(ctx context.Context, job uint64, output string, s
 		if err != nil {
 			return err
 		}
-		files, err := c.keeper(ctx).ListFiles(terms, terms.OutputIndex(output), runs)
+		files, err := k.ListFiles(terms, terms.OutputIndex(output), runs)
 		if err == nil && uint64(len(files)) != to-from {
 			return ErrFileLost
 		} else if err == nil {

@@ -40,10 +40,27 @@ func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) e
 	c.objects, err = objects.Open(context.Background(), objects.Config{
 		Name: config.Replica.Name, Folder: folder, Bucket: bucket, Inventory: inventory,
 		Group: c.group, CheckLedger: c.host.CheckDisk, TLS: config.Replica.TLS, Logger: config.Logger,
+		Address: bucketAddress{c}, GroupID: func() uint64 { return c.host.Holding().Group },
 		Lead: func(ctx context.Context) error {
 			return c.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })
 		},
 	})
+	return err
+}
+
+// A bucketAddress is an [objects.Address] in the ledger.
+type bucketAddress struct{ c *Coordinator }
+
+func (a bucketAddress) Noted() (bucket string, mayChange bool) {
+	_ = a.c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		bucket, mayChange = l.Pool().Bucket, l.RulesVersion() >= 6 && l.Pool().Halted == ""
+		return nil
+	})
+	return bucket, mayChange
+}
+
+func (a bucketAddress) Note(ctx context.Context, bucket string) error {
+	_, err := a.c.Do(ctx, &schema.Command{Op: &schema.Command_NoteBucket{NoteBucket: bucket}})
 	return err
 }
 

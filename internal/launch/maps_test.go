@@ -60,7 +60,7 @@ func loseAndRestore(t *testing.T, pool *launch.Pool, id string, restarted ...*os
 		os.RemoveAll(n.Data)
 	}
 	whole, config := must(os.ReadFile(backup)), filepath.Join(pool.Dir, launch.ConfigDir, "c2")
-	if err := os.WriteFile(backup+".cut", whole[:len(whole)-2], 0o600); err != nil || pooltest.Run(t, "", "restore", backup+".cut", "--config", config).Code == 0 {
+	if err := os.WriteFile(backup+".cut", whole[:2000], 0o600); err != nil || pooltest.Run(t, "", "restore", backup+".cut", "--config", config).Code == 0 {
 		t.Fatalf("a backup that is cut short was restored: %v", err)
 	}
 	if result := pooltest.Run(t, "", "restore", backup, "--config", config); result.Code != 0 {

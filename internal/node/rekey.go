@@ -39,7 +39,13 @@ func ChangeKeys(dir string, step func(*pki.Authority, time.Time) (*pki.Authority
 	if err := p.saveCredentials(p.Coordinators, p.Gateways, p.Keepers); err != nil {
 		return nil, err
 	}
-	return p, os.RemoveAll(pending)
+	return p, removeAtOnce(pending)
+}
+
+// removeAtOnce leaves no part of a folder under its name, which could pass for a whole set of keys.
+func removeAtOnce(dir string) error {
+	spent := dir + "-spent"
+	return errors.Join(os.RemoveAll(spent), atomicfile.Rename(dir, spent), os.RemoveAll(spent))
 }
 
 func prepareKeys(dir, pending string, step func(*pki.Authority, time.Time) (*pki.Authority, error)) (*pki.Authority, error) {
@@ -66,7 +72,7 @@ func prepareKeys(dir, pending string, step func(*pki.Authority, time.Time) (*pki
 // old ones before that would date their end while they still sign. Nothing needs asking if no step is left to take.
 func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) (list client.NodeKeysList, err error) {
 	p, err := LoadPlan(dir)
-	if _, noneCutShort := os.Stat(filepath.Join(dir, nextKeysDir)); noneCutShort == nil || err == nil && !p.authority.Replacing() {
+	if _, noneCutShort := pki.LoadAuthority(filepath.Join(dir, nextKeysDir)); noneCutShort == nil || err == nil && !p.authority.Replacing() {
 		return list, nil
 	} else if err != nil {
 		return list, err

@@ -120,6 +120,10 @@ func objectsIn(folder string) []string {
 	return must(filepath.Glob(filepath.Join(folder, "objects", "*-*-*")))
 }
 
+func (p *stockedPool) get(path string) (status int, body string) {
+	return call(pki.ClientTLS(p.authority.Pin()), "GET https://"+p.Gateways[0].Address+client.Prefix+path, "Authorization", "Bearer "+p.analyst.Config().Token)
+}
+
 // contentOf returns a hash of all that the analyst can get of a job or a set.
 func (p *stockedPool) contentOf(id string) (string, error) {
 	ctx, stop := context.WithTimeout(p.t.Context(), time.Minute)
@@ -130,8 +134,7 @@ func (p *stockedPool) contentOf(id string) (string, error) {
 	case err != nil:
 		return "", err
 	case id == p.ids["set"]:
-		status, report := call(pki.ClientTLS(p.authority.Pin()), "GET https://"+p.Gateways[0].Address+client.Prefix+"/jobs/"+id+"/report?raw=true",
-			"Authorization", "Bearer "+p.analyst.Config().Token)
+		status, report := p.get("/jobs/" + id + "/report?raw=true")
 		return fmt.Sprint(status, report), nil
 	case job.State == client.Sealed:
 		err = p.analyst.Export(ctx, id, sum)

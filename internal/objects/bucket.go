@@ -36,8 +36,9 @@ type BucketConfig struct {
 type Bucket struct {
 	client         *minio.Client
 	bucket, prefix string
-	// epoch is zero for a restore, which cannot know the next one.
-	epoch func() uint64
+	epoch          func() uint64
+	// restoring, if set, is the group for which a restore writes. That cannot know the next epoch.
+	restoring uint64
 	// silencePatience is how long a listing or a read may bring nothing.
 	silencePatience time.Duration
 }
@@ -97,7 +98,12 @@ func (b *Bucket) keepToRegion(at url.URL, region string) error {
 // location names the bucket and prefix, without the keys.
 func (b *Bucket) location() string { return path.Join(b.client.EndpointURL().Host, b.bucket, b.prefix) }
 
-func (b *Bucket) folder() string { return b.folderOf(b.epoch()) }
+func (b *Bucket) folder() string {
+	if b.restoring != 0 {
+		return fmt.Sprintf("%srestore-%016x/", b.root(), b.restoring)
+	}
+	return b.folderOf(b.epoch())
+}
 
 func (b *Bucket) folderOf(epoch uint64) string { return b.root() + strconv.FormatUint(epoch, 10) + "/" }
 

@@ -43,6 +43,10 @@ type Config struct {
 	Group     func() Group
 	// Lead returns nil once this coordinator's inventory is known to have all that any leader had committed before the call.
 	Lead func(context.Context) error
+	// Address, if set, keeps a leader from storing in the wrong bucket.
+	Address Address
+	// GroupID, if set, returns the number that the coordinators' group got when it was founded or restored.
+	GroupID func() uint64
 	// CheckLedger, if set, reads all else that this coordinator stores, and returns any damage.
 	CheckLedger func(context.Context) error
 	// TLS is for dialling the others. Without it, they are dialled in the clear.
@@ -167,6 +171,9 @@ func (s *Store) PutSparing(ctx context.Context, name Name, data []byte, spare st
 }
 
 func (s *Store) tryPut(ctx context.Context, name Name, data []byte, spare string) (spared bool, err error) {
+	if err := s.checkAddress(); err != nil {
+		return false, err
+	}
 	putting, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(ctx, name.Size))
 	members := s.Group().Members
 	if s.Bucket != nil {

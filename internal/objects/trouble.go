@@ -3,6 +3,7 @@ package objects
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -21,6 +22,8 @@ const (
 type trouble struct {
 	err error
 	at  time.Time
+	// evident says that it is a want of room, which the disk's space shows. That of inodes or of a quota is not.
+	evident bool
 }
 
 // troubleMemory is how long a failure is reported by a coordinator that may never try the same again.
@@ -30,22 +33,29 @@ func (s *Store) noteTrouble(kind access, err error) {
 	if errors.Is(err, errNotLeading) {
 		return
 	}
+	evident := errors.Is(err, ErrFull)
+	if _, refused := errors.AsType[syscall.Errno](err); evident && refused {
+		space, _ := s.Folder.Space()
+		evident = space.Room() == 0
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil && s.troubles[kind].err == nil {
 		s.Logger.Warn("cannot "+string(kind)+" objects", "error", err)
 	}
-	s.troubles[kind] = trouble{err, time.Now()}
+	s.troubles[kind] = trouble{err, time.Now(), evident}
 }
 
-// describeTrouble leaves out a want of room, which the disk's space shows.
 func (s *Store) describeTrouble() string {
+	if err := s.checkAddress(); err != nil {
+		return err.Error()
+	}
 	inCharge := s.inCharge()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, kind := range []access{reaching, writing, reading, listing, deleting} {
 		t := s.troubles[kind]
-		if current := inCharge && kind != reading && kind != deleting || time.Since(t.at) < troubleMemory; t.err != nil && current && !errors.Is(t.err, ErrFull) {
+		if current := inCharge && kind != reading && kind != deleting || time.Since(t.at) < troubleMemory; t.err != nil && current && !t.evident {
 			return t.err.Error()
 		}
 	}

@@ -4,9 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A hungShelf counts the writes that wait in it.
@@ -39,4 +42,23 @@ func TestAHungDiskGathersNoWritesWithoutEnd(t *testing.T) {
 			t.Errorf("once the disk is back: %v", err)
 		}
 	})
+}
+
+// A diskWithoutInodes has all its bytes free.
+type diskWithoutInodes struct{ vfs.FS }
+
+func (diskWithoutInodes) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: 8 << 30}, nil
+}
+
+func (diskWithoutInodes) Create(string, vfs.DiskWriteCategory) (vfs.File, error) {
+	return nil, syscall.ENOSPC
+}
+
+func TestAWantOfRoomThatTheSpaceDoesNotShowIsReported(t *testing.T) {
+	folder, data := must(OpenFolder(diskWithoutInodes{vfs.NewMem()}, "/")), []byte("depths")
+	s := newStore(Config{Folder: folder, Inventory: NewInventory(), Group: func() Group { return Group{} }, Logger: slog.New(slog.DiscardHandler)}, folder)
+	if err := s.keep(t.Context(), NameOf(1, data), data); s.Report().Trouble == "" {
+		t.Errorf("it reports nothing of %v", err)
+	}
 }

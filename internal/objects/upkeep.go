@@ -117,6 +117,9 @@ func (s *Store) delete(ctx context.Context, dead []Name) {
 type mender struct {
 	*Store
 	surveyed, soughtLost, recountDue time.Time
+	// clearedRestore says that nothing is left of the folder which a restore has made for this group.
+	clearedRestore bool
+	clearingDue    time.Time
 }
 
 func (m *mender) round(ctx context.Context) {
@@ -133,6 +136,10 @@ func (m *mender) round(ctx context.Context) {
 	} else if began := time.Now(); began.After(m.recountDue) && m.robbed.Swap(false) {
 		m.findWhatIsGone(ctx)
 		m.recountDue = began.Add(surveyShare * time.Since(began))
+	}
+	if m.Bucket != nil {
+		m.noteAddress(ctx)
+		m.clearRestore(ctx)
 	}
 	lostToo := time.Since(m.soughtLost) > lostRetry
 	if lostToo {

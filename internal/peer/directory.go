@@ -30,7 +30,7 @@ type Directory struct {
 	log              *slog.Logger
 	// saving is held while files are written, which mu never is.
 	saving sync.Mutex
-	saved  map[string][]string // by file
+	saved  map[string]attempt // by path
 
 	mu     sync.Mutex
 	learnt []string
@@ -45,7 +45,7 @@ type Directory struct {
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
 // keys is a word for the pool's, so that what was noted of a pool with others does not count.
 func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs ...string) *Directory {
-	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string][]string{}}
+	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string]attempt{}}
 	for _, dir := range dirs {
 		if dir != "" {
 			d.dirs = append(d.dirs, dir)
@@ -149,14 +149,22 @@ func (d *Directory) saveTimeline() {
 	d.save(timelineFile, words)
 }
 
+// save tries a write that has failed again at each call, and warns of it once.
 func (d *Directory) save(file string, words []string) {
-	if slices.Equal(d.saved[file], words) {
-		return
-	}
-	d.saved[file] = words
 	for _, dir := range d.dirs {
-		if err := atomicfile.Write(filepath.Join(dir, file), []byte(strings.Join(words, "\n")+"\n"), 0o600); err != nil {
+		path := filepath.Join(dir, file)
+		last := d.saved[path]
+		if last.failed == nil && slices.Equal(last.words, words) {
+			continue
+		}
+		err := atomicfile.Write(path, []byte(strings.Join(words, "\n")+"\n"), 0o600)
+		if d.saved[path] = (attempt{words, err}); err != nil && last.failed == nil {
 			d.log.Warn("cannot remember the pool's coordinators", "error", err)
 		}
 	}
+}
+
+type attempt struct {
+	words  []string
+	failed error
 }

@@ -57,7 +57,7 @@ func (d *Directory) Witness(ctx context.Context, client Client, followed func() 
 	}
 	d.saving.Lock()
 	defer d.saving.Unlock()
-	if d.saved[timelineFile] != nil {
+	if len(d.saved) > 0 {
 		d.saveTimeline()
 	}
 }

@@ -107,7 +107,7 @@ func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err := c.restoreStore(env, s.Store, at, from, entries); err != nil {
+	if err := c.restoreStore(env, s, at, from, entries); err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {
@@ -205,6 +205,8 @@ type Draft struct {
 	Reader
 	Applied uint64
 	Entries [][]byte
+	// Group is the restored one's number.
+	Group uint64
 	// Gaps are what the source could not give, and Damage is the cause of the first.
 	Gaps   keyvalue.Gaps
 	Damage error
@@ -219,12 +221,12 @@ func (d Draft) Change(change func(Writer)) error {
 	return batch.Commit()
 }
 
-func (c Config) restoreStore(env Env, number uint64, at checkpoint, from *Source, entries [][]byte) error {
-	store, err := env.OpenStore(c.storeDir(number), true)
+func (c Config) restoreStore(env Env, s state, at checkpoint, from *Source, entries [][]byte) error {
+	store, err := env.OpenStore(c.storeDir(s.Store), true)
 	if err != nil {
 		return err
 	}
-	draft := Draft{Reader: machineReader{store}, Applied: at.Applied.Index, Entries: entries, store: store}
+	draft := Draft{Reader: machineReader{store}, Applied: at.Applied.Index, Entries: entries, Group: s.Group, store: store}
 	err = c.fillStore(store, at, c.copyOf(from.Records, func(gap keyvalue.Gap, damage error) error {
 		draft.Gaps, draft.Damage = append(draft.Gaps, gap), cmp.Or(draft.Damage, damage)
 		if c.RestoreRest == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -17,8 +18,8 @@ type memoryDraft struct{ memstore.Store }
 
 func (d memoryDraft) Change(change func(ledger.Writer)) error { change(d.Store); return nil }
 
-// The backup has a sealed, a failed, a screened and a running job.
-func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
+// fourJobs returns a store with a sealed, a failed, a screened and a running job. The last three keep files.
+func fourJobs(t *testing.T) memstore.Store {
 	backup, err := openSource(replica.Config{}, "../../node/testdata/0.6.0.backup")
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +27,25 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 	defer backup.close()
 	whole := memstore.Store{}
 	backup.EachSoundRecord(whole.Set)
-	harmed := map[byte]int{}
+	return whole
+}
+
+func TestAFailedJobKeepsCratesThatSeemLost(t *testing.T) {
+	l, err := ledger.Load(ledger.DefaultRules(), fourJobs(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	losses := l.JobsLackingCrates(func(*schema.Object) bool { return true })
+	if len(losses) != 2 || slices.ContainsFunc(losses, func(loss *schema.LoseCrates) bool { return l.Job(loss.Job).FirstShardsKept() }) {
+		t.Errorf("the leader would give up %v", losses)
+	}
+}
+
+func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
+	whole, harmed := fourJobs(t), map[byte]int{}
+	donor := func(visit func(key, value []byte)) {
+		_ = whole.Scan(nil, func(key, value []byte) error { visit(key, value); return nil })
+	}
 	for _, key := range slices.Sorted(maps.Keys(whole)) {
 		salvage := func(donors ...func(func(key, value []byte))) (memstore.Store, ledger.Harm, error) {
 			store := maps.Clone(whole)
@@ -53,7 +72,7 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 			t.Errorf("the index has not got %q back", key)
 		}
 		if harmed[key[0]] += len(harm.Spoilt); len(harm.Spoilt) > 0 {
-			if store, harm, _ := salvage(backup.EachSoundRecord); !harm.IsNone() || !bytes.Equal(store[key], whole[key]) {
+			if store, harm, _ := salvage(donor); !harm.IsNone() || !bytes.Equal(store[key], whole[key]) {
 				t.Errorf("it has not taken %q from another source: %+v", key, harm)
 			}
 		}

@@ -116,7 +116,23 @@ func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	if best, _ := replica.Newest(r.ledgers...); best.Store != store {
 		return errChooseAgain
 	}
-	if unreadable := ledger.Reading(func() { err = r.gatherObjects(ctx, l, harm) }); unreadable != nil || err != nil {
+	in, err := newIntake(r.config, l)
+	if err != nil {
+		return err
+	}
+	if in.bucket != nil {
+		in.bucket = in.bucket.ForRestore(draft.Group)
+	}
+	if err = r.takeAll(ctx, in, l, harm); err != nil && in.bucket != nil {
+		if left := in.bucket.Empty(ctx); left != nil {
+			slog.Warn("the bucket may still have the copies that this restore has made", "error", left)
+		}
+	}
+	return err
+}
+
+func (r *restoration) takeAll(ctx context.Context, in *intake, l *ledger.Ledger, harm ledger.Harm) (err error) {
+	if unreadable := ledger.Reading(func() { err = r.gatherObjects(ctx, in, l, harm) }); unreadable != nil || err != nil {
 		return cmp.Or(unreadable, err)
 	}
 	r.nameLostRecords(l, harm)
@@ -126,11 +142,7 @@ func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	return nil
 }
 
-func (r *restoration) gatherObjects(ctx context.Context, l *ledger.Ledger, harm ledger.Harm) error {
-	in, err := newIntake(r.config, l)
-	if err != nil {
-		return err
-	}
+func (r *restoration) gatherObjects(ctx context.Context, in *intake, l *ledger.Ledger, harm ledger.Harm) error {
 	for _, s := range r.sources {
 		if err := s.giveTo(ctx, in); err != nil {
 			return fmt.Errorf("%s: %w", s.Path, err)

@@ -41,7 +41,7 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 	if err := l.useSecret(secret); err != nil {
 		return err
 	}
-	l.pool.Secret, l.pool.Halted, l.pool.Cells = secret, "", nil
+	l.pool.Secret, l.pool.Halted, l.pool.Cells, l.pool.Bucket = secret, "", nil, ""
 	l.dealAnew() // every place followed from the old secret
 	if !forks {
 		l.pool.Epoch = l.datedEpoch()

@@ -224,6 +224,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		if !slices.Contains(l.pool.Gateways, op.NoteGateway) {
 			l.pool.Gateways = append(l.pool.Gateways, op.NoteGateway)
 		}
+	case *schema.Command_NoteBucket:
+		l.pool.Bucket = op.NoteBucket
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_OldestAgent:

@@ -18,8 +18,12 @@ import (
 // outputs, it hands its crates over and deletes itself. If not, the job is disputed.
 
 // JobsLackingCrates returns the jobs that have lost crates which can be made again now, with those crates' objects.
+// A job that has failed makes nothing again until it is resumed or stopped. So it keeps its crates, which may yet be found.
 func (book *valueBook) JobsLackingCrates(isLost func(*schema.Object) bool) (losses []*schema.LoseCrates) {
 	for _, id := range slices.Sorted(maps.Keys(book.crates)) {
+		if j := book.Job(id); !j.Running() && j.Result() == nil {
+			continue
+		}
 		loss := &schema.LoseCrates{Job: id}
 		for _, crate := range book.crates[id] {
 			if isLost(crate.Object) && book.mayRemake(book.Job(id), crate) {

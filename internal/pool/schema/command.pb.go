@@ -95,6 +95,7 @@ type Command struct {
 	//	*Command_Checked
 	//	*Command_ChecksOff
 	//	*Command_OldestAgent
+	//	*Command_NoteBucket
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -692,6 +693,15 @@ func (x *Command) GetOldestAgent() string {
 	return ""
 }
 
+func (x *Command) GetNoteBucket() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteBucket); ok {
+			return x.NoteBucket
+		}
+	}
+	return ""
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -947,6 +957,11 @@ type Command_OldestAgent struct {
 	OldestAgent string `protobuf:"bytes,80,opt,name=oldest_agent,json=oldestAgent,proto3,oneof"`
 }
 
+type Command_NoteBucket struct {
+	// Sets the pool's bucket.
+	NoteBucket string `protobuf:"bytes,460,opt,name=note_bucket,json=noteBucket,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -1060,6 +1075,8 @@ func (*Command_Checked) isCommand_Op() {}
 func (*Command_ChecksOff) isCommand_Op() {}
 
 func (*Command_OldestAgent) isCommand_Op() {}
+
+func (*Command_NoteBucket) isCommand_Op() {}
 
 // The request that a command comes from.
 type Origin struct {
@@ -4138,7 +4155,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x83\x16\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\x16\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4209,7 +4226,9 @@ const file_command_proto_rawDesc = "" +
 	"\achecked\x18\xdc\x01 \x01(\v2\x18.tidepool.schema.CheckedH\x00R\achecked\x12 \n" +
 	"\n" +
 	"checks_off\x18\xdd\x01 \x01(\bH\x00R\tchecksOff\x12#\n" +
-	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgentB\x04\n" +
+	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12\"\n" +
+	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
+	"noteBucketB\x04\n" +
 	"\x02op\"[\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
@@ -4665,6 +4684,7 @@ func file_command_proto_init() {
 		(*Command_Checked)(nil),
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
+		(*Command_NoteBucket)(nil),
 	}
 	file_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

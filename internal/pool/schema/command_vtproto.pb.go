@@ -564,6 +564,15 @@ func (m *Command_OldestAgent) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_NoteBucket) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_NoteBucket)(nil)
+	}
+	r := new(Command_NoteBucket)
+	r.NoteBucket = m.NoteBucket
+	return r
+}
+
 func (m *Origin) CloneVT() *Origin {
 	if m == nil {
 		return (*Origin)(nil)
@@ -2809,6 +2818,22 @@ func (m *Command_LoseCrates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_NoteBucket) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NoteBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.NoteBucket)
+	copy(dAtA[i:], m.NoteBucket)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoteBucket)))
+	i--
+	dAtA[i] = 0x1c
+	i--
+	dAtA[i] = 0xe2
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -6343,6 +6368,16 @@ func (m *Command_LoseCrates) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_NoteBucket) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.NoteBucket)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9604,6 +9639,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Op = &Command_LoseCrates{LoseCrates: v}
 			}
+			iNdEx = postIndex
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteBucket", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_NoteBucket{NoteBucket: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18642,6 +18709,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Op = &Command_LoseCrates{LoseCrates: v}
 			}
+			iNdEx = postIndex
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteBucket", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_NoteBucket{NoteBucket: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -309,6 +309,8 @@ type Pool struct {
 	ConfirmedBlocks uint64 `protobuf:"varint,26,opt,name=confirmed_blocks,json=confirmedBlocks,proto3" json:"confirmed_blocks,omitempty"`
 	// The oldest version of agent that may take work. Empty is any.
 	OldestAgent string `protobuf:"bytes,40,opt,name=oldest_agent,json=oldestAgent,proto3" json:"oldest_agent,omitempty"`
+	// The host, name and prefix of the bucket that has this epoch's objects, once a leader has found them there.
+	Bucket string `protobuf:"bytes,460,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// Only votes from this log index on can settle a block without a full quorum. It is the largest number while the fleet is noisy.
 	PairsFrom uint64  `protobuf:"varint,41,opt,name=pairs_from,json=pairsFrom,proto3" json:"pairs_from,omitempty"`
 	Period    *Period `protobuf:"bytes,42,opt,name=period,proto3" json:"period,omitempty"`
@@ -469,6 +471,13 @@ func (x *Pool) GetConfirmedBlocks() uint64 {
 func (x *Pool) GetOldestAgent() string {
 	if x != nil {
 		return x.OldestAgent
+	}
+	return ""
+}
+
+func (x *Pool) GetBucket() string {
+	if x != nil {
+		return x.Bucket
 	}
 	return ""
 }
@@ -4957,7 +4966,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xf3\a\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x8c\b\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -4976,7 +4985,8 @@ const file_record_proto_rawDesc = "" +
 	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
 	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
 	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\x12!\n" +
-	"\foldest_agent\x18( \x01(\tR\voldestAgent\x12\x1d\n" +
+	"\foldest_agent\x18( \x01(\tR\voldestAgent\x12\x17\n" +
+	"\x06bucket\x18\xcc\x03 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"pairs_from\x18) \x01(\x04R\tpairsFrom\x12/\n" +
 	"\x06period\x18* \x01(\v2\x17.tidepool.schema.PeriodR\x06period\x12A\n" +
