@@ -64,10 +64,12 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"rain\nm3\n40\n":                                "is no number",
 		"rain\ndry\ndry\ndry\n40\n":                     "is no number",
 		"rain\n4 cm\nabout 50\n60\n":                    "is no number",
+		"rain, mm;storm\n12,5;Ada\n":                    `names only ["rain, mm" "storm"]`,
+		"no,id,rain\n1,a,4\n2,Total,\n":                 "row 3 looks like a row of totals",
 		"rain\n12k\n40\n":                               "is no number",
 		"rain\n12a\n4.5\n":                              "is no number",
 		"rain\nwet\n\ufeffrain\ndry\n":                  "row 3 repeats the header",
-		"rain,id\n1,a\n2,b\n1.5,Total\n":                "row 4 looks like a row of totals",
+		"rain,id\n1,a\n2,b\n3,Total\n":                  "row 4 looks like a row of totals",
 		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n": "row 4 looks like a row of totals",
 		"id,rain\n1,40\n2,60\n,100\n":                   "row 4 looks like a row of totals",
 		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":  "row 7 looks like a row of totals",
@@ -107,7 +109,7 @@ func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 
 func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 	for _, cells := range []string{
-		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "10|20|30",
+		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "1|2|3|6|12|24", "5|10|15|30|60|120", "10|20|30",
 		"10 min|6h", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north",
 	} {
 		text, want := "id,x\n", contract.Encoder{}
@@ -119,8 +121,18 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 			t.Errorf("%s gave %q, %v", cells, got, err)
 		}
 	}
-	if _, err := rowsOf("season,x\nwinter,10\nspring,20\nsummer,30\n", "{x}"); err != nil {
-		t.Error(err)
+	for _, text := range []string{"season,x\nwinter,10\nspring,20\nsummer,30\n", "x,breach\n5,none\n5,partial\n5,total\n", "x,note\n10,light\n20,usual\n30,\n"} {
+		if _, err := rowsOf(text, "{x}"); err != nil {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}
+
+func TestATextColumnIsNeverHalfRewritten(t *testing.T) {
+	for _, text := range []string{"id;x\na;1.250\nb;1,250\n", "id;x\na;3,4\nb;1,2,3\n"} {
+		if _, _, err := (Spec{Table: []byte(text), Args: []string{"{x}"}, TextColumns: []string{"x"}}).withTable(); err == nil {
+			t.Errorf("%q passed", text)
+		}
 	}
 }
 

@@ -95,10 +95,11 @@ type column struct {
 	// anyText is set if the job file says that the model reads the column's texts.
 	anyText bool
 
-	numbers, names     int
-	knownNames         map[string]bool
-	hasFraction        bool // or a sign, which no id has
-	firstText, firstID foundCell
+	numbers, names       int
+	knownNames           map[string]bool
+	hasFraction          bool // or a sign, which no id has
+	firstText, firstID   foundCell
+	lostComma, keptComma bool
 }
 
 // add takes the column's next cell, as [readCell] returned it.
@@ -121,6 +122,17 @@ func (c *column) add(line int, cell string, kind cellKind) error {
 		if !strings.ContainsAny(cell, digits) { // or it may be a number with a remark, such as "about 40"
 			c.countName(cell)
 		}
+	}
+	return nil
+}
+
+var commaInDigits = regexp.MustCompile(`\d,\d`)
+
+// noteCommas refuses a column in which only some commas between digits become points, as in the lists 3,4 and 1,2,3.
+func (c *column) noteCommas(line int, written, read string) error {
+	c.lostComma, c.keptComma = c.lostComma || read != written, c.keptComma || strings.Contains(read, ",") && commaInDigits.MatchString(read)
+	if c.lostComma && c.keptComma {
+		return c.refuse(line, "only some of the column's commas can be decimal marks: write numbers plainly, or save the file with tabs")
 	}
 	return nil
 }

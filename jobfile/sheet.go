@@ -66,10 +66,19 @@ func fitOf(text []byte, separator rune, wanted []string) []int {
 	if len(s.header) == 1 {
 		return []int{found, 0}
 	}
-	if row, _ := s.next(); !csvrow.Fits(row, len(s.header)) {
+	row, _ := s.next()
+	if !csvrow.Fits(row, len(s.header)) {
 		return []int{found, 1}
 	}
+	if separator != ',' && slices.ContainsFunc(row, isNumberWithComma) { // which commas would cut in two
+		return []int{len(wanted), 3}
+	}
 	return []int{found, 2}
+}
+
+func isNumberWithComma(cell string) bool {
+	_, kind := readCell(cell, true)
+	return strings.Contains(cell, ",") && (kind == numberCell || kind == figureCell)
 }
 
 func splitSheet(text []byte, separator rune) (s *sheet, err error) {
@@ -170,11 +179,13 @@ func (s *sheet) readRow(row []string, columns []*column, cells []string) error {
 		if err := column.add(line, cell, kind); err != nil {
 			return err
 		}
+		if err := column.noteCommas(line, row[column.place], cell); err != nil {
+			return err
+		}
 		switch cells[i] = cell; {
 		case s.Comma != ';' || !strings.Contains(cell, "."):
 		case cell != row[column.place]:
 			s.commaRow = line
-		case column.anyText:
 		case mayBeThousands.MatchString(cell):
 			s.pointRow = line
 		case kind == numberCell:

@@ -1,6 +1,7 @@
 package jobfile
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -17,32 +18,37 @@ var (
 )
 
 // A totals finds a row that adds up the cases above it. A sum alone proves little, as in 1, 2, 3 and 6 hours.
-// So the row must also be labelled as one. Or it is the last, and has many cases above it or is labelled unlike them.
+// So the row must also be labelled as one. Or it is the last, and starts unlike the others or is no next step of a series.
 type totals struct {
 	sums []runningSum // for each column that the job uses
-	// latest and before are the last two rows, and isNear and addends describe the latest.
+	// latest and before are the last two rows, and the rest describes the latest.
 	latest, before []string
 	// isNear says that a cell is its column's sum, to within a spreadsheet's rounding.
 	isNear bool
-	// addends is the most numbers that one of its cells is just the sum of.
-	addends int
+	// isSum says that a cell is just that sum, and isNoChance that a case would hardly be.
+	isSum, isNoChance bool
+	lacksACell        bool
 }
 
 type runningSum struct {
 	sum, largest float64
 	addends      int // those that are not zero
+	hasFallen    bool
 }
 
 const (
 	fewestAddends = 2
-	// manyAddends are too many to add up to the next case by chance.
+	// manyAddends are too many to add up to the next case by chance, unless they rise in steps, as 1, 2, 3, 6 and 12 do.
 	manyAddends = 5
+	// longestStep bounds a step of such a series, as a factor.
+	longestStep = 4
 )
 
 // add takes the next row, and its cells that the job uses.
 func (t *totals) add(line int, row, used []string) error {
 	t.before, t.latest = t.latest, t.before
-	t.latest, t.isNear, t.addends = append(t.latest[:0], row...), false, 0
+	t.latest = append(t.latest[:0], row...)
+	t.isNear, t.isSum, t.isNoChance, t.lacksACell = false, false, false, slices.Contains(used, "")
 	for i, cell := range used {
 		if value, err := strconv.ParseFloat(cell, 64); err == nil && value != 0 && !math.IsNaN(value) && !math.IsInf(value, 0) {
 			t.addValue(&t.sums[i], value)
@@ -56,25 +62,28 @@ func (t *totals) add(line int, row, used []string) error {
 
 func (t *totals) addValue(above *runningSum, value float64) {
 	size := math.Abs(value)
-	if gap := math.Abs(value-above.sum) / size; above.addends >= fewestAddends && size > above.largest {
-		if t.isNear = t.isNear || gap < 0.01; gap < 1e-9 {
-			t.addends = max(t.addends, above.addends)
+	if gap := math.Abs(value-above.sum) / size; above.addends >= fewestAddends {
+		t.isNear = t.isNear || gap < 0.01
+		if gap < 1e-9 && size > above.largest {
+			isStep := !above.hasFallen && size <= longestStep*above.largest
+			t.isSum, t.isNoChance = true, t.isNoChance || above.addends >= manyAddends && !isStep
 		}
 	}
-	*above = runningSum{above.sum + value, max(above.largest, size), above.addends + 1}
+	*above = runningSum{above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest}
 }
 
 // checkLast judges the latest row, once that is known to be the last.
 func (t *totals) checkLast(line int) error {
-	if slices.ContainsFunc(t.latest, totalLabel.MatchString) || t.addends >= manyAddends || t.addends >= fewestAddends && t.standsOut() {
+	// In a later cell the label may be a case's, as in a breach that is none, partial or total.
+	isLabelled := totalLabel.MatchString(cmp.Or(t.latest...)) || (t.isNear || t.lacksACell) && slices.ContainsFunc(t.latest, totalLabel.MatchString)
+	if isLabelled || t.isNoChance || t.isSum && t.standsOut() {
 		return errTotals(line)
 	}
 	return nil
 }
 
 func (t *totals) standsOut() bool {
-	return hasWord(t.latest[0]) != hasWord(t.before[0]) || t.latest[0] == "" && t.before[0] != "" ||
-		slices.ContainsFunc(t.before, hasWord) && !slices.ContainsFunc(t.latest, hasWord)
+	return hasWord(t.latest[0]) != hasWord(t.before[0]) || t.latest[0] == "" && t.before[0] != ""
 }
 
 func hasWord(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }

@@ -4,7 +4,7 @@ A tester, a model, found this in 0.6.0. A last row `180,Total` doubled the job's
 
 **Cause.** Only a row's first cell counted as its label, and only in English.
 
-**Fix.** The label may be in any cell of the last row. A row is also refused if it holds the sum of those above it, and either has a word for that, or is the last and has five cases above it or is labelled unlike them.
+**Fix.** A row is also refused if it holds the sum of those above it, and either has a word for that, or is the last and starts unlike the others, or has five cases above it that are no rising series.
 
 **Test.** `TestAnUnclearTableIsRefusedWithItsCause`.
 

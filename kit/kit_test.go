@@ -112,10 +112,26 @@ func TestAConstantThatALongLosesIsRefused(t *testing.T) {
 	}
 }
 
+func TestAFormatOfAnotherSizeIsRefused(t *testing.T) {
+	tier.Long(t)
+	source := filepath.Join(t.TempDir(), "model.c")
+	must(0, os.WriteFile(source, []byte("#include <inttypes.h>\n#include <stdio.h>\nvoid f(int64_t wide, long plain) { CALL; }"), 0o600))
+	object := build(t, "./cc", "-c", `-DCALL=printf("%" PRId64 "%d %lu", wide, plain, sizeof wide)`, source)
+	for _, call := range []string{`printf("%ld", wide)`, `scanf("%ld", &wide)`, `printf("%lld", plain)`} {
+		if said, err := exec.Command("./cc", "-w", "-c", "-DCALL="+call, source, "-o", object).CombinedOutput(); err == nil || !strings.Contains(string(said), "wrong size") {
+			t.Errorf("%s gave %v: %s", call, err, said)
+		}
+	}
+}
+
 func TestOpenMPKeepsItsMeaning(t *testing.T) {
 	tier.Long(t)
 	const want = "2 300.5 27 5 104 1215 24\n" // as gcc's build prints on one thread
-	if got, err := logOf(t, build(t, "./cc", "-fopenmp", "-Wl,--fatal-warnings", "testdata/openmp.c"), "", false); got != want {
+	kernel := build(t, "./cc", "-fopenmp", "-Wl,--fatal-warnings", "testdata/openmp.c")
+	if got, _ := logOf(t, kernel, "overflow", false); !strings.Contains(got, "overflowed at openmp.c") {
+		t.Errorf("an atomic sum that overflows gave %q", got)
+	}
+	if got, err := logOf(t, kernel, "", false); got != want {
 		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
 }

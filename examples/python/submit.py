@@ -125,6 +125,8 @@ class Pool:
                 job["inputs"][name] = send(functools.partial(self.upload_in_chunks, files, *chunks.index(path, files)))
             else:
                 job["inputs"][name] = send(functools.partial(self.upload_file, path))
+        if job.get("workdir"):
+            job["revised_sandbox"] = True
         job["key"] = str(uuid.uuid4())  # so that a retry makes no second job
         rounds = 1
         while True:

@@ -57,10 +57,7 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 		}
 		terms.Inputs[i].Template = true
 	}
-	terms.Table = submission.Table
-	if submission.RevisedSandbox != nil {
-		terms.RevisedSandbox = *submission.RevisedSandbox
-	}
+	terms.Table, terms.RevisedSandbox = submission.Table, submission.RevisedSandbox
 	return terms, invalidIf(terms.Validate())
 }
 

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -27,6 +28,10 @@ func TestAJobOfVersion3KeepsItsSandbox(t *testing.T) {
 	}
 	if fresh := must(u.Submit(ctx, load(true), client.SubmitOptions{})); must(u.Contract(ctx, fresh.ID)).Version() != 4 {
 		t.Error("a new job has the old sandbox")
+	}
+	body := fmt.Sprintf(`{"kernel": "%v", "seed": "", "shards": 4, "workdir": true, "outputs": {"x": {"type": "i64", "length": 1, "reduce": "sum"}}}`, contract.HashOf(load(false).Submitted))
+	if unasked := decode[client.Job](t, u.send("POST", "/jobs", body).body); unasked.ContractHash != stored.ContractHash {
+		t.Error("a caller who knows only version 3 got another contract")
 	}
 	sweep := func(revised bool) string {
 		return must(u.SubmitSweep(ctx, "old", []jobfile.Variant{{Job: load(revised)}}, client.SubmitOptions{}))[0].ID

@@ -23,3 +23,16 @@ static __inline__ void omp_set_lock(omp_lock_t *lock) { *lock = 1; }
 static __inline__ int omp_test_lock(omp_lock_t *lock) { return *lock ? 0 : (*lock = 1); }
 static __inline__ void omp_unset_lock(omp_lock_t *lock) { *lock = 0; }
 static __inline__ void omp_destroy_lock(omp_lock_t *lock) { (void)lock; }
+
+typedef int omp_nest_lock_t;
+static __inline__ void omp_init_nest_lock(omp_nest_lock_t *lock) { *lock = 0; }
+static __inline__ void omp_set_nest_lock(omp_nest_lock_t *lock) { ++*lock; }
+static __inline__ int omp_test_nest_lock(omp_nest_lock_t *lock) { return ++*lock; }
+static __inline__ void omp_unset_nest_lock(omp_nest_lock_t *lock) { --*lock; }
+static __inline__ void omp_destroy_nest_lock(omp_nest_lock_t *lock) { (void)lock; }
+
+typedef enum omp_sched_t { omp_sched_static = 1, omp_sched_dynamic, omp_sched_guided, omp_sched_auto } omp_sched_t;
+static __inline__ void omp_set_schedule(omp_sched_t kind, int chunk) { (void)kind, (void)chunk; }
+static __inline__ int omp_get_active_level(void) { return 0; }
+static __inline__ int omp_get_max_active_levels(void) { return 1; }
+static __inline__ int omp_get_num_devices(void) { return 0; }

@@ -22,6 +22,11 @@ int main(int count, char **args) {
 	int start = 5, last = 0, tally = 0;
 	omp_lock_t lock;
 	omp_init_lock(&lock);
+	omp_set_schedule(omp_sched_dynamic, 4);
+	long loss = 0;
+	for (int i = 0; i < 3 && count > 1 && args[1][0]; i++)
+#pragma omp atomic update /* which passes 32 bits */
+		loss += 1000000000;
 #pragma omp parallel for private(depth) firstprivate(start) lastprivate(last) reduction(+ : volume) schedule(static, 7) num_threads(1)
 	for (int cell = 0; cell < 100; cell++) {
 		depth = cell < 75 ? 1 : 9;
