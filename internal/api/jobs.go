@@ -140,14 +140,6 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	return job
 }
 
-// shownGroup is the one that the job runs in, or its own if it can run in none.
-func shownGroup(l *ledger.Ledger, j *ledger.Job) string {
-	if group := l.GroupOf(j); group != ledger.Nobody {
-		return group
-	}
-	return j.Order().Group
-}
-
 // viewRecord returns what the ledger has of a job.
 func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 	job := client.Job{
@@ -155,7 +147,7 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
 		OneClassShards: j.OneClassShards(), OneMakerShards: j.OneMakerShards(), Vouched: j.Order().Vouched,
 		ContractHash: contract.HashOf(j.Order().Contract),
-		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: shownGroup(l, j),
+		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: j.Order().Group,
 		Labels: slices.Clone(j.Settings().Labels), SharedWith: slices.Clone(j.Settings().SharedWith),
 		Priority: j.Settings().Priority, HasReport: len(j.Settings().Report) > 0,
 		Submitted: timeOf(j.Submitted()), Ended: timeOf(j.Ended()),

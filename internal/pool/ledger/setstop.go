@@ -275,6 +275,9 @@ func (l *Ledger) runAgainShorter(j *Job, id, shards uint64) {
 	terms.Shards = shards
 	order.Id, order.Key, order.Extends, order.Contract = id, "", 0, terms.Encode()
 	order.Group = cmp.Or(l.SetOf(j).record.Group, order.Group)
+	if l.RulesVersion() >= termsRules {
+		order, _ = l.withinSourcesGroup(order, "") // if no group suits them all, nobody runs it, and it says so
+	}
 	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
 	shorter, _ := l.newJobFor(order, settings) // fewer shards leave a contract valid
 	l.start(shorter)
