@@ -44,6 +44,11 @@ type Members struct {
 	Count  int    `json:"count"`
 	Ended  int    `json:"ended"`
 	Places uint32 `json:"places,omitempty"`
+	// Failed and Paused count the current jobs in those states, which the set's own hides while any other runs.
+	Failed int `json:"failed,omitempty"`
+	Paused int `json:"paused,omitempty"`
+	// Partial says that it has current jobs which are not shared with you. All else that is shown covers only yours.
+	Partial bool `json:"partial,omitempty"`
 	// MoreToCome says that its client has yet to submit some jobs. Its time left does not cover those.
 	MoreToCome bool `json:"more_to_come,omitempty"`
 	// Done is from 0 to 1. Each job counts alike, since the shards of two jobs may differ a thousandfold in their work.

@@ -10,4 +10,4 @@ A tester, a model, found this. Once its failed variant was deleted, a sweep was 
 
 **Tests.** `TestASweepThatLacksAVariantIsNotSealedUntilItIsSubmittedAgain` runs the case on a real pool, and fails without the fix.
 
-**Still open.** A reader who has only the sealed variants is shown a sealed sweep, with no word that there are others.
+A reader who had only the sealed variants was shown a sealed sweep too. Their view now says that it is `partial`, which `TestASetsRowHidesNeitherAReplacedJobNorOneThatStands` checks.

@@ -1,11 +1,9 @@
-# Replaced jobs leave the page
+# The page could not find a replaced job
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. Once another job had taken its place in a set, not even its id led to it.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A list that shows a set as one row never showed its jobs.
 
-**How it shows.** The web page cannot find a job that another has replaced in its study or sweep, even by its id.
+**Fix** (`api/setview.go`, `api/listing.go`). A search for a job's id gives that job's own row. That costs nothing.
 
-**Cause.** A search gives a set's row in place of its jobs, and `newSetView` drops the jobs that have ended and are not current.
-
-**Test.** `scenarios/known-bug-replaced-jobs-leave-the-page.py` is expected to fail.
+**Tests.** `TestASetsRowHidesNeitherAReplacedJobNorOneThatStands` fails without the fix, and the script of this bug passes.

@@ -1,11 +1,9 @@
-# Reviewer loses an extended sweep
+# A reviewer lost a sweep that had been extended
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. They had been given its first jobs, and were told that it had none and was cancelled.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** The view chose each place's current job first, and only then dropped those that the reader may not see.
 
-**How it shows.** A reader who was given a sweep's jobs before they were extended is told that the sweep has none.
+**Fix** (`api/setview.go`, `api/listing.go`). It chooses among those that they may, and says that it is partial. That costs nothing.
 
-**Cause.** `newSetView` in `internal/api/setview.go` picks each place's current job first, and only then drops those that the reader may not see. It does not fall back on the newest that they may. `setView.state` calls a view with no jobs cancelled.
-
-**Test.** `scenarios/known-bug-reviewer-loses-an-extended-sweep.py` is expected to fail.
+**Tests.** `TestASetsRowHidesNeitherAReplacedJobNorOneThatStands` fails without the fix, and the script of this bug passes.

@@ -1,11 +1,9 @@
-# Sweep hides a failed variant
+# A sweep's row hid a failed variant
 
-This bug is open, and no fix has been tried here.
+A tester, a model, found this. While any variant ran, the row showed neither a failed nor a paused one, and the filter for failed jobs left it out.
 
-**Found by** a tester, a model, on release 0.6.0.
+**Cause.** A row had only the first state that applies.
 
-**How it shows.** A sweep's row shows no failure while any variant still runs, and the filter for failed jobs leaves it out.
+**Fix** (`api/setview.go`, `api/listing.go`). It counts its failed and paused jobs, and those filters find it. It gives no time left while a job is paused. That costs nothing.
 
-**Cause.** `setView.state` puts `running` before `failed` and `paused`, and the list filters by that one state.
-
-**Test.** `scenarios/known-bug-sweep-hides-a-failed-variant.py` is expected to fail.
+**Tests.** `TestASetsRowHidesNeitherAReplacedJobNorOneThatStands` fails without the fix, and the script of this bug passes.

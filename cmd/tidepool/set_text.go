@@ -28,6 +28,15 @@ func describeMembers(m *client.Members) string {
 	if m.MoreToCome {
 		text += " so far"
 	}
+	if m.Partial {
+		text += ", and others that are not shared with you"
+	}
+	if m.Failed > 0 {
+		text += fmt.Sprintf(", %s failed", count(m.Failed))
+	}
+	if m.Paused > 0 && len(m.Running) > 0 {
+		text += fmt.Sprintf(", %s paused", count(m.Paused))
+	}
 	if m.Kind == client.Study && len(m.Running) > 0 {
 		text += ", now " + strings.Join(m.Running, ", ")
 	}
@@ -45,6 +54,9 @@ func writeMembers(w io.Writer, set client.Job) {
 		}
 		return []any{job.ID, stateWord(job), percentDone(job), count(job.Shards), place}
 	})
+	if set.Members.Partial {
+		fmt.Fprintln(w, "It has other jobs, which are not shared with you.")
+	}
 	if len(shown) < len(jobs) {
 		fmt.Fprintf(w, "For the other %s, run: tidepool job list --set %s\n", count(len(jobs)-len(shown)), set.ID)
 	}

@@ -51,7 +51,8 @@ func (f listFilter) takesJob(j *ledger.Job) bool {
 
 func (f listFilter) takesSet(v setView) bool {
 	findsMember := func(j *ledger.Job) bool { return mayRead(f.reader, j) && f.finds(j.ID(), j.Settings()) }
-	return (f.state == "" || v.state() == f.state) && (f.finds(v.set.ID(), v.set.Record().Settings) || slices.ContainsFunc(v.set.Jobs(), findsMember))
+	needsCare := (f.state == client.Failed || f.state == client.Paused) && v.first(f.state) != nil
+	return (f.state == "" || v.state() == f.state || needsCare) && (f.finds(v.set.ID(), v.set.Record().Settings) || slices.ContainsFunc(v.set.Jobs(), findsMember))
 }
 
 // candidates yields the jobs before a serial that may have a row, newest first. It takes the shortest list that has them all.
@@ -113,7 +114,7 @@ func (s *server) listJobs(c *call) (any, error) {
 	consider := func(l *ledger.Ledger, d *dispatch.Dispatcher, j *ledger.Job) {
 		switch {
 		case !mayRead(filter.reader, j):
-		case !filter.foldsSets || !mayReadWhole(filter.reader, l.SetOf(j)):
+		case !filter.foldsSets || filter.search == ledger.JobName(j.ID()) || !mayReadWhole(filter.reader, l.SetOf(j)):
 			if filter.takesJob(j) {
 				add(j, func() client.Job { return s.viewJob(l, j, d, filter.reader) })
 			}

@@ -28,11 +28,16 @@ type setView struct {
 	current, earlier []*ledger.Job
 	// unfilled counts the places that have no job, whoever may read it.
 	unfilled int
+	// partial says that the reader may not see all of the current jobs.
+	partial bool
 }
 
 func newSetView(set *ledger.Set, reader string) setView {
-	current := set.Current()
-	v := setView{set: set, reader: reader, unfilled: max(int(set.Record().Places)-len(current), 0)}
+	all := set.Current()
+	v, current := setView{set: set, reader: reader, unfilled: max(int(set.Record().Places)-len(all), 0)}, all
+	if v.partial = slices.ContainsFunc(all, func(j *ledger.Job) bool { return !mayRead(reader, j) }); v.partial {
+		current = set.CurrentAmong(func(j *ledger.Job) bool { return mayRead(reader, j) })
+	}
 	for _, j := range set.Jobs() {
 		isCurrent := len(current) > 0 && current[0] == j
 		if isCurrent {
@@ -87,7 +92,7 @@ func (v setView) state() client.State {
 // viewSet returns a set as one row, without its jobs.
 func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) client.Job {
 	r := v.set.Record()
-	members := &client.Members{Kind: client.SetKind(ledger.SetKindName(r.Kind)), Count: len(v.current), Places: r.Places, MoreToCome: r.MoreToCome}
+	members := &client.Members{Kind: client.SetKind(ledger.SetKindName(r.Kind)), Count: len(v.current), Places: r.Places, MoreToCome: r.MoreToCome, Partial: v.partial}
 	row := client.Job{
 		ID: ledger.JobName(r.Id), State: v.state(), Members: members,
 		Analyst: r.Analyst, Assurance: coordinator.AssuranceName(v.set.Assurance()), Group: r.Group, Submitted: timeOf(r.Submitted),
@@ -106,6 +111,12 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 		members.Done += float64(j.Done()) / float64(shards)
 		if !j.Running() {
 			members.Ended, ended = members.Ended+1, max(ended, j.Ended())
+		}
+		switch stateOf(j) {
+		case client.Failed:
+			members.Failed++
+		case client.Paused:
+			members.Paused++
 		}
 		if row.Dispute == nil && j.Dispute() != nil {
 			row.Dispute = viewDispute(l, j, v.reader)
@@ -151,7 +162,7 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 	}
 	// A job comes after its sources, so the first is the one that others may be waiting for.
 	row.Waiting = s.viewJob(l, l.Job(running[0]), d, v.reader).Waiting
-	if left, known := d.TimeLeft(running...); known && row.Waiting == "" {
+	if left, known := d.TimeLeft(running...); known && row.Waiting == "" && row.Members.Paused == 0 {
 		row.SecondsLeft = left.Round(time.Millisecond).Seconds()
 	}
 }

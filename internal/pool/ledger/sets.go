@@ -46,9 +46,12 @@ func (s *Set) Record() *schema.Set { return s.record }
 func (s *Set) Jobs() []*Job { return s.jobs }
 
 // Current returns each place's current job, in the order of [Set.Jobs].
-func (s *Set) Current() (jobs []*Job) {
+func (s *Set) Current() []*Job { return s.CurrentAmong(every) }
+
+// CurrentAmong is [Set.Current] as if the set had only some of its jobs.
+func (s *Set) CurrentAmong(counts func(*Job) bool) (jobs []*Job) {
 	for _, j := range s.jobs {
-		if s.holderOf(j.record.Order.Place) == j {
+		if s.holderAmong(j.record.Order.Place, counts) == j {
 			jobs = append(jobs, j)
 		}
 	}
@@ -67,9 +70,11 @@ func (s *Set) Assurance() schema.Assurance {
 }
 
 // holderOf returns a place's current job, or nil.
-func (s *Set) holderOf(place string) (holder *Job) {
+func (s *Set) holderOf(place string) *Job { return s.holderAmong(place, every) }
+
+func (s *Set) holderAmong(place string, counts func(*Job) bool) (holder *Job) {
 	for _, j := range s.places[place] {
-		if s.inLatestRun(j) && (holder == nil || j.record.PlacedAt >= holder.record.PlacedAt) {
+		if s.inLatestRun(j) && counts(j) && (holder == nil || j.record.PlacedAt >= holder.record.PlacedAt) {
 			holder = j
 		}
 	}

@@ -24,7 +24,10 @@ export const progressBar = (job) => bar([[job.state, progress(job)[0]]], progres
 export const noun = (job) => job.members?.kind ?? "job";
 
 /** @type {(members: import("./api.js").Members) => string} */
-export const jobCount = ({ count: jobs, more_to_come }) => `${count(jobs)} ${jobs === 1 ? "job" : "jobs"}${more_to_come ? " so far" : ""}`;
+export const jobCount = ({ count: jobs, more_to_come, partial, failed, paused }) => [
+  `${count(jobs)} ${jobs === 1 ? "job" : "jobs"}${more_to_come ? " so far" : ""}`,
+  partial && "and others that are not shared with you", failed && `${count(failed)} failed`, paused && `${count(paused)} paused`,
+].filter(Boolean).join(", ");
 
 /** @type {(job: Job) => string} */
 export const title = (job) => job.name?.trim() || job.job;
