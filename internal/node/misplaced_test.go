@@ -87,7 +87,7 @@ func TestABucketCannotPassOneJobsFileForAnothers(t *testing.T) {
 		paths, crates = append(paths, path), append(crates, keysWith(bucket, []byte(digest))[0])
 	}
 	bucket.Put(crates[0], bucket.Files()[crates[1]])
-	for _, part := range []string{"/0", "/digests"} {
+	for _, part := range []string{"/digests", "/0"} {
 		own, _ := p.get(paths[0] + part)
 		if other, _ := p.get(paths[1] + part); own == http.StatusOK || other != http.StatusOK {
 			t.Errorf("%s gets status %d from the wrong crate, and %d from the right one", part, own, other)

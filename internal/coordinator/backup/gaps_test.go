@@ -54,7 +54,7 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 			return store, harm, err
 		}
 		store, harm, err := salvage()
-		if isVital := !strings.Contains("CXklprv", key[:1]); isVital != (err != nil) {
+		if isVital := !strings.ContainsAny(key[:1], "CXklprv"); isVital != (err != nil) {
 			t.Fatalf("without %q: %v", key, err)
 		} else if isVital {
 			continue
