@@ -17,12 +17,12 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-var lives = flag.Uint64("lives", 24, "how many seeds TestLives runs")
+var lives = flag.Uint64("lives", 40, "how many seeds TestLives runs")
 
 // TestLives sends random commands of every kind to a ledger that stays up, and to one that crashes, replays its log and
 // keeps little in memory. The two must hold the same, and keep the promises in lifechecks_test.go.
 func TestLives(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	for seed := range *lives {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -48,6 +48,8 @@ type life struct {
 	upgraded bool
 	// asked is the analyst's command that the current step has carried out, if any.
 	asked *schema.Command
+	// doomed are the jobs that the next steps try to delete.
+	doomed []uint64
 
 	follower *rig
 	// tail is the log since the follower's last checkpoint.
@@ -125,20 +127,19 @@ func (l *life) step() {
 	j := jobs[len(jobs)-1-random.IntN(min(len(jobs), 1+random.IntN(10)))]
 	shard := random.Uint64N(j.Contract().Shards)
 	switch roll := random.IntN(100); {
+	case len(l.doomed) > 0:
+		l.ask(&schema.Command{Op: &schema.Command_Delete{Delete: l.doomed[0]}})
+		l.doomed = l.doomed[1:]
+	case roll < 14:
+		l.orderOn(j)
 	case roll < 22:
-		// Most chains would otherwise be broken before their third job.
-		for made := l.orderOn(j); made != nil && random.IntN(2) == 0; made = l.orderOn(made) {
-			l.runToItsEnd(made)
-		}
+		l.buildChain()
 	case roll < 42:
 		l.runToItsEnd(j)
 	case roll < 46:
 		l.settle(j, shard, "wrong")
 	case roll < 53:
-		for before := range shard {
-			l.settle(j, before, "right")
-		}
-		l.settle(j, shard, oneOf(random, "right", fmt.Sprint("fails=", shard)))
+		l.runTo(j, shard)
 	case roll < 55:
 		l.open(&schema.Set{Kind: oneOf(random, study, sweep), Assurance: screening}, j.ID())
 	case roll < 62:
@@ -159,6 +160,36 @@ func (l *life) step() {
 	default:
 		l.control(j, shard)
 	}
+}
+
+// buildChain makes three jobs that rest on each other, and dooms the first two. Single steps would seldom get so far.
+func (l *life) buildChain() {
+	var last *ledger.Job
+	for range 2 {
+		if last = l.orderOn(last); last == nil {
+			return
+		}
+		l.runToItsEnd(last)
+		l.doomed = slices.Insert(l.doomed, l.random.IntN(len(l.doomed)+1), last.ID())
+	}
+	third := l.orderOn(last)
+	switch roll := l.random.IntN(4); {
+	case third == nil:
+	case roll == 0:
+		l.settle(last, 0, "wrong")
+	case roll == 1:
+		l.runToItsEnd(third)
+	default:
+		l.runTo(third, third.Contract().Shards-1)
+	}
+}
+
+// runTo settles a job's first shards, of which the last may fail.
+func (l *life) runTo(j *ledger.Job, last uint64) {
+	for shard := range last {
+		l.settle(j, shard, "right")
+	}
+	l.settle(j, last, oneOf(l.random, "right", fmt.Sprint("fails=", last)))
 }
 
 // orderOn submits a job, which may extend or read an earlier one. It returns nil if that is refused.
@@ -183,7 +214,7 @@ func (l *life) orderOn(source *ledger.Job) *ledger.Job {
 		c.Shards += 1 + random.Uint64N(3)
 		base := source.Order()
 		order.Extends, order.Analyst, order.RestsOn, order.KeptBy, order.Set, order.Place = base.Id, base.Analyst, base.RestsOn, base.KeptBy, base.Set, base.Place
-	case roll < 4:
+	default:
 		order.RestsOn = []uint64{source.ID()}
 		if !source.Sealed() {
 			order.Readings = []*schema.Reading{{Job: source.ID(), Root: source.Result().GetRoot()}}
@@ -305,6 +336,10 @@ func (l *life) control(j *ledger.Job, shard uint64) {
 		&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Shard: oneOf(l.random, nil, &shard)}}}},
 		configure("name", &schema.Settings{Name: fmt.Sprint(shard)}),
 		configure("paused", &schema.Settings{Paused: shard == 0}))
+	l.ask(command)
+}
+
+func (l *life) ask(command *schema.Command) {
 	if l.apply(command).Err == nil {
 		l.asked = command
 	}
