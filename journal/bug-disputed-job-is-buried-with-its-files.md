@@ -6,6 +6,8 @@
 
 **Fix.** Both only note that the job may need less, and `tidy` asks [the one rule](what-a-job-needs.md). The rise to version 6 of the rules frees what was left behind.
 
+`TestLives` also showed that such a job's mender ran on, and that the leader panicked when it came to add up the inherited pages. Such a mender now gets no plans, and the rise cancels it.
+
 **Cost.** None.
 
 **Test.** `TestLives`, which ends by deleting every job, and then wants no object left.

@@ -10,6 +10,8 @@ A tester, a model, met this in [the script of a banned vouched machine](bug-ban-
 
 A trial of such a block ends only with a vouched machine's run, and that machine may be away. So `doctor` is also told once both compilers contradict the vouched vote. Neither compiler is then found faulty on that machine's word.
 
+One seed in 5,000 of `TestLives` showed that an objection could be left beside a run that had just been voided, so that a block stayed settled though its trial was open again. Such a block is now counted once more.
+
 **Cost.** A liar is not caught for such a lie, and two can raise a false report. Neither changes a result. Before the seal a vouched vote catches dissenters as it did, since that is what saves a pool in which most lie.
 
 **Tests.** `TestAWrongVouchedSealCatchesNobodyAndIsReported`, and the transcripts `engine-vouched-is-away` and `engine-vouched-before-seal`.

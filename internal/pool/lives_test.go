@@ -23,7 +23,11 @@ var lives = flag.Uint64("lives", 40, "how many seeds TestLives runs")
 // keeps little in memory. The two must hold the same, and keep the promises in lifechecks_test.go.
 func TestLives(t *testing.T) {
 	tier.Numerical(t)
+	seeds := []uint64{1856, 2809} // a mender outlives its job, and a run slips beside an objection
 	for seed := range *lives {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const steps = 250

@@ -135,6 +135,11 @@ func (l *Ledger) migrateDeletions() {
 
 // migrateBurials frees the files of the disputed jobs that version 5 buried with them, and buries those that it kept in vain.
 func (l *Ledger) migrateBurials() {
+	for _, j := range slices.Clone(l.open) {
+		if l.mendsABuriedJob(j) {
+			l.end(j, schema.State_STATE_CANCELLED)
+		}
+	}
 	for _, j := range l.disputed {
 		if j.contract == nil {
 			l.dropResult(j)

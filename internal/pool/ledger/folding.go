@@ -33,7 +33,7 @@ type Plan struct {
 // FoldPlans returns pages of a running job that are ready to be folded, until they are so many or have so many blocks.
 // That is for jobs whose values are all small, and stay until the job ends.
 func (book *valueBook) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
-	if !j.Running() || j.Bulky() {
+	if !j.Running() || j.Bulky() || book.mendsABuriedJob(j) {
 		return nil
 	}
 	var plans []Plan

@@ -178,3 +178,8 @@ func (book *valueBook) dismissMender(j *Job) {
 	}
 	j.record.MendedBy = 0
 }
+
+// mendsABuriedJob is true of a mender whose job version 5 of the rules has buried without dismissing it. It has no pages to inherit.
+func (book *jobBook) mendsABuriedJob(j *Job) bool {
+	return j.record.Order.Mends != 0 && book.Job(j.record.Order.Mends).contract == nil
+}

@@ -23,7 +23,7 @@ func (j *Job) Overturns() uint64 { return j.record.Overturns }
 // to: one that ends where the merge does, or where the settled first shards do. So
 // the job can always be cut short to those shards, and still be exported.
 func (book *valueBook) MergePlans(j *Job, limit int, eager bool) []Plan {
-	if !j.Running() {
+	if !j.Running() || book.mendsABuriedJob(j) {
 		return nil
 	}
 	var plans []Plan
@@ -142,7 +142,7 @@ func (j *Job) mayBeShown(b *block) bool {
 // FirstPieces returns the values of as many of a job's first shards as are all done.
 func (book *valueBook) FirstPieces(j *Job) []Piece {
 	pieces := j.KeptPieces()
-	if j.Result() != nil || !j.Open() {
+	if j.Result() != nil || !j.Open() || book.mendsABuriedJob(j) {
 		return pieces
 	}
 	values := book.finderOf(j)

@@ -154,6 +154,9 @@ func (book *voteBook) judgeRuns(j *Job, b *block) {
 			book.object(j, b, b.numberOf(r.Mark))
 		case book.Noisy() || w.Vouched():
 			r.Slipped = true
+			if book.RulesVersion() >= 6 { // an objection may be left, whose trial now lacks a run
+				book.toReview = append(book.toReview, BlockRef{j, spanOf(b)})
+			}
 		default:
 			book.convict(w, j, spanOf(b), quorum.Engine(r.Engine))
 		}
