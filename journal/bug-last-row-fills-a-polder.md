@@ -1,13 +1,9 @@
-# Last row fills a polder
+# A series' last row filled a polder
 
-This bug is open, and no fix has been tried here.
+A model found it, and wrote this fix, during work that was never released. A hydrograph that was cut off on its way down gave a low polder a loss of 109,387 for 54,270.
 
-**Found by** a model, during work that was never released. Release 0.6.0 has it too.
+**Cause.** A flood that went on after its series held the last row for up to 96 hours, with up to a tenth of its rise left in it.
 
-**How it shows.** A time series that ends while its flood is still falling can double the loss of a low polder.
+**Fix.** A flow, a surge or a storm's sea that is still falling goes on to its series' lowest value, at first at its own last rate. A flow that never comes under a tenth of its peak must have levelled off. Otherwise the flood ends with its series, and the study is refused if that misses over 5% of the loss. Letting every flow fall to nothing would be wrong for a polder that the base flow really fills.
 
-**Cause.** A flood that goes on after its series holds the last row for up to 96 hours, and that row may have a tenth of the flood's rise left in it.
-
-**A fix to try.** Let a flow or surge that is still falling go on to its series' lowest value. The unreleased commit 9a120605 has such a fix.
-
-**Test.** `TestKnownBug_last_row_fills_a_polder`, in `models/flood`, is expected to fail.
+**Test.** `TestAFlowThatIsStillFallingAtItsLastRowFillsNoPolder`, and two more in `recession_test.go`.

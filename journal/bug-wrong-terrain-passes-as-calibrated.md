@@ -1,13 +1,9 @@
-# Wrong terrain passes as calibrated
+# A wrong terrain passed as calibrated
 
-This bug is open, and no fix has been tried here.
+A reviewer, which was a model, found it in [an earlier record](terrain-and-evidence.md). A river that was nearly 2 m too low fitted its high-water marks to 0.02 m.
 
-**Found by** a reviewer, a model, in reading [an earlier record](terrain-and-evidence.md).
+**Cause.** A mark that the model left dry was read at its ground, and a mark at a flood's edge lies on the ground.
 
-**How it shows.** A river that is metres too low can fit its high-water marks, if the model leaves those marks dry.
+**Fix.** Such a mark is compared with the level of the nearest wet cell, if that is lower, in a study and in `flood solve`. It costs one search outward from each mark. Three older tests had such marks in studies that they expected to pass, and now have marks that fit.
 
-**Cause.** A dry mark is read at its ground, and a mark at a flood's edge lies on the ground.
-
-**A fix to try.** Read a dry mark at the nearest wet cell's level.
-
-**Test.** `TestKnownBug_wrong_terrain_passes_as_calibrated`, in `models/flood`, is expected to fail.
+**Test.** `TestADryMarkIsComparedWithTheNearestWater`.

@@ -221,7 +221,7 @@ func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {
 		for _, p := range one.Points {
 			observed := "\t"
 			if p.Observed != nil {
-				observed = fmt.Sprintf("%.3f\t%+.3f", *p.Observed, p.Level-*p.Observed)
+				observed = fmt.Sprintf("%.3f\t%+.3f", *p.Observed, p.Miss())
 			}
 			fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%s\t\n", cli.Line(p.Name), p.Level, p.Depth, observed)
 		}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -31,11 +33,11 @@ type Fit struct {
 	Readings []Reading `json:"points"`
 }
 
-// fitOf takes the water, in metres, at each point of a terrain.
-func fitOf(name string, s *study.Study, points []study.Point, depths []float64) Fit {
+// fitOf takes the water, in metres, at each point of a terrain, and the level of the water that is nearest to it.
+func fitOf(name string, s *study.Study, points []study.Point, depths, nearest []float64) Fit {
 	fit, bed := Fit{Name: name}, s.Scenarios[0].Site.River.Terrain.Bed
 	for i, point := range points {
-		fit.Readings = append(fit.Readings, readingAt(point, bed[point.Cell]/s.Height.SI, depths[i]/s.Height.SI))
+		fit.Readings = append(fit.Readings, readingAt(point, bed[point.Cell]/s.Height.SI, depths[i]/s.Height.SI, nearest[i]/s.Height.SI))
 	}
 	fit.Misfit = *misfitOf(fit.Readings)
 	return fit
@@ -49,7 +51,7 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	}
 	c, jobs := &Calibration{Unit: s.Height.Name}, make([]*Job, len(s.Observed))
 	if len(s.Surveyed) > 0 {
-		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed))))
+		c.Survey = new(fitOf("survey", s, s.Surveyed, make([]float64, len(s.Surveyed)), slices.Repeat([]float64{hydro.Wall}, len(s.Surveyed))))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, flood := range s.Observed {
@@ -60,7 +62,8 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 			site.Plots = append(site.Plots, sim.Plot{Spot: spot, Ground: spot.Bed})
 		}
 		file := jobFile{Args: []string{sim.Observed}, Seed: "none", Shards: 1, site: &site, Outputs: map[string]output{
-			sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+			sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+			sim.NearestOutput: {Type: contract.F64, Length: len(site.Plots), Reduce: contract.Concat},
 		}}
 		group.Go(func() (err error) {
 			jobs[i], err = p.writeAndRun(ctx, "observed"+strconv.Itoa(i+1), file, map[string][]byte{sim.EventInput: sim.Encode(&flood.Event)})
@@ -71,7 +74,8 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 		return err
 	}
 	for i, flood := range s.Observed {
-		fit := fitOf(flood.Name, s, flood.Points, jobs[i].Result.Outputs[sim.DepthsOutput].Floats(0)[1:])
+		outputs := jobs[i].Result.Outputs
+		fit := fitOf(flood.Name, s, flood.Points, outputs[sim.DepthsOutput].Floats(0)[1:], outputs[sim.NearestOutput].Floats(0))
 		unit, mostBias := s.Height, maxBias+markError/math.Sqrt(float64(fit.Points))
 		if math.Abs(fit.Bias)*unit.SI > mostBias || fit.RMSE*unit.SI > maxRMSE {
 			return fmt.Errorf("observed flood %q contradicts the study: the solver's levels differ from it by %+.2f %s on average, with an RMSE of %.2f, and the limits are %.2f and %.2f. "+
@@ -84,10 +88,13 @@ func (p planner) calibrate(ctx context.Context, plan *Plan, solved *study.Study)
 	return nil
 }
 
-func readingAt(point study.Point, ground, depth float64) Reading {
+func readingAt(point study.Point, ground, depth, nearest float64) Reading {
 	reading := Reading{Name: point.Name, Level: ground + depth, Depth: depth}
 	if !math.IsNaN(point.Observed) {
 		reading.Observed = &point.Observed
+		if depth == 0 && nearest < ground {
+			reading.Nearest = &nearest
+		}
 	}
 	return reading
 }
@@ -97,7 +104,7 @@ func misfitOf(readings []Reading) *Misfit {
 	var count, sum, squares float64
 	for _, reading := range readings {
 		if reading.Observed != nil {
-			off := reading.Level - *reading.Observed
+			off := reading.Miss()
 			count, sum, squares = count+1, sum+off, squares+float64(off*off)
 		}
 	}

@@ -133,3 +133,26 @@ func TestAnObservedFloodHasTheSeaThatCameWithIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADryMarkIsComparedWithTheNearestWater(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	// The marks at the flood's edge lie 2 m above the water that the model gives. Only the one in the channel agrees with it.
+	site := func(level float64) string {
+		return oneHouse(275, 0, "years = 100").Append("study.toml", "[[observed]]\nsize = 150\npoints = 'marks.csv'\n").
+			Append("marks.csv", fmt.Sprintf("name,x,y,observed_m\noutlet,575,175,%v\na,75,475,12.75\nb,175,475,12.7\nc,275,475,12.65\n", level)).Write(t)
+	}
+	s, err := study.Load(site(10), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Points, t.TempDir(), Local{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = calibrated(t, site(one.Points[0].Level))
+	bias := (one.Points[1].Miss() + one.Points[2].Miss() + one.Points[3].Miss()) / 4
+	if bias > -1 || !strings.Contains(fmt.Sprint(err), fmt.Sprintf("by %.2f m on average", bias)) {
+		t.Errorf("water at %.1f m misses three marks at 12.7 m by %.2f m over all four, and the study says: %v", one.Points[0].Level, bias, err)
+	}
+}

@@ -10,28 +10,8 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
-
-func TestKnownBug_wrong_terrain_passes_as_calibrated(t *testing.T) {
-	// The marks at the flood's edge lie 2 m above the water that the model gives. Only the one in the channel agrees with it.
-	site := func(level float64) string {
-		return oneHouse(275, 0, "years = 100").Append("study.toml", "[[observed]]\nsize = 150\npoints = 'marks.csv'\n").
-			Append("marks.csv", fmt.Sprintf("name,x,y,observed_m\noutlet,575,175,%v\na,75,475,12.75\nb,175,475,12.7\nc,275,475,12.65\n", level)).Write(t)
-	}
-	s, err := study.Load(site(10), nil)
-	if err != nil {
-		t.Skip(err)
-	}
-	one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 150}, s.Observed[0].Points, t.TempDir(), Local{})
-	if err != nil {
-		t.Skip(err)
-	}
-	if c, err := calibrated(t, site(one.Points[0].Level)); err == nil {
-		t.Errorf("water at %.1f m fits three marks at 12.7 m: %+v", one.Points[0].Level, c.Floods[0].Misfit)
-	}
-}
 
 // lagoon makes up a bay behind a narrow inlet, in cells of 100 m that are each cut into some parts. Only common floods have to pass the inlet. Rarer ones top the dunes.
 func lagoon(seed uint64, parts int) brook.Site {
@@ -150,36 +130,5 @@ func TestKnownBug_intervals_are_too_narrow(t *testing.T) {
 	}
 	if least < 0.75 {
 		t.Errorf("a study of 100 years states a range that is %.2f times as wide as the true one", least)
-	}
-}
-
-// lowPolder lies below its river's bed, so a breach takes in water for as long as the river is over a tenth of a usual peak.
-// The river peaks after an hour and a half, and then falls toward a fiftieth of that. Its series lasts for some half hours, and starts from a flow.
-func lowPolder(first float64, halfHours int) brook.Site {
-	series := fmt.Sprintf("hours,flow_m3s\n0,%v\n", first)
-	for half := 3; half <= halfHours; half++ {
-		series += fmt.Sprintf("%v,%.2f\n", float64(half)/2, 2+98*math.Exp(-float64(half-3)/2))
-	}
-	return madeUp(8, 24, 100, func(x, y float64) float64 {
-		switch {
-		case y > 100 && y < 300:
-			return 6 - x/2000
-		case y > 400:
-			return 5
-		}
-		return 16
-	}, "house,450,1550,RES,0,1000000,0\n", `years = 16
-inflow = { edge = "west", from = 100, to = 300, hydrograph = "flow_m3s" }
-outflow = [{ edge = "east", from = 100, to = 300, slope = 0.0005 }]
-flows = { unit = "m3/s", log_mean = 2.9, log_sd = 0.12, log_skew = 0 }
-hydraulics = { series = "series.csv" }
-reach = [{ name = "town", ends = [[450, 250], [450, 450]], fragility = [[7.5, 0], [8.5, 0.9]], breach_width = 60, breach_hours = 0.5, breach_bottom = 6.2 }]
-`).Append("series.csv", series)
-}
-
-func TestKnownBug_last_row_fills_a_polder(t *testing.T) {
-	want := run(t, load(t, lowPolder(2, 20), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
-	if got := run(t, load(t, lowPolder(2, 8), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss; !(math.Abs(got/want-1) < 0.02) {
-		t.Errorf("the house loses %.0f, and %.0f with the whole series", got, want)
 	}
 }

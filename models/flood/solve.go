@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -56,7 +57,13 @@ type Reading struct {
 	Level    float64  `json:"level"`
 	Depth    float64  `json:"depth"`
 	Observed *float64 `json:"observed,omitempty"`
+	// Nearest is the level of the nearest water, if that falls short of an observed point.
+	Nearest *float64 `json:"nearest_level,omitempty"`
 }
+
+// Miss returns how far the model lies above the observed level, which the reading must have.
+// A mark at a flood's edge lies on the ground, so a dry point's own level would fit it however low the water is.
+func (r Reading) Miss() float64 { return *cmp.Or(r.Nearest, &r.Level) - *r.Observed }
 
 // Misfit compares the readings with their observed levels. A positive bias is a model that is too high.
 type Misfit struct {
@@ -114,7 +121,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice}
 	outputs := job.Result.Outputs
 	one.readGrids(job, s, &site, layout)
-	one.read(points, terrain.Bed, s.Height.SI)
+	one.read(outputs[sim.GridOutput], points, terrain.Bed, layout, s.Height.SI)
 	one.readHistory(outputs[sim.HistoryOutput], points, layout, s.Height.SI)
 	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
 	return one, nil
@@ -186,9 +193,14 @@ func (f *OneFlood) readGrids(job *Job, s *study.Study, site *sim.Site, layout *s
 	}
 }
 
-func (f *OneFlood) read(points []study.Point, bed []float64, unit float64) {
+func (f *OneFlood) read(table reduce.Table, points []study.Point, bed []float64, layout *subgrid.Layout, unit float64) {
+	depths, _ := table.File() // only a sum can pass 64 bits
 	for _, point := range points {
-		f.Points = append(f.Points, readingAt(point, bed[point.Cell]/unit, f.Depths.At(point.Cell)))
+		nearest := float64(hydro.Wall)
+		if !math.IsNaN(point.Observed) {
+			nearest = layout.Coarse.NearestLevel(layout.Owner(point.Cell), func(cell int) float64 { return sim.ReadGrid(depths, cell) })
+		}
+		f.Points = append(f.Points, readingAt(point, bed[point.Cell]/unit, f.Depths.At(point.Cell), nearest/unit))
 	}
 	f.Misfit = misfitOf(f.Points)
 }

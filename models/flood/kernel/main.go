@@ -22,7 +22,7 @@ func main() {
 	case len(args) == 1 && args[0] == sim.Split:
 		solveSplit()
 	case len(args) == 1 && args[0] == sim.Observed:
-		kernel.WriteF64(sim.DepthsOutput, read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput)).Depths()...)
+		solveObserved()
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -65,6 +65,12 @@ func solveSplit() {
 	depths, tiles := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
 	kernel.WriteF64(sim.DepthsOutput, depths...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)
+}
+
+func solveObserved() {
+	flood := read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput))
+	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+	kernel.WriteF64(sim.NearestOutput, flood.NearestLevels()...)
 }
 
 func solveEvent() {

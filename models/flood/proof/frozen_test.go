@@ -265,7 +265,7 @@ func samples(t *testing.T) []sample {
 		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002"), 0},
 		{"coast.zip", brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 2").Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
 		{"evidence.zip", brook.New().Replace("study.toml", `file = "terrain.asc"`, "tiles = [{ file = 'terrain.asc' }]\nsurvey = 'marks.csv'").Replace("study.toml", "[flows]", "[flows]\nsizes = 4").
-			Append("study.toml", "[[observed]]\nsize = 1\npoints = 'marks.csv'\n").Append("marks.csv", "x,y,ground_m,observed_m\n850,850,103.4,103.3\n").Append("buildings.csv", "barge,850,450,,HOME,0,1,1\n"), 0},
+			Append("study.toml", "[[observed]]\nsize = 1\npoints = 'marks.csv'\n").Append("marks.csv", "x,y,ground_m,observed_m\n850,850,103.4,101.3\n").Append("buildings.csv", "barge,850,450,,HOME,0,1,1\n"), 0},
 		{"levees.zip", brook.Leveed(), 100},
 		{"estuary.zip", brook.Estuary(), 100},
 	}

@@ -25,7 +25,7 @@ func describeCalibration(c *flood.Calibration) Fact {
 	return Fact{"Calibration", text}
 }
 
-// describeObserved counts the dry points. Their level is their ground, which fits a mark of the flood's edge however low the water is.
+// describeObserved counts the dry points. The water that they are compared with may be far away.
 func describeObserved(c *flood.Calibration) string {
 	points, dry, squares := 0, 0, 0.0
 	for _, fit := range c.Floods {
@@ -37,11 +37,11 @@ func describeObserved(c *flood.Calibration) string {
 		}
 	}
 	if dry == points {
-		return "This study is not calibrated: the model leaves every observed point dry, so its water may be too low by any amount. Add levels from the channel, or from deep water."
+		return "This study is not calibrated: the model leaves every observed point dry. Add levels from the channel, or from deep water."
 	}
 	text := fmt.Sprintf("It fits %s of %s with an RMSE of %.2f %s.", english.Plural(points, "level", ""), english.Plural(len(c.Floods), "observed flood", ""), math.Sqrt(squares/float64(points)), c.Unit)
 	if dry > 0 {
-		text += fmt.Sprintf(" The model leaves %s of those points dry. Such a point is read at its ground, so the water there may be lower than that figure shows.", count(dry))
+		text += fmt.Sprintf(" The model leaves %s of those points dry.", count(dry))
 	}
 	return text
 }
@@ -74,10 +74,9 @@ func (p page) Fits() (rows []fitRow) {
 	if survey := p.Calibration.Survey; survey != nil {
 		fits = append(slices.Clip(fits), *survey)
 	}
-	off := func(r flood.Reading) float64 { return r.Level - *r.Observed }
 	for _, fit := range fits {
-		worst := slices.MaxFunc(fit.Readings, func(a, b flood.Reading) int { return cmp.Compare(math.Abs(off(a)), math.Abs(off(b))) })
-		rows = append(rows, fitRow{fit, worst.Name, off(worst)})
+		worst := slices.MaxFunc(fit.Readings, func(a, b flood.Reading) int { return cmp.Compare(math.Abs(a.Miss()), math.Abs(b.Miss())) })
+		rows = append(rows, fitRow{fit, worst.Name, worst.Miss()})
 	}
 	return rows
 }

@@ -13,7 +13,7 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 		t.Error("a study without evidence does not say so")
 	}
 	site := brook.New().Replace("study.toml", "[terrain]", "[terrain]\nsurvey = 's.csv'").Append("s.csv", "x,y,ground_m\n850,450,101.3\n").
-		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,103.1\nbed,850,450,101.5\n")
+		Append("study.toml", "[[observed]]\nname = '<May>'\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "name,x,y,observed_m\nhill,850,850,100.97\nbed,850,450,101.5\n")
 	page := write(t, run(t, site))("report.html")
 	for text, want := range map[string]bool{
 		"not calibrated": false, "fits 2 levels of 1 observed flood with an RMSE of 0.2": true, "leaves 1 of those points dry": true,
@@ -25,11 +25,10 @@ func TestTheHeadlineGivesTheFitOrSaysNotCalibrated(t *testing.T) {
 	}
 }
 
-// The marks of a flood's edge lie on the ground, and so does any water that falls short of them.
 func TestMarksThatTheModelLeavesDryCalibrateNothing(t *testing.T) {
 	t.Parallel()
-	site := brook.New().Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,103.42\n")
+	site := brook.New().Append("study.toml", "[[observed]]\nsize = 1\npoints = 'o.csv'\n").Append("o.csv", "x,y,observed_m\n850,850,101.4\n")
 	if page := write(t, run(t, site))("report.html"); !strings.Contains(page, "not calibrated: the model leaves every observed point dry") || strings.Contains(page, "It fits") {
-		t.Error("a flood that is 2 m too low passes for a fit")
+		t.Error("water that is 400 m from the only mark passes for a fit")
 	}
 }

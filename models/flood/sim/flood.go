@@ -72,6 +72,14 @@ func (f Flood) Depths() []float64 {
 	return row
 }
 
+// NearestLevels returns a row of NearestOutput.
+func (f Flood) NearestLevels() (levels []float64) {
+	for _, plot := range f.site.Plots {
+		levels = append(levels, f.site.River.Terrain.NearestLevel(plot.Cell, f.Flooded))
+	}
+	return levels
+}
+
 // Films returns a row of FilmOutput.
 func (f Flood) Films() []int64 {
 	words := make([]int64, BitWords(len(f.site.Plots)))

@@ -31,7 +31,7 @@ const (
 	Fast   = "fast"
 	Full   = "full"
 
-	Observed = "observed" // solves an Event for a row of DepthsOutput
+	Observed = "observed" // solves an Event for a row of DepthsOutput and of NearestOutput
 )
 
 // The kernel's inputs.
@@ -52,6 +52,7 @@ const (
 	DepthsOutput  = "depths"  // Flows, Maps, Split and Probe: the flow, then the water above each building's ground
 	LaterOutput   = "later"   // Flows: that water again, once the flood has been run on until it settled
 	FilmOutput    = "film"    // Flows: a bit for each building at which Site.Film holds, lowest bit first
+	NearestOutput = "nearest" // Observed: the level of the water that is nearest to each point
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
 	TilesOutput   = "tiles"   // Flows, Maps and Split: the cubic metres in each tile of the grid, north row first
 	ChanceOutput  = "chance"  // Flows and Maps: that of a year passing the flood's size. The first shard of Fast: see Interpolated.Chances

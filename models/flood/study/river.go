@@ -62,7 +62,7 @@ func (l *loader) duration(river *hydro.River) error {
 		hours = l.hours[len(l.hours)-1]
 		if most = hours; h.DurationHours == nil && l.stormHasPassed(river) {
 			most = hydro.SettlingEnd(hours*hour) / hour
-			ebb(&river.Sea)
+			extendSeries(river)
 		}
 	} else if l.series != nil {
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
@@ -80,52 +80,6 @@ func (l *loader) duration(river *hydro.River) error {
 	}
 	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
 }
-
-// stormHasPassed reports whether a river's series all end near their lowest. Holding their last row then makes up no flood,
-// so water that is still spreading behind a bank may go on until it has settled. See journal/bug-large-basin-is-refused.md.
-func (l *loader) stormHasPassed(river *hydro.River) bool {
-	const (
-		mostLeft, midTide = 0.1, 0.5 // of a series' range
-		mostBaseFlow      = 0.25     // of the peak. A series may hold only the top of its flood, and so end at its own lowest
-	)
-	for i, inflow := range l.file.inflows() {
-		flow := extremesOf(river.Inflows[i].Flow)
-		if !inflow.ramps() && flow.least < flow.most && (!flow.endsLow(mostLeft) || flow.last > mostBaseFlow*flow.most) {
-			return false
-		}
-	}
-	sea := extremesOf(river.Sea.Level) // without a Surge, it may hold a storm
-	isCalm := len(river.Sea.Surge) > 0 || sea.endsLow(mostLeft) || sea.endsLow(midTide) && sea.last <= sea.first
-	return isCalm && extremesOf(river.Sea.Surge).endsLow(mostLeft) && extremesOf(river.Rain).endsLow(mostLeft)
-}
-
-// ebb lets a tide that ends high fall to its middle. Held for days, it would fill land that no real tide has the time to.
-func ebb(sea *hydro.Sea) {
-	const quarterTide = 3.1 * hour
-	if tide := extremesOf(sea.Level); len(sea.Surge) > 0 && !tide.endsLow(0.5) {
-		middle, end := float64((tide.least+tide.most)/2), sea.Level[len(sea.Level)-1].Seconds
-		for i, cosine := range [...]float64{0.866, 0.5, 0} {
-			sea.Level = append(sea.Level, hydro.Point{Seconds: end + quarterTide*float64(i+1)/3, Base: middle + float64(cosine*(tide.last-middle))})
-		}
-	}
-}
-
-// extremes are a series' values at its ends, and its lowest and highest.
-type extremes struct{ first, last, least, most float64 }
-
-func extremesOf(series hydro.Series) extremes {
-	if len(series) == 0 {
-		return extremes{}
-	}
-	values := make([]float64, len(series))
-	for i, p := range series {
-		values[i] = p.Base + p.PerSize
-	}
-	return extremes{values[0], values[len(values)-1], slices.Min(values), slices.Max(values)}
-}
-
-// endsLow reports whether the series ends within a share of its range from its least.
-func (e extremes) endsLow(share float64) bool { return e.last-e.least <= share*(e.most-e.least) }
 
 // film sets the depth up to which a cell counts as dry.
 func (l *loader) film(river *hydro.River) error {
