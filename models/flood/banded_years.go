@@ -76,7 +76,7 @@ func newBandedYears(s *Scenario, bands []uint8) *bandedYears {
 	for year, loss := range slices.Concat(s.yearLoss, s.rare.values) {
 		band := bands[year]
 		b.means[band] += loss / counts[band]
-		b.shares[sort.Search(len(b.losses), func(i int) bool { return b.losses[i] <= loss })][band] += 1 / counts[band]
+		b.shares[sort.Search(len(b.losses)-1, func(i int) bool { return b.losses[i] <= loss })][band] += 1 / counts[band]
 	}
 	filled := slices.IndexFunc(counts[:], func(count float64) bool { return count > 0 })
 	for i := 1; i < len(b.shares); i++ {

@@ -132,3 +132,14 @@ func TestKnownBug_intervals_are_too_narrow(t *testing.T) {
 		t.Errorf("a study of 100 years states a range that is %.2f times as wide as the true one", least)
 	}
 }
+
+func TestKnownBug_dry_valley_is_taken_for_a_river(t *testing.T) {
+	site := madeUp(12, 9, 50, func(x, y float64) float64 { return 10 - x/500 + math.Abs(y-225)/100 }, "house,275,225,RES,0,1000000,0\n", `years = 100
+inflow = { edge = "west", from = 200, to = 250 }
+outflow = [{ edge = "east", slope = 0.002 }]
+flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.25, log_skew = 0, sizes = 4 }
+`)
+	if results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{}); err == nil && results.LeftOut != nil {
+		t.Errorf("a house in a valley with no channel is left out, with a loss of %.0f a year", results.LeftOut.Loss)
+	}
+}

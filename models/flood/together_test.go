@@ -28,3 +28,17 @@ func TestTheCellsErrorFollowsTheSeaWhereTheRiverDoesNoDamage(t *testing.T) {
 		t.Errorf("a loss of %v has an error of %v", r.Scenarios[0].AverageAnnualLoss, stated)
 	}
 }
+
+// The numerical tests are too long for the race detector, so this small study starts all the goroutines that they do.
+func TestEveryStepOfAStudyRunsBesideTheOthers(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := brook.New().Replace("study.toml", "years = 2000", "precision = 0.2").Replace("study.toml", "[flows]", "[flows]\nsizes = 4\nrecord_years = 30").
+		Append("study.toml", scenarios).Append("buildings.csv", "barge,850,450,,HOME,0.3,300000,1000\n")
+	for _, mode := range []string{"fast", "full"} {
+		r := run(t, load(t, site, func(f *study.File) { f.Mode = mode }), t.TempDir(), nil)
+		if r.LeftOut == nil || r.Precision == nil || r.Cells.SplitError == nil || r.Scenarios[1].Walls == nil || !r.Ranged() {
+			t.Errorf("%s mode skipped a step: %+v", mode, r)
+		}
+	}
+}
