@@ -240,3 +240,25 @@ func TestKnownBug_new_miscompile_disputes_a_right_seal(t *testing.T) {
 		t.Error("the right seal is disputed")
 	}
 }
+
+// Three friends are drawn for the sample and its repeats, and are wrong alike whenever they are told to use wazero.
+func TestKnownBug_sound_engine_is_blamed(t *testing.T) {
+	s := scriptOf(t, `trusted ann bob cy dee fay gus hal eve mal moe
+engines
+lead
+attach eve mal moe
+start
+wait 10
+submit 1
+work
+finish
+work eve/wazero=wrong mal/wazero=wrong moe/wazero=wrong
+attach ann bob cy dee fay gus hal
+work eve/wazero=wrong mal/wazero=wrong moe/wazero=wrong
+wait 700
+work
+submit 1`)
+	if next := describeJob(s.ledger.Job(2)); strings.Contains(next, "distrusts") {
+		t.Errorf("seven sound machines could clear the engine, but the kernel's next job is %s", next)
+	}
+}

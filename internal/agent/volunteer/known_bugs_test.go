@@ -34,8 +34,8 @@ func TestKnownBug_new_pool_takes_over_members(t *testing.T) {
 		agent := exec.Command(pooltest.Program(t, "tidepool"), "agent", "--invitation", invite.String(), "--dir", home)
 		agent.Env = []string{"SSL_CERT_FILE=" + roots}
 		must(0, agent.Start())
-		ended := make(chan error, 1)
-		go func() { ended <- agent.Wait() }()
+		ended := make(chan bool, 1)
+		go func() { _ = agent.Wait(); ended <- true }()
 		defer func() { _ = agent.Process.Kill(); <-ended }()
 		pooltest.Eventually(t, "the agent got in or ended", func() bool {
 			joined = must(operator.Fleet(t.Context())).Enrolled > 0
