@@ -1,13 +1,13 @@
 # Damaged copy counts in a removal
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](bug-removal-trusts-an-old-listing.md).
 
-**How it shows.** A coordinator can be removed with the only sound copy of a file, if the others' copies are damaged and nobody has read them.
+**How it showed.** A coordinator could be removed with the only sound copy of a file, if the others' copies were damaged and nobody had read them.
 
-**Cause.** The coordinators that stay list their objects, and read them only if just one stays.
+**Cause.** The coordinators that stay listed their objects, and read them only if just one stayed.
 
-**A fix to try.** Have them read each object that would be left on a bare majority.
+**Fix.** Each reads its objects first, however many stay.
 
-**Test.** `TestKnownBug_damaged_copy_counts_in_a_removal`, in `internal/objects`, is expected to fail.
+**Cost.** In a pool without a bucket, the removal of a coordinator that is up is refused until they have, if that takes over 3 s. A reading counts for an hour.
+
+**Test.** `TestTheLastSoundCopyDoesNotLeaveThoughSeveralCoordinatorsStay`.

@@ -4,7 +4,6 @@ package objects
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 )
@@ -24,23 +23,6 @@ func TestKnownBug_rollback_deletes_last_second_from_bucket(t *testing.T) {
 	if h.deleteDead(t.Context()); !bucket.Has("pool/0/" + name.String()) {
 		t.Error("the earlier state has deleted what the later one stored")
 	}
-}
-
-func TestKnownBug_damaged_copy_counts_in_a_removal(t *testing.T) {
-	holders := startHolders(t, 3, nil)
-	stayers, name := holders[:2], keepEverywhere(t, holders, []byte("depths"))
-	for _, h := range stayers {
-		must(0, os.WriteFile(h.Folder.path(name), []byte("deaths"), 0o600))
-	}
-	if stayers[0].CheckLeaving(t.Context(), Leaver{Name: holders[2].Name, Up: true}) != nil {
-		return
-	}
-	for _, h := range stayers {
-		if kept, _ := os.ReadFile(h.Folder.path(name)); string(kept) == "depths" {
-			return
-		}
-	}
-	t.Error("the only sound copy may leave")
 }
 
 func TestKnownBug_half_failing_leader_stays(t *testing.T) {

@@ -54,7 +54,7 @@ type Leaver struct {
 func (s *Store) CheckLeaving(ctx context.Context, leaver Leaver) error {
 	// On a busy pool, the last copies of the newest objects are always on their way.
 	const rounds = 8
-	if err := s.awaitLoneStayer(ctx, leaver); err != nil {
+	if err := s.awaitStayers(ctx, leaver); err != nil {
 		return err
 	}
 	names := s.Inventory.allWanted()

@@ -111,3 +111,19 @@ func TestTheLastSoundCopyDoesNotLeaveWithTheLastButOneCoordinator(t *testing.T) 
 		}
 	}
 }
+
+func TestTheLastSoundCopyDoesNotLeaveThoughSeveralCoordinatorsStay(t *testing.T) {
+	holders := startHolders(t, 3, nil)
+	stayers, name := holders[:2], keepEverywhere(t, holders, []byte("depths"))
+	for _, h := range stayers {
+		must(0, os.WriteFile(h.Folder.path(name), []byte("deaths"), 0o600))
+	}
+	eventually(t, "the third may leave", func() bool {
+		return stayers[0].CheckLeaving(t.Context(), Leaver{Name: holders[2].Name, Up: true}) == nil
+	})
+	for _, h := range stayers {
+		if kept := must(os.ReadFile(h.Folder.path(name))); string(kept) != "depths" {
+			t.Errorf("%s is left with %q", h.Name, kept)
+		}
+	}
+}

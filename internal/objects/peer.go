@@ -23,7 +23,7 @@ import (
 //	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
-//	GET proved                    has it read all that it stores, unless it just has, and says in JSON how that went
+//	GET proved?objects=BOOL       has it read its objects or all that it stores, unless it just has, and says in JSON how that went
 //	POST dead                     takes a list of names, and gives those that no ledger will want again, in gob
 //	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"
@@ -53,8 +53,8 @@ func (s *Store) newRoutes() *http.ServeMux {
 			fmt.Fprintln(w, name)
 		}
 	})
-	routes.HandleFunc("GET "+PathPrefix+provedName, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(s.proof.ask()) // the peer asks again
+	routes.HandleFunc("GET "+PathPrefix+provedName, func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(s.proofOf(r.FormValue("objects") == "true").ask()) // the peer asks again
 	})
 	routes.Handle("POST "+PathPrefix+partsName, peer.Handler(func(r *http.Request, parts []Part) ([][]byte, error) {
 		return s.readOwnParts(r.Context(), parts), nil

@@ -16,7 +16,7 @@ import (
 // proofLasts is how long an operator has to ask again for the removal that made a coordinator read its disk.
 const proofLasts = time.Hour
 
-// A proof is a reading of all that a coordinator stores, before its copies become the only ones.
+// A proof is a reading of what a coordinator stores, before a removal counts on its copies.
 type proof struct {
 	mu    sync.Mutex
 	asked bool
@@ -38,21 +38,31 @@ func (p *proof) ask() outcome {
 	return outcome{!p.asked, p.fault}
 }
 
-func (s *Store) proveIfAsked(ctx context.Context) {
-	s.proof.mu.Lock()
-	asked := s.proof.asked
-	s.proof.mu.Unlock()
-	if !asked {
-		return
+// whenAsked returns a round that makes the proof if that has been asked for.
+func (p *proof) whenAsked(prove func(context.Context) error) func(context.Context) {
+	return func(ctx context.Context) {
+		p.mu.Lock()
+		asked := p.asked
+		p.mu.Unlock()
+		if !asked {
+			return
+		}
+		err := prove(ctx)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.asked, p.fault = false, ""; err != nil {
+			p.fault = err.Error()
+		} else {
+			p.made = time.Now()
+		}
 	}
-	err := s.prove(ctx)
-	s.proof.mu.Lock()
-	defer s.proof.mu.Unlock()
-	if s.proof.asked, s.proof.fault = false, ""; err != nil {
-		s.proof.fault = err.Error()
-	} else {
-		s.proof.made = time.Now()
+}
+
+func (s *Store) proofOf(onlyObjects bool) *proof {
+	if onlyObjects {
+		return &s.objectsProof
 	}
+	return &s.proof
 }
 
 func (s *Store) prove(ctx context.Context) error {
@@ -61,6 +71,10 @@ func (s *Store) prove(ctx context.Context) error {
 			return err
 		}
 	}
+	return s.proveObjects(ctx)
+}
+
+func (s *Store) proveObjects(ctx context.Context) error {
 	if s.Bucket != nil {
 		return nil
 	}
@@ -77,33 +91,47 @@ func (s *Store) prove(ctx context.Context) error {
 	return nil
 }
 
-// awaitLoneStayer has the only voter that will be left find its damage, while the leaver still has sound copies.
-func (s *Store) awaitLoneStayer(ctx context.Context, leaver Leaver) (err error) {
+// awaitStayers has the voters that will be left find their damage, while the leaver still has sound copies.
+// Several can mend each other's ledgers, so they read only their objects.
+func (s *Store) awaitStayers(ctx context.Context, leaver Leaver) (err error) {
 	const rounds = 12
-	staying := slices.DeleteFunc(slices.Clone(s.Group().Members), func(m Member) bool { return !m.Voter || m.Name == leaver.Name })
-	if !leaver.Up || len(staying) != 1 {
+	reading := slices.DeleteFunc(slices.Clone(s.Group().Members), func(m Member) bool { return !m.Voter || m.Name == leaver.Name })
+	several := len(reading) > 1
+	if !leaver.Up || several && s.Bucket != nil {
 		return nil
 	}
 	var proved outcome
 	for range rounds {
-		if proved, err = s.askForProof(ctx, staying[0]); proved.Done || err != nil {
+		reading = slices.DeleteFunc(reading, func(m Member) bool {
+			proved, err = s.askForProof(ctx, m, several)
+			return proved.Done || err != nil || several && proved.Fault != ""
+		})
+		switch {
+		case len(reading) == 0 && several: // one that is silent, or cannot list its disk, counts as holding nothing
+			return nil
+		case len(reading) == 0:
 			return err
-		} else if !wait.For(ctx, roundPause) {
+		case !wait.For(ctx, roundPause):
 			return ctx.Err()
 		}
 	}
-	if proved.Fault != "" {
-		return fmt.Errorf("%s would have the only copy of the pool's data, but %s: remove it instead, or add a coordinator and then restart it", staying[0].Name, proved.Fault)
+	switch name := reading[0].Name; {
+	case several:
+		return fmt.Errorf("%s is checking its copies of the pool's files: try again later", name)
+	case proved.Fault != "":
+		return fmt.Errorf("%s would have the only copy of the pool's data, but %s: remove it instead, or add a coordinator and then restart it", name, proved.Fault)
+	default:
+		return fmt.Errorf("%s is reading all its data, as that will be the only copy: try again later", name)
 	}
-	return fmt.Errorf("%s is reading all its data, as that will be the only copy: try again later", staying[0].Name)
 }
 
-func (s *Store) askForProof(ctx context.Context, member Member) (proved outcome, err error) {
+func (s *Store) askForProof(ctx context.Context, member Member, onlyObjects bool) (proved outcome, err error) {
 	if member.Name == s.Name {
-		return s.proof.ask(), nil
+		return s.proofOf(onlyObjects).ask(), nil
 	}
 	ctx, stop := context.WithTimeout(ctx, transferPatience)
 	defer stop()
-	err = s.remote(member).call(ctx, http.MethodGet, provedName, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&proved) })
+	path := fmt.Sprintf("%s?objects=%t", provedName, onlyObjects)
+	err = s.remote(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&proved) })
 	return proved, err
 }

@@ -69,9 +69,9 @@ type Store struct {
 	pace   Pace
 	streak streak
 
-	claim         claim
-	proof         proof
-	writes, reads watchdog
+	claim               claim
+	proof, objectsProof proof
+	writes, reads       watchdog
 
 	mu       sync.Mutex
 	troubles map[access]trouble

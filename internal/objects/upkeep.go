@@ -30,7 +30,7 @@ const (
 // Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	rounds := []func(context.Context){s.gatherReports, s.proveIfAsked}
+	rounds := []func(context.Context){s.gatherReports, s.proof.whenAsked(s.prove), s.objectsProof.whenAsked(s.proveObjects)}
 	if s.Folder != nil {
 		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
 	}
