@@ -131,26 +131,10 @@ func TestEveryJobThatEntersASetHasItsTerms(t *testing.T) {
 			s := r.ledger.Set(r.set)
 			wasPaused := s != nil && s.Record().Settings.Paused &&
 				(s.Record().MoreToCome || slices.ContainsFunc(s.Jobs(), func(j *ledger.Job) bool { return j.Running() && j.Settings().Paused }))
-			var err error
-			switch move := random.IntN(16); {
-			case s == nil || move == 0:
-				var joining []uint64
-				if outcome := r.offer("", "loose", 4, func(s *schema.Submit) { s.Order.Set = 0 }); outcome.Err == nil && kind == study {
-					joining = append(joining, outcome.Job)
-				}
-				wanted := &schema.Set{Id: r.newID(), Analyst: "analyst", Key: "s", Kind: kind, Assurance: schema.Assurance(random.IntN(3))}
-				r.set = r.must(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: wanted, Jobs: joining}}}).Job
-			case move == 1:
-				r.shareSet("reader")
-			case move == 2 && r.cancel(r.set) == nil:
+			if s != nil && random.IntN(16) == 0 && r.cancel(r.set) == nil {
 				cancelledAt = r.ledger.Pool().Applied
-			case move == 3 && len(s.Jobs()) > 0:
-				err = r.stopOne(s.Jobs()[random.IntN(len(s.Jobs()))].ID(), 2)
-			case move == 4 && kind == sweep:
-				err = r.offer("", "9", 6, variantByLabels("9/9")).Err
-			default:
-				err = r.randomStep(random, kind)
 			}
+			err := r.enterAnyhow(random, kind)
 			if s = r.ledger.Set(r.set); s == nil || err != nil {
 				continue
 			}
@@ -178,4 +162,26 @@ func lacksTerm(j *ledger.Job, s *ledger.Set, paused, cancelled bool) string {
 		return "assurance"
 	}
 	return ""
+}
+
+// enterAnyhow is [setRig.randomStep] with the other ways into a set.
+func (r *setRig) enterAnyhow(random *rand.Rand, kind schema.SetKind) error {
+	switch s, move := r.ledger.Set(r.set), random.IntN(16); {
+	case s == nil || move == 0:
+		var joining []uint64
+		if outcome := r.offer("", "loose", 4, func(s *schema.Submit) { s.Order.Set = 0 }); outcome.Err == nil && kind == study {
+			joining = append(joining, outcome.Job)
+		}
+		wanted := &schema.Set{Id: r.newID(), Analyst: "analyst", Key: "s", Kind: kind, Assurance: schema.Assurance(random.IntN(3))}
+		r.set = r.must(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: wanted, Jobs: joining}}}).Job
+	case move == 1:
+		r.shareSet("reader")
+	case move == 2 && len(s.Jobs()) > 0:
+		return r.stopOne(s.Jobs()[random.IntN(len(s.Jobs()))].ID(), 2)
+	case move == 3 && kind == sweep:
+		return r.offer("", "9", 6, variantByLabels("9/9")).Err
+	default:
+		return r.randomStep(random, kind)
+	}
+	return nil
 }
