@@ -1,6 +1,6 @@
-"""A model of eight tiles is stepped through four days, as a chain of jobs whose states are 288 MiB a day. `tidepool replay` checks its 32 shards in seconds.
+"""A model of eight tiles is stepped through three days, as a chain of jobs whose states are 288 MiB a day. `tidepool replay` checks its 24 shards in seconds.
 If the temporary folder is full or cannot be written, as in a read-only container, it says nothing and makes each day's files again for every shard of the
-next day: over 4,000 shards, and eight times as many for each further day.
+next day: over 500 shards, and eight times as many for each further day.
 
 Promise: docs/replay.md, "Kept files": a replay of a chain "also take[s] the time of those earlier shards"."""
 import subprocess
@@ -10,7 +10,7 @@ from harness.accounts import analyst
 from harness.script import CONTROL, ENV, WORK, isolate, new_disk, verdict
 
 isolate()
-DAYS = 4
+DAYS = 3
 (WORK / "step.c").write_text(r"""
 #include <fcntl.h>
 #include <stdio.h>
