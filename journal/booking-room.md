@@ -40,7 +40,7 @@ That must be done for each value, since a small job has all its leases out befor
 
 No rule can promise an end to such a job. Either the pool books the limit, and refuses ordinary sweeps, or it may accept more than fits. What is left is to wait or to fail, and waiting loses no work.
 
-`scenarios/known-bug-accepted-jobs-lack-room.py` submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Before, each was run once. After, the table has the worst of two or three runs.
+`scenarios/known-bug-accepted-jobs-lack-room.py`, of 49182aee, submits sixteen jobs with 16 MB of undeclared rows each to disks of 256 MiB, and deletes the sealed ones whenever nothing moves. Before, each was run once. After, the table has the worst of two or three runs.
 
 | Values | Before | After |
 |---|---|---|

@@ -44,3 +44,5 @@ To go by the fullest disk was not built, since one full disk must not stop the p
 
 **Fix** (`replica/flush.go`). On a disk under 4 GiB, both steps shrink with the disk. The script is unchanged. On three crowded cores its least free room was 22 and 29 MiB in two runs before, and 61 to 76 MiB in five runs after, of all three sizes. No run of these reached zero, so the margin is the evidence.
 The cost is more flushes on such a disk. `TestASmallDisksLogGrowsAndShrinksInSmallSteps` checks the log's files.
+
+The script took two minutes, and passed on most runs even without the fix, so it is no longer among the scenarios. Commit 49182aee has it.
