@@ -108,7 +108,10 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 	case len(live) == 0:
 		return nil, refuse("%s has no unfinished job", s.name())
 	}
-	length := cmp.Or(shards, book.commonLength(s, live))
+	length := shards
+	if length == 0 {
+		length = book.commonLength(s, live)
+	}
 	if length == 0 {
 		return nil, refuse("a job of %s has not finished any shard: wait, or name a number of shards", s.name())
 	}
