@@ -35,7 +35,13 @@ func hasLoneMark(cell, separator string) bool {
 
 // wholeLines counts those of a row that would be rows without its quote marks.
 func wholeLines(row []string, columns int, separator string) (count int) {
-	for line := range strings.SplitSeq(strings.Join(row, separator), "\n") {
+	cells := slices.Clone(row)
+	for i, cell := range cells {
+		if cell == strings.TrimSpace(cell) { // both marks touch text, so a comma with a space after it is prose
+			cells[i] = strings.ReplaceAll(cell, separator+" ", " ")
+		}
+	}
+	for line := range strings.SplitSeq(strings.Join(cells, separator), "\n") {
 		if Fits(strings.Split(line, separator), columns) {
 			count++
 		}
