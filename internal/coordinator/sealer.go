@@ -62,6 +62,7 @@ type sealer struct {
 	rootBytes int
 	// witnessed says that all its sums have their hashes in the ledger.
 	witnessed bool
+	sources   ledger.SourceSearch
 
 	room.Tenant
 	// The job runs only blocks that start before runsTo.
@@ -130,6 +131,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
+	case r.searchesSources(s):
 	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
 	case complete:
 		return []*Chore{r.finishingChore(s, version)}
@@ -141,6 +143,21 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 		return r.foldingChores(s)
 	}
 	return nil
+}
+
+// searchesSources takes one step through the archives of the job's sources, and reports whether the job must wait for more.
+func (r *sealing) searchesSources(s *sealer) bool {
+	recall, done := r.ledger.SearchSources(s.job, &s.sources)
+	if recall != nil {
+		s.underWay++
+		r.Core.Propose(&schema.Command{Op: &schema.Command_Recall{Recall: recall}}, func(outcome ledger.Outcome) {
+			s.underWay--
+			if outcome.Err != nil {
+				s.sources = ledger.SourceSearch{}
+			}
+		})
+	}
+	return !done
 }
 
 func (r *sealing) bookRoot(s *sealer, bytes int) {

@@ -88,6 +88,10 @@ func (l *life) checkWhatItReads(j *ledger.Job) {
 	if j.Contract() == nil && len(l.ledger.CratedRuns(j, 0, contract.MaxShards)) > 0 {
 		l.t.Fatalf("job %d is buried with its files", j.ID())
 	}
+	isBuried := func(id uint64) bool { return l.ledger.Job(id).Contract() == nil }
+	if j.Sealed() && !j.Deleted() && slices.ContainsFunc(j.Order().KeptBy, isBuried) {
+		l.t.Fatalf("job %d lacks a source that its export holds", j.ID())
+	}
 	if !j.Sealed() && !j.Open() || j.Dispute() != nil {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // archivedVouchedJob has been sealed right, by a vouched machine and a volunteer.
@@ -132,5 +133,24 @@ func TestEachRecalledBlockHasItsOwnVouchedVote(t *testing.T) {
 	s.steps("ban new\nwait 5\nwork eve=wrong mal=wrong moe=wrong\n")
 	if dispute := s.ledger.Job(1).Dispute(); dispute.GetStart() != newcomers {
 		t.Errorf("the dispute is %v", dispute)
+	}
+}
+
+func TestAJobIsNotSealedOnAnArchivedSourceThatIsOwedARecheck(t *testing.T) {
+	const reader = "submit 1 rests-on\nvote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn\n"
+	for banned, mustWait := range map[string]bool{"eve": true, "vic": false} {
+		s := scriptOf(t, archivedVouchedJob+archivedWrongJob+reader+"ban "+banned)
+		j := s.ledger.Job(s.job)
+		s.must(&schema.Command{Op: &schema.Command_Folds{Folds: &schema.Folds{Job: s.job, Pages: []*schema.Fold{foldOf(j, s.ledger.FoldPlans(j, 1, 1)[0])}}}})
+		var search ledger.SourceSearch
+		for done := false; !done; {
+			var recall *schema.Recall
+			if recall, done = s.ledger.SearchSources(j, &search); recall != nil {
+				s.must(&schema.Command{Op: &schema.Command_Recall{Recall: recall}})
+			}
+		}
+		if err := s.finish(); (err != nil) != mustWait {
+			t.Errorf("after the ban of %s, its seal gives the error %v", banned, err)
+		}
 	}
 }

@@ -83,7 +83,7 @@ func (l *Ledger) listArchives(s ArchiveSearch) ArchiveSearch {
 func (l *Ledger) offerRecall(s ArchiveSearch, recall *schema.Recall) (ArchiveSearch, *schema.Recall) {
 	j := l.jobAt(s.ahead[0])
 	// A job that is begun is finished, or its first blocks would be recalled again and again.
-	if !s.found && !l.hasRoomToRecall(j) {
+	if !s.found && !l.hasRoomToRecall(j) && !l.Awaited(j) {
 		s.postponed = append(s.postponed, j.Serial())
 		return s.nextJob(), nil
 	}
