@@ -18,7 +18,7 @@ Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgem
 | The first row | a tide that starts at low water |
 | The highest row | any storm |
 | The lowest high water | a storm with two peaks, and a ripple near low water |
-| **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks |
+| **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks, [unless the sea is drawn](bug-drawn-sea-hides-its-high-tide.md) |
 
 A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day keeps the table's hours, cut off at that level, because a high tide that stands still [fills a lagoon](bug-large-basin-is-refused.md).
 

@@ -157,8 +157,8 @@ func (p planner) describeBuildings(rows []int, losses []float64) *LeftOut {
 // calmSite returns a site on a calm day, when no rain falls and all levees hold.
 func calmSite(site sim.Site, day study.CalmDay) *sim.Site {
 	river := &site.River
-	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{}, 0, false, nil, nil
-	river.Sea.Level, river.Sea.Surge = day.Sea, nil
+	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{Lead: site.Draws.Lead, Companions: site.Draws.Companions}, 0, false, nil, nil
+	river.Sea.Level, river.Sea.Surge = day.Sea, day.Surge
 	river.Inflows = slices.Clone(river.Inflows)
 	for i, flow := range day.Flows {
 		flow.Seconds = calmRampSeconds

@@ -82,7 +82,7 @@ func whoIsLeftOut(t *testing.T, site brook.Site, mode string) string {
 func TestEveryKindOfInflowHasACalmDay(t *testing.T) {
 	t.Parallel()
 	tier.Numerical(t)
-	const sea = "flows = { unit = 'm3/s' }\nsea = { edge = 'west', below = -2, level = 'storm_m', location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }\n"
+	const sea = "flows = { unit = 'm3/s' }\nsea = { edge = 'west', below = -2, level = 'storm_m', calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }\n"
 	const series = "hours,storm_m,from_nothing_m3s,from_base_m3s,top_m3s\n0,-3.5,0,2,1000\n2,-2,1200,5000,1200\n3,-2,1200,5000,1200\n5,-3.5,0,2,1000\n"
 	for flow, want := range map[string]string{
 		"1200":                   "[channel]",
@@ -106,7 +106,7 @@ func TestEveryKindOfSeaHasACalmDay(t *testing.T) {
 	tier.Numerical(t)
 	const river = "inflow = { edge = 'east', from = 100, to = 200 }\nflows = { unit = 'm3/s', log_mean = 1, log_sd = 0.1, log_skew = 0, sizes = 2, extra_sizes = 0 }\n"
 	const drawn, unsure = ", location = 3, scale = 0.1, shape = 0, sizes = 2, extra_sizes = 0", "as sea.calm_level"
-	const series = "hours,from_low_m,from_high_m,with_surge_m,one_hump_m\n0,-1,1,-1,-1\n2,1,-1,1,1\n4,-1,1,-1,3\n6,1,-1,3,1\n8,-1,-1,-1,-1\n"
+	const series = "hours,from_low_m,from_high_m,with_surge_m,one_hump_m,rising_surge_m\n0,-1,1,-1,-1,-1\n2,1,-1,1,1,1\n4,-1,1,-1,3,0\n6,1,-1,3,1,3\n8,-1,-1,-1,-1,-1\n"
 	for level, want := range map[string]string{
 		"'from_low_m'":                                "[flat]",
 		"'from_high_m'":                               "[flat]",
@@ -115,6 +115,7 @@ func TestEveryKindOfSeaHasACalmDay(t *testing.T) {
 		"'one_hump_m', calm_level = 1":                "[flat]",
 		"'one_hump_m', calm_level = 0":                "nobody",
 		"'one_hump_m'" + drawn:                        "nobody",
+		"'rising_surge_m'" + drawn:                    unsure,
 		"'with_surge_m'" + drawn:                      unsure,
 		"'with_surge_m', tide = 'from_low_m'" + drawn: "[flat]",
 	} {

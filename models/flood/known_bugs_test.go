@@ -143,3 +143,20 @@ flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.25, log_skew = 0, sizes = 4 
 		t.Errorf("a house in a valley with no channel is left out, with a loss of %.0f a year", results.LeftOut.Loss)
 	}
 }
+
+func TestKnownBug_steady_flow_prices_a_boathouse(t *testing.T) {
+	site := estuary(onTheFlat, `flows = { unit = "m3/s" }
+inflow = { edge = "east", from = 100, to = 200, flow = 1200 }
+sea = { edge = "west", below = -2, level = "storm_m", calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }
+`, "hours,storm_m\n0,-3.5\n2,-2\n5,-3.5\n")
+	if whoIsLeftOut(t, site, "fast") == "nobody" {
+		t.Error("a building that a steady flow always covers is priced, with no question")
+	}
+}
+
+func TestKnownBug_drawn_sea_hides_its_high_tide(t *testing.T) {
+	site := estuary(onTheFlat, `sea = { edge = "west", below = -2, level = "storm_m", location = 1.5, scale = 0.3, shape = 0, sizes = 3, extra_sizes = 0 }`, "hours,storm_m\n0,-1\n6,2.5\n12,-1\n")
+	if whoIsLeftOut(t, site, "fast") == "nobody" {
+		t.Error("a building that every tide of 1 m covers is priced, with no question")
+	}
+}

@@ -28,6 +28,18 @@ func mappedFloods(maps *study.Maps) (floods []solved) {
 	return floods
 }
 
+// firstLeap is the period at which a study of maps starts to lose, and about the least that any of endless years would lose from there on.
+type firstLeap struct{ period, leastLoss float64 }
+
+func firstLeapOf(maps []MapLoss) *firstLeap {
+	const luckiest = 5 // deviations of the buildings' draws
+	leap := &firstLeap{maps[0].ReturnPeriod, maps[0].Loss}
+	for _, m := range maps {
+		leap.leastLoss = min(leap.leastLoss, max(m.Loss-float64(luckiest*m.StandardError*math.Sqrt(sim.MapDraws)), 0))
+	}
+	return leap
+}
+
 // mappedCurve is that of a study of maps. Its loss leaps from nothing at the first map's period. A count of
 // the years puts that leap a rank or two to either side, and a line across it gives a loss that no year can have.
 type mappedCurve struct {
@@ -36,8 +48,8 @@ type mappedCurve struct {
 	flooded     int // the years that pass it, or 1 if there are none
 }
 
-func newMappedCurve(ranking ord.Ranking, maps *study.Maps, seed [32]byte) mappedCurve {
-	peaks, first, flooded := chance.NewSource(seed).Peaks(), maps.Floods[0].Period, 0
+func newMappedCurve(ranking ord.Ranking, first float64, seed [32]byte) mappedCurve {
+	peaks, flooded := chance.NewSource(seed).Peaks(), 0
 	for year := range ranking {
 		if periodOf(peaks, year) >= first {
 			flooded++

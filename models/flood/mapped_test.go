@@ -109,3 +109,17 @@ func TestAMapsCostDoesNotDependOnTheYearsThatMeetIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheErrorAtTheFirstMapsPeriodHoldsALongStudysLoss(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	tenYear := func(seed, years int64) PeriodLoss {
+		return run(t, load(t, brook.Mapped("depth"), func(f *study.File) { f.Seed, f.Years = seed, years }), t.TempDir(), nil).Scenarios[0].Losses[0]
+	}
+	want := tenYear(0, 200_000)
+	for seed := range int64(8) {
+		if got := tenYear(1+seed, 200); math.Abs(got.Loss-want.Loss) > z95*got.StandardError {
+			t.Errorf("with seed %d it is %+v, and in a long study %+v", 1+seed, got, want)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func (s strata) standardError(values []float64, allYears float64) float64 {
 
 // periodError returns the standard error of a return period's loss in fast mode, by Woodruff's method: find that of the number of years
 // above the loss, and read the ranking at the ends of its 95% interval. The further side counts, since the curve may jump on one of them.
-// It is read no further than the flooded years, which are all but for those that flood maps are known to leave dry.
+// It is read no further than the flooded years, which in a study of maps end with the least that a flooded year can lose.
 func (s *Scenario) periodError(flooded ord.Ranking, period float64) float64 {
 	years, loss := float64(len(s.Ranking)), s.Curve.Loss(period)
 	margin := float64(z95 * s.strata.rankError(s.yearLoss, s.Ranking, period))

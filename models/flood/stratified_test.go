@@ -12,7 +12,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // A formula stands in for a site of fast mode. It takes the normal score of a year's peak, and a uniform draw such as a flow_factor's.
@@ -119,7 +118,7 @@ func TestTheFirstMapsPeriodHasItsLoss(t *testing.T) {
 				}
 			}
 			var s Scenario
-			s.setStratified([32]byte{seed}, losses, rareYears{}, float64(len(losses)), &study.Maps{Floods: []study.MappedFlood{{Period: first}}})
+			s.setStratified([32]byte{seed}, losses, rareYears{}, float64(len(losses)), &firstLeap{first, 100})
 			if loss, before := s.Curve.Loss(first), s.Curve.Loss(first-0.01); math.Abs(loss-100) > 0.1 || before != 0 {
 				t.Errorf("with seed %d, the %v-year map costs 100, but its period has %v, and a shorter one %v", seed, first, loss, before)
 			}

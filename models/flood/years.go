@@ -89,25 +89,29 @@ func (s *Scenario) readStratified(of *study.Study, job *Job) {
 	for year := range losses {
 		losses[year] = byYear.Float(year, 0) / cents
 	}
-	s.setStratified(job.File.Contract.JobSeed(), losses, readRare(outputs[sim.RareOutput]), years, job.maps)
+	var leap *firstLeap
+	if job.maps != nil {
+		leap = firstLeapOf(mapLosses(job.maps, outputs[sim.MapLossOutput]))
+	}
+	s.setStratified(job.File.Contract.JobSeed(), losses, readRare(outputs[sim.RareOutput]), years, leap)
 }
 
-// setStratified adds the errors and the periods' losses, from the losses of the first of all the years. A study may have no maps.
-func (s *Scenario) setStratified(seed [32]byte, losses []float64, rare rareYears, allYears float64, maps *study.Maps) {
+// setStratified adds the errors and the periods' losses, from the losses of the first of all the years. Only a study of maps has a leap.
+func (s *Scenario) setStratified(seed [32]byte, losses []float64, rare rareYears, allYears float64, leap *firstLeap) {
 	s.seed, s.yearLoss, s.Ranking, s.rare, s.strata = seed, losses, ord.Rank(losses), rare, stratify(seed, len(losses))
 	s.Curve, s.unseenError = s.Ranking, rare.unseenError(losses, allYears)
 	s.StandardError = together(s.strata.standardError(losses, allYears), s.unseenError)
 	flooded := s.Ranking
-	if maps != nil {
-		curve := newMappedCurve(s.Ranking, maps, seed)
-		s.Curve, flooded = curve, s.Ranking[:curve.flooded]
+	if leap != nil {
+		curve := newMappedCurve(s.Ranking, leap.period, seed)
+		s.Curve, flooded = curve, append(slices.Clip(s.Ranking[:curve.flooded]), min(leap.leastLoss, s.Ranking[curve.flooded-1]))
 	}
 	for _, period := range headlinePeriods {
 		if period > len(losses) {
 			break
 		}
 		loss := PeriodLoss{ReturnPeriod: period, Loss: s.Curve.Loss(float64(period))}
-		if maps == nil || float64(period) >= maps.Floods[0].Period {
+		if leap == nil || float64(period) >= leap.period {
 			loss.StandardError = s.periodError(flooded, float64(period))
 		}
 		s.Losses = append(s.Losses, loss)

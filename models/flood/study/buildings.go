@@ -131,6 +131,10 @@ func (l *loader) appraise(c *columns) error {
 	if err != nil {
 		return err
 	}
+	if unit.Name == "ft" {
+		c.DropFootMarks("found_ht")
+		c.DropFootMarks("begDamDep")
+	}
 	floors := converted(c.numbers("found_ht", unit.about(minFloor), unit.about(maxFloor)), unit, metre)
 	onsets := converted(c.optional("begDamDep", unit.about(minOnset), unit.about(maxOnset)), unit, metre)
 	structures, contents := c.numbers("val_struct", 0, maxValue), c.numbers("val_cont", 0, maxValue)

@@ -14,7 +14,8 @@ const leastCalmShare, mostCalmShare = 0.02, 0.25
 // A CalmDay is the baseline's water when there is no flood.
 type CalmDay struct {
 	Flows []hydro.Point // one for each inflow, where the size is that of the yearly flood
-	Sea   hydro.Series
+	// Sea and Surge are as in [hydro.Sea].
+	Sea, Surge hydro.Series
 }
 
 // Calm is what a study's files say of a calm day. They describe floods, so they may only put it between two.
@@ -41,6 +42,9 @@ func (l *loader) calm(river *hydro.River) error {
 	low, high, err := l.calmSea(&river.Sea)
 	l.Calm.Low.Sea, l.Calm.High.Sea = low, high
 	if !slices.Equal(low, high) {
+		if l.file.seaDrives() { // a tide that its column shows may make nearly all of the yearly level
+			l.Calm.High.Sea, l.Calm.High.Surge = river.Sea.Level, river.Sea.Surge
+		}
 		l.Calm.Keys = append(l.Calm.Keys, "the level of an ordinary high tide as sea.calm_level")
 	}
 	return err
@@ -78,11 +82,10 @@ func (l *loader) calmSea(sea *hydro.Sea) (low, high hydro.Series, err error) {
 		stated := peakingAt(storm, l.elevation.toSI(*f.CalmLevel))
 		return stated, stated, checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
 	}
-	least, most := highTideOf(storm), highestOf(storm) // which may be a storm's, or a tide's
-	if l.file.seaDrives() {                            // its highest is a storm's, and its ebb may be a lull in that
-		least, most = storm[0].Base, least
+	if l.file.seaDrives() { // its column holds a storm, whose lull could pass for an ebb
+		return peakingAt(storm, storm[0].Base), peakingAt(storm, highTideOf(storm)), nil
 	}
-	return peakingAt(storm, least), peakingAt(storm, most), nil
+	return peakingAt(storm, highTideOf(storm)), storm, nil
 }
 
 // highTideOf returns the high tide that a table of levels shows, or its first level if that is higher.

@@ -126,3 +126,8 @@ func TestAShapefileIsReadWithItsCompanions(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFootMarkIsReadOnlyInAColumnOfFeet(t *testing.T) {
+	load(t, brook.InFeet().Append("buildings.csv", "marked,2790,2130,337',HOME,3',100000,50000\n"))
+	expectRefusal(t, brook.New().Append("buildings.csv", "marked,850,650,,HOME,3',100000,50000\n"), "is not a number")
+}

@@ -16,6 +16,7 @@ var (
 	decoration = strings.NewReplacer("$", "", "€", "", "£", "", "\u00a0", " ", "\u202f", " ", "’", "'", "−", "-")
 	// A space or an apostrophe marks thousands only before three digits. Elsewhere it may part feet from inches.
 	thousandsMark = regexp.MustCompile(`[ '](\d{3})\b`)
+	footMark      = regexp.MustCompile(`(\d) ?['’]$`)
 	partedDigits  = regexp.MustCompile(`\d +\d`)
 
 	fromPoint = strings.NewReplacer(",", "")
@@ -33,6 +34,9 @@ func (t *Table) Numbers(column string) ([]float64, error) {
 
 // SparseNumbers is like Numbers, but gives NaN for an empty cell.
 func (t *Table) SparseNumbers(column string) ([]float64, error) {
+	if strings.HasSuffix(column, "_ft") {
+		t.DropFootMarks(column)
+	}
 	cells, err := t.Texts(column)
 	if err != nil {
 		return nil, err
@@ -59,6 +63,16 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 		}
 	}
 	return numbers, nil
+}
+
+// DropFootMarks turns 3' into 3 in a column that is known to hold feet, if there is such a column.
+func (t *Table) DropFootMarks(column string) {
+	at := t.index(column)
+	for _, row := range t.rows {
+		if at >= 0 && at < len(row) {
+			row[at] = footMark.ReplaceAllString(row[at], "$1")
+		}
+	}
 }
 
 func undecorated(cell string) string {

@@ -9,8 +9,10 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/csvrow"
 )
 
-// figure matches the start of a number or a date.
-var figure = regexp.MustCompile(`^[-+]?[.,]?\d`)
+// figure matches a number or a date.
+var figure = regexp.MustCompile(`^[-+]?[.,]?\d[-+\d.,:/eETZ ]*$`)
+
+func isFigure(cell string) bool { return figure.MatchString(undecorated(strings.TrimSpace(cell))) }
 
 // checkTitle refuses records among the lines just above the header. A spreadsheet puts them there when it sorts the header with its rows.
 func (t *Table) checkTitle(lines [][]byte) error {
@@ -20,6 +22,9 @@ func (t *Table) checkTitle(lines [][]byte) error {
 		if csvrow.IsBlank(cells) {
 			break
 		}
+		if i > 0 && t.namesEveryColumn(lines[i-1]) { // the title has a small table of its own
+			continue
+		}
 		if len(cells) >= len(t.header) && slices.ContainsFunc(t.rows[:min(len(t.rows), compared)], func(row []string) bool { return isAlike(cells, row) }) {
 			return fmt.Errorf("%s row %d: it looks like the rows below the header, but stands above it; move the header to the top", t.name, i+1)
 		}
@@ -27,21 +32,27 @@ func (t *Table) checkTitle(lines [][]byte) error {
 	return nil
 }
 
+func (t *Table) namesEveryColumn(line []byte) bool {
+	cells, _ := t.reader(line).Read()
+	return len(cells) >= len(t.header) && !slices.Contains(cells, "") && !slices.ContainsFunc(cells, isFigure)
+}
+
 // isAlike reports whether some cells have figures where a row has most of its own, and words only where it has words.
+// If they share several figures, one column may differ, since sorting puts that column's figures above the header and its words below.
 func isAlike(cells, row []string) bool {
-	figures, shared := 0, 0
+	const several = 3
+	figures, shared, differing := 0, 0, 0
 	for i, own := range row[:min(len(row), len(cells))] {
-		cell, isFigure := strings.TrimSpace(cells[i]), figure.MatchString(undecorated(own))
-		if isFigure {
+		if isFigure(own) {
 			figures++
 		}
 		switch {
-		case cell == "" || own == "":
-		case figure.MatchString(undecorated(cell)) != isFigure:
-			return false
-		case isFigure:
+		case strings.TrimSpace(cells[i]) == "" || own == "":
+		case isFigure(cells[i]) != isFigure(own):
+			differing++
+		case isFigure(own):
 			shared++
 		}
 	}
-	return 2*shared > figures
+	return 2*shared > figures && (differing == 0 || differing == 1 && shared >= several)
 }
