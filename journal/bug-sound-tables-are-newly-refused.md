@@ -4,6 +4,6 @@ A tester, which was a model, found it in attacking an earlier fix. No release ha
 
 **Cause.** The fixes for feet and inches, and for a sorted header, were too wide.
 
-**Fix.** A foot mark is read where the column is known to hold feet. Only a whole number or date is a figure, and a line under names of its own is part of the title. A cell whose second line would be a whole row without the quote marks is still refused, since it has two readings.
+**Fix.** A foot mark is read where the column is known to hold feet. Only a whole number or date is a figure, and a line under names of its own is part of the title.
 
 **Test.** `TestAFootMarkIsReadOnlyInAColumnOfFeet` and `TestTablesAsPeopleSaveThem`.

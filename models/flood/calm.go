@@ -20,6 +20,8 @@ const (
 	yearlyChance = 0.9
 	// calmRampSeconds keeps the start of a calm day's flow from making a wave.
 	calmRampSeconds = 3600
+	// longestCalmDays is the time that it has to fill any lakes on its way, since the terrain starts dry.
+	longestCalmDays = 30
 	// mostInDoubt is the share of the average loss that may be of buildings which a calm day may or may not wet. They are priced.
 	mostInDoubt = 0.01
 )
@@ -72,7 +74,7 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	wet, dry, err := p.partByWater(ctx, plan, "calm", calm.Low, size, damaged)
+	wet, dry, err := p.partByWater(ctx, plan, "calm", calm.Low, size, damaged, len(calm.Keys) == 0)
 	if err != nil {
 		return err
 	}
@@ -83,7 +85,7 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 	if len(calm.Keys) == 0 {
 		return nil
 	}
-	unsure, _, err := p.partByWater(ctx, plan, "calm_high", calm.High, size, dry)
+	unsure, _, err := p.partByWater(ctx, plan, "calm_high", calm.High, size, dry, true)
 	if err != nil {
 		return err
 	}
@@ -124,13 +126,22 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 }
 
 // partByWater solves a calm day, if there are any rows of buildings, to find those that it wets.
-func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int) (wet, dry []int, err error) {
+// What the last such day leaves dry is priced, so its flow must have come all the way.
+func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
 	if len(rows) == 0 {
 		return nil, nil, nil
 	}
-	jobs, err := p.solveFlows(ctx, label, calmSite(p.study.Scenarios[0].Site, day), []float64{size})
+	site := calmSite(p.study.Scenarios[0].Site, day)
+	if isLast && len(day.Flows) > 0 {
+		site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
+	}
+	jobs, err := p.solveFlows(ctx, label, site, []float64{size})
 	if err != nil {
 		return nil, nil, err
+	}
+	if isLast && site.River.Steady && readBalances(jobs...)[0].Filling > 0.5 {
+		return nil, nil, fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
+			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)
 	}
 	plan.Trials = append(plan.Trials, jobs...)
 	depths := floodsOf(jobs)[0].later // a low flow takes longer than a flood to run down the river

@@ -141,3 +141,31 @@ func TestBothModesLeaveOutTheSameBuildings(t *testing.T) {
 		t.Errorf("fast mode leaves out %s, and full mode %s", fast, full)
 	}
 }
+
+func TestACalmFlowIsGivenTimeToFillALake(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	ground := func(x, y float64) float64 {
+		if x > 200 && x < 1000 && y > 100 {
+			return 4
+		}
+		return 10 - x/2000 + []float64{6, -1, 1, 2, 6}[int(y/100)]
+	}
+	for flow, want := range map[string]string{"2": "[pier]", "0.1": "has not come through"} {
+		site := madeUp(14, 5, 100, ground, "pier,1150,150,RES,0,500000,0\n", `years = 20
+flows = { unit = "m3/s", log_mean = 1.8, log_sd = 0.16, log_skew = 0, sizes = 3, extra_sizes = 0 }
+outflow = [{ edge = "east", from = 100, to = 200, slope = 0.0005 }]
+inflow = { edge = "west", from = 100, to = 200, calm_flow = `+flow+" }")
+		if got := whoIsLeftOut(t, site, "fast"); !strings.Contains(got, want) {
+			t.Errorf("with calm_flow = %s: got %s, want %s", flow, got, want)
+		}
+	}
+}
+
+func TestACalmDaysTideEbbsAfterItsLastRow(t *testing.T) {
+	t.Parallel()
+	site := brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nduration_hours = 8").Replace("series.csv", "8,101,101,", "8,101.5,101.5,")
+	if sea := load(t, site, nil).Calm.Low.Sea; sea.At(24*3600, 0) > 101.25 {
+		t.Errorf("the sea stays at high water: %v", sea)
+	}
+}

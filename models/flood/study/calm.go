@@ -40,10 +40,10 @@ func (l *loader) calm(river *hydro.River) error {
 		return nil
 	}
 	low, high, err := l.calmSea(&river.Sea)
-	l.Calm.Low.Sea, l.Calm.High.Sea = low, high
+	l.Calm.Low.Sea, l.Calm.High.Sea = ebbing(low), ebbing(high)
 	if !slices.Equal(low, high) {
 		if l.file.seaDrives() { // a tide that its column shows may make nearly all of the yearly level
-			l.Calm.High.Sea, l.Calm.High.Surge = river.Sea.Level, river.Sea.Surge
+			l.Calm.High.Sea, l.Calm.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
 		}
 		l.Calm.Keys = append(l.Calm.Keys, "the level of an ordinary high tide as sea.calm_level")
 	}

@@ -36,7 +36,9 @@ func extendSeries(river *hydro.River) {
 		river.Sea.Level = receding(river.Sea.Level)
 	}
 	river.Sea.Surge = receding(river.Sea.Surge)
-	ebb(&river.Sea)
+	if len(river.Sea.Surge) > 0 {
+		river.Sea.Level = ebbing(river.Sea.Level)
+	}
 }
 
 // receding returns a series that falls on to its lowest as a river does: at first as fast as it was, and then ever more slowly.
@@ -56,15 +58,16 @@ func receding(series hydro.Series) hydro.Series {
 	return series
 }
 
-// ebb lets a tide that ends high fall to its middle. Held for days, it would fill land that no real tide has the time to.
-func ebb(sea *hydro.Sea) {
+// ebbing returns a tide that falls to its middle if it ends high. Held for days, it would fill land that no real tide has the time to.
+func ebbing(levels hydro.Series) hydro.Series {
 	const quarterTide = 3.1 * hour
-	if tide := extremesOf(sea.Level); len(sea.Surge) > 0 && !tide.endsLow(0.5) {
-		middle, end := float64((tide.least+tide.most)/2), sea.Level[len(sea.Level)-1].Seconds
+	if tide := extremesOf(levels); !tide.endsLow(0.5) {
+		middle, end := float64((tide.least+tide.most)/2), levels[len(levels)-1].Seconds
 		for i, cosine := range [...]float64{0.866, 0.5, 0} {
-			sea.Level = append(sea.Level, hydro.Point{Seconds: end + quarterTide*float64(i+1)/3, Base: middle + float64(cosine*(tide.last-middle))})
+			levels = append(slices.Clip(levels), hydro.Point{Seconds: end + quarterTide*float64(i+1)/3, Base: middle + float64(cosine*(tide.last-middle))})
 		}
 	}
+	return levels
 }
 
 // lastPart is the share of a series' time that shows how it ends. Its last two rows might differ only by their rounding.
