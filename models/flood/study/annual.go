@@ -20,7 +20,9 @@ var (
 	// A year stands first or last in a date. Last, it may have two digits.
 	yearFirst = regexp.MustCompile(`^(\d{4})[-/. ]+(?:\d\d?|\pL{3,})\b`)
 	yearLast  = regexp.MustCompile(`^(?:(?:\d\d?|\pL{3,})[-/., ]+){2}(\d{4}|\d\d)\b|^(?:\d\d?[-/]|\pL{3,}[-/. ]+)(\d{4}|\d\d)$`)
-	packed    = regexp.MustCompile(`^(1[5-9]\d\d|20\d\d)(?:0[1-9]|1[0-2])(?:\d\d)*$`)
+	// A year by itself may have a footnote's mark, as in 1913* or 2010p.
+	marked = regexp.MustCompile(`^\D{0,4}(1[5-9]\d\d|20\d\d)\D{0,4}$`)
+	packed = regexp.MustCompile(`^(1[5-9]\d\d|20\d\d)(?:0[1-9]|1[0-2])(?:\d\d)*$`)
 )
 
 // yearOf returns the year of a cell that holds a date or, under a header that says so, a year.
@@ -29,6 +31,8 @@ func yearOf(header, cell string) (year int, ok bool) {
 	number, err := strconv.ParseFloat(cell, 64)
 	named := yearHeader.MatchString(header) || dateHeader.MatchString(header)
 	switch {
+	case err != nil && named && marked.MatchString(cell):
+		match = marked.FindStringSubmatch(cell)
 	case err != nil && match == nil:
 		match = yearLast.FindStringSubmatch(cell)
 	case err != nil:

@@ -52,6 +52,7 @@ func TestARowWithoutAYearIsNoRecord(t *testing.T) {
 	for i := range 12 {
 		text += fmt.Sprintf("%d,%d\n", 100+10*i, 2000+i)
 	}
+	load(t, brook.New().Replace("study.toml", parameters, "peaks = 'p.csv'").Append("p.csv", text+"155,1913*\n165,2012p"))
 	for _, label := range []string{"Mean annual flood", "Standard deviation", "Q100", ""} {
 		expectRefusal(t, brook.New().Replace("study.toml", parameters, "peaks = 'p.csv'").Append("p.csv", text+"155,"+label), "row 14: it has no year")
 	}

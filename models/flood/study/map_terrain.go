@@ -11,7 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// mostCheckedCells take 200 MB. A study of maps may have a far larger terrain, which it only samples.
+// mostCheckedCells take 400 MB. A study of maps may have a far larger terrain, which it only samples.
 const mostCheckedCells = 25_000_000
 
 // onTerrain lends use the terrain of a study of maps, and the unit of its heights.
@@ -37,7 +37,7 @@ func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
 func (l *loader) sampleTerrain(r *grid.Raster, unit Unit) error {
 	beds, overview, err := l.sample(r, unit)
 	if err == nil && l.holdsLevels() {
-		err = cmp.Or(l.checkSampledLand(r, unit, overview), l.checkSampledGrounds(r, unit, beds))
+		err = cmp.Or(l.checkSampledLand(r, unit, beds, overview), l.checkSampledGrounds(r, unit, beds))
 	}
 	if err != nil {
 		return err
@@ -53,17 +53,34 @@ func (l *loader) sampleTerrain(r *grid.Raster, unit Unit) error {
 }
 
 // checkSampledLand checks the terrain as the solver's is. Of one that is too large, or that the solver could not take, it checks the overview.
-func (l *loader) checkSampledLand(r *grid.Raster, unit Unit, overview []float64) error {
+func (l *loader) checkSampledLand(r *grid.Raster, unit Unit, beds, overview []float64) error {
 	if r.Columns*r.Rows <= mostCheckedCells {
 		if g, err := r.Read(); err == nil {
-			return l.checkLand(surface{g, unit, l.Length.toSI(g.CellSize)})
+			return l.checkLand(surface{withoutUnusedMarkers(g, unit, beds), unit, l.Length.toSI(g.CellSize)})
 		}
 	}
 	sampled := &grid.Grid{Frame: l.Frame, Values: converted(slices.Clone(overview), metre, unit)}
-	if err := (surface{sampled, unit, l.Length.toSI(max(r.CellSize(), l.Frame.CellSize))}).checkValues(); err != nil {
+	if err := (surface{withoutUnusedMarkers(sampled, unit, beds), unit, l.Length.toSI(max(r.CellSize(), l.Frame.CellSize))}).checkValues(); err != nil {
 		return fmt.Errorf("on %d × %d cells under the maps, %w", l.Frame.Columns, l.Frame.Rows, err)
 	}
 	return nil
+}
+
+// withoutUnusedMarkers returns a copy that lacks any marker on which no building stands. That changes no loss, and may be the sea under a cliff.
+func withoutUnusedMarkers(g *grid.Grid, unit Unit, beds []float64) *grid.Grid {
+	var unused []float32
+	for _, marker := range markers {
+		if !slices.ContainsFunc(beds, func(bed float64) bool { return float32(bed/unit.SI) == float32(marker) }) {
+			unused = append(unused, float32(marker))
+		}
+	}
+	values := slices.Clone(g.Values)
+	for cell, value := range values {
+		if slices.Contains(unused, float32(value)) {
+			values[cell] = math.NaN()
+		}
+	}
+	return &grid.Grid{Frame: g.Frame, Values: values}
 }
 
 // checkSampledGrounds takes the terrain's height at each building.

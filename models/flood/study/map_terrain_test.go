@@ -8,7 +8,9 @@ import (
 )
 
 func TestMapsOfLevelsHaveTheirTerrainChecked(t *testing.T) {
-	expectRefusal(t, brook.Mapped("level").Replace("terrain.asc", "104.2", "0"), "0 in row 1, column 1")
+	withZero := brook.Mapped("level").Replace("terrain.asc", "104.2", "0")
+	load(t, withZero) // which may be the sea under a cliff
+	expectRefusal(t, withZero.Append("buildings.csv", "edge,50,850,,HOME,0,100000,50000\n"), "0 in row 1, column 1")
 	expectRefusal(t, brook.Mapped("level").Append("buildings.csv", "high,850,650,108.8,HOME,0,100000,50000\n"), `the terrain around building "high"`)
 	load(t, brook.Mapped("level").Append("buildings.csv", "bank,850,450,105,HOME,0,100000,50000\n"))
 }
