@@ -6,6 +6,6 @@ A tester, a model, found this. An interrupted draft went on running on any volun
 
 **Fix.** A run of either gives the other's set the group too. That needed a new key of `PATCH`, `group`, since opening that set again would begin a run and drop its report.
 
-**Cost.** A run with a group asks the pool one or two things more, if the study has a draft. In mid-upgrade it can be refused until the coordinators are all upgraded.
+**Cost.** A run with a group asks the pool one or two things more, if the study has a draft.
 
 **Tests.** `TestAGroupWithdrawsTheJobsOfAStudysDraftToo` fails without the fix, and the tester's script passes.

@@ -76,3 +76,20 @@ func (r *rig) settleWithout(offices ...string) bool {
 	}
 	return false
 }
+
+func TestARecheckNeedsNoFourthVote(t *testing.T) {
+	r := newSetRig(t)
+	for _, name := range strings.Fields("dee eve mal fay gil hal ida") {
+		r.enrol(name, "", true)
+		r.compute(r.add("", name, 1), 1, "right", name, "ann", "bob") // so that it counts among the pool's voters
+	}
+	r.job = r.add("", "attacked", 2)
+	r.outvoteAConfirmedLie("eve", "mal", "ann", "bob", "cy", "dee")
+	r.compute(r.job, 2, "right", "ann", "bob", "cy", "dee", "fay", "gil")
+	if !r.ledger.Job(r.job).Alarmed() || r.finish() != nil {
+		t.Fatal("the job was not sealed on four votes")
+	}
+	if r.setBanned("dee", true); r.ledger.Job(r.job).Unsettled() > 0 {
+		t.Error("three sound votes leave the seal in doubt")
+	}
+}

@@ -178,3 +178,17 @@ func TestAStudyIsGivenAGroupWithoutANewRunAndMovesNoJobToAnother(t *testing.T) {
 	r.refuses(r.offer("flows", "a", 4, extending(sealed), func(s *schema.Submit) { s.Order.Group = "north" }).Err, `cannot have the group "north"`)
 	r.stands("flows sealed 2/2, years cancelled 0/2")
 }
+
+func TestDeletingAStudyThatGotAGroupStrandsNoReaderInAnother(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Places: 1})
+	source := r.mustComplete(r.add("flows", "a", 2), "")
+	reader := r.add("", "b", 2, func(s *schema.Submit) { s.Order.Set, s.Order.Group, s.Order.RestsOn = 0, "south", []uint64{source} })
+	r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Group: "north"}}})
+	r.does(r.remove(r.set))
+	for id, want := range map[uint64]string{source: "north", reader: "south"} {
+		if got := r.ledger.GroupOf(r.ledger.Job(id)); got != want {
+			t.Errorf("job %d runs in %q, want %q", id, got, want)
+		}
+	}
+}

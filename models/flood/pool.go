@@ -115,6 +115,11 @@ func (p *Pool) keepToGroup(ctx context.Context, dir, group string) error {
 	if err == nil && set.Group != group {
 		_, err = p.Client.Change(ctx, set.ID, client.Change{Group: group})
 	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && set.ID != "" && (refusal.Status == http.StatusBadRequest || refusal.Status == http.StatusConflict) {
+		if err = nil; !set.State.Ended() { // a pool that has yet to be upgraded can only end its jobs
+			_, err = p.Client.Cancel(ctx, set.ID)
+		}
+	}
 	if isNotFound(err) {
 		return nil
 	}

@@ -169,6 +169,23 @@ func TestAGroupWithdrawsTheJobsOfAStudysDraftToo(t *testing.T) {
 	}
 }
 
+func TestAPoolThatCannotRegroupADraftHasItCancelled(t *testing.T) {
+	var cancelled atomic.Bool
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cancelled.Store(filepath.Base(r.URL.Path) == "cancel"); r.Method == http.MethodPatch {
+			w.WriteHeader(http.StatusConflict)
+			_ = json.NewEncoder(w).Encode(client.Error{Message: "this needs newer rules"})
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Running})
+	}))
+	draft := t.TempDir()
+	_, err := ownNote(t.Context(), pool, draft)
+	if err = cmp.Or(err, (&Pool{Client: pool}).keepToGroup(t.Context(), draft, "insurer")); err != nil || !cancelled.Load() {
+		t.Errorf("the draft was cancelled: %t: %v", cancelled.Load(), err)
+	}
+}
+
 func TestAResultThatStoppedTheLastRunIsComputedAfresh(t *testing.T) {
 	var afresh atomic.Int64
 	sealed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -23,8 +23,9 @@ const keyNoteFile = "set.key"
 // original's set, the copy would be shown to all who may read that, and deleting either would delete both.
 type keyNote struct {
 	Key string `json:"key"`
-	// FolderID is empty in a note of release 0.6.0.
+	// A note of release 0.6.0 has the path of its Folder in place of a FolderID.
 	FolderID string `json:"folder_id"`
+	Folder   string `json:"folder,omitempty"`
 	// Jobs are those that this folder submitted before there were sets. As members, they too are kept to the study's group.
 	Jobs []string `json:"jobs,omitempty"`
 }
@@ -37,7 +38,7 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 		return saved, err
 	}
 	note := keyNote{Key: rand.Text(), FolderID: here}
-	if saved.FolderID == "" {
+	if saved.FolderID == "" && !saved.hasOriginalBeside(here) {
 		if err := note.inherit(ctx, pool, folder, saved.Key); err != nil {
 			return note, err
 		}
@@ -46,15 +47,22 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 	return note, atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
 }
 
+// hasOriginalBeside reports whether the note's path leads to another folder than one, which has the same key.
+func (n *keyNote) hasOriginalBeside(folderID string) bool {
+	there, err := folderid.Of(n.Folder)
+	original, _ := readKeyNote(n.Folder)
+	return err == nil && there != folderID && original.Key == n.Key
+}
+
 // inherit takes over the set and the jobs that an earlier release noted, if each note was written as they were submitted.
-// One that was written later has been copied from elsewhere.
+// One that was written at another time has been copied from elsewhere.
 func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder, key string) (failure error) {
-	const slack = 1500 * time.Millisecond // the pool gives whole seconds, and a job is noted after its answer
+	const slack = 2 * time.Second // the pool gives whole seconds, and a request lies between the two
 	owns := func(note string, found client.Job, err error) bool {
 		if err != nil && !isNotFound(err) {
 			failure = err
 		}
-		return err == nil && folderid.WrittenAt(note).Before(found.Submitted.Add(pool.ClockAhead()+slack))
+		return err == nil && folderid.WrittenAt(note).Sub(found.Submitted.Add(pool.ClockAhead())).Abs() < slack
 	}
 	if key != "" {
 		if set, err := pool.FindSet(ctx, client.Study, key); owns(filepath.Join(folder, keyNoteFile), set, err) {

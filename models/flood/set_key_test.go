@@ -69,8 +69,8 @@ func TestANoteOfAnEarlierReleaseCountsOnlyIfItIsAsOldAsWhatItNames(t *testing.T)
 	t.Parallel()
 	stored := fstest.MapFS{keyNoteFile: {Data: []byte(`{"key":"old","host":"another host","folder":"/another"}`)}, "flows/job.id": {Data: []byte("\n00000000000000aa")}}
 	for _, poolsClock := range []time.Duration{0, -time.Minute, time.Minute} {
-		for isCopy, since := range map[bool]time.Duration{false: 0, true: 20 * time.Second} {
-			folder := t.TempDir()
+		for _, since := range []time.Duration{0, 20 * time.Second, -20 * time.Second} { // the original may have been run again since
+			folder, isCopy := t.TempDir(), since != 0
 			if err := os.CopyFS(folder, stored); err != nil {
 				t.Fatal(err)
 			}

@@ -6,8 +6,8 @@ import "slices"
 // that this is not so in its job, and that another may have won. The job is then *alarmed*: it needs one backer more than a full quorum
 // on every block, even on those that were settled before. No machine can cause that alone. See journal/bug-budget-helps-colluders.md.
 
-// Alarmed reports whether each of the job's blocks needs four votes.
-func (j *Job) Alarmed() bool { return j.record.Alarmed && !j.Screening() }
+// Alarmed reports whether each of the job's blocks needs four votes. A recheck does not, since fewer owners may be left by then.
+func (j *Job) Alarmed() bool { return j.record.Alarmed && !j.Screening() && !j.Sealed() }
 
 // alarmIfConfirmed is for a vote that has been outvoted.
 func (book *voteBook) alarmIfConfirmed(j *Job, b *block, wrong vote) {

@@ -38,7 +38,7 @@ func (book *jobBook) groupOfSet(j *Job) string {
 	if s := book.Set(j.record.Order.Set); s != nil {
 		return s.record.Group
 	}
-	return ""
+	return j.record.GroupOfSet
 }
 
 // inheritedGroup returns the one group that suits a job and all its sources. known remembers answers, since many chains may lead to one job.

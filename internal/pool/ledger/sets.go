@@ -129,7 +129,7 @@ func (book *jobBook) removeMember(j *Job) {
 		delete(s.places, place)
 	}
 	if book.RulesVersion() >= termsRules { // it may be checked again after the set has gone
-		j.record.Order.Group = cmp.Or(j.record.Order.Group, s.record.Group)
+		j.record.GroupOfSet = s.record.Group
 	}
 	s.jobs = unlist(s.jobs, j)
 	if len(s.jobs) == 0 && (!s.record.MoreToCome || book.RulesVersion() < termsRules) {

@@ -3143,7 +3143,9 @@ type Job struct {
 	// From version 5 on, the shards that an extension has from its base. Their blocks follow from this, so its pages need not be stored.
 	InheritedShards uint64 `protobuf:"varint,340,opt,name=inherited_shards,json=inheritedShards,proto3" json:"inherited_shards,omitempty"`
 	// From version 6 on: a wrong answer that a second owner had confirmed was outvoted, so every block needs four votes.
-	Alarmed       bool `protobuf:"varint,400,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
+	Alarmed bool `protobuf:"varint,400,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
+	// From version 6 on, the group that its set had when it was deleted.
+	GroupOfSet    string `protobuf:"bytes,401,opt,name=group_of_set,json=groupOfSet,proto3" json:"group_of_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3575,6 +3577,13 @@ func (x *Job) GetAlarmed() bool {
 		return x.Alarmed
 	}
 	return false
+}
+
+func (x *Job) GetGroupOfSet() string {
+	if x != nil {
+		return x.GroupOfSet
+	}
+	return ""
 }
 
 // Windows of so many shards, at secret places in as many equal stretches of a job, from one shard on.
@@ -5233,7 +5242,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xc2\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xe5\x10\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5298,7 +5307,9 @@ const file_record_proto_rawDesc = "" +
 	"\x0ewaits_for_room\x18\xc2\x02 \x01(\bR\fwaitsForRoom\x12(\n" +
 	"\x0faccepted_before\x18\xde\x01 \x01(\x04R\x0eacceptedBefore\x12*\n" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShards\x12\x19\n" +
-	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmedB\t\n" +
+	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmed\x12!\n" +
+	"\fgroup_of_set\x18\x91\x03 \x01(\tR\n" +
+	"groupOfSetB\t\n" +
 	"\a_budget\"R\n" +
 	"\fEngineSample\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +

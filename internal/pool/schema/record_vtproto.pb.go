@@ -908,6 +908,7 @@ func (m *Job) CloneVT() *Job {
 	r.AcceptedBefore = m.AcceptedBefore
 	r.InheritedShards = m.InheritedShards
 	r.Alarmed = m.Alarmed
+	r.GroupOfSet = m.GroupOfSet
 	if rhs := m.LostGambles; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3929,6 +3930,15 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.GroupOfSet) > 0 {
+		i -= len(m.GroupOfSet)
+		copy(dAtA[i:], m.GroupOfSet)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupOfSet)))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.Alarmed {
 		i--
@@ -6975,6 +6985,10 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.Alarmed {
 		n += 3
+	}
+	l = len(m.GroupOfSet)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AvoidedEngines != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvoidedEngines))
@@ -15435,6 +15449,38 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Alarmed = bool(v != 0)
+		case 401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupOfSet", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GroupOfSet = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
@@ -26780,6 +26826,42 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Alarmed = bool(v != 0)
+		case 401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupOfSet", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.GroupOfSet = stringValue
+			iNdEx = postIndex
 		case 420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AvoidedEngines", wireType)
