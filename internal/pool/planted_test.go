@@ -64,7 +64,7 @@ var plantedFaults = []plantedFault{
 	{"a pair checks itself", "trust/check.go", " && isOutsider(m)", " && (isOutsider(m) || true)", ".", "TestEachPairGetsOneRunByAThirdOwner"},
 	{"a large owner checks a large pool", "dispatch/pairing.go", " && w.trust.HasFewOwners()", "", ".", "TestALargeOwnerConfirmsOnlyItsShare"},
 
-	{"a group's inputs have the public secret", "../coordinator/link.go", "cacheSecret(j.Order().Group)", `cacheSecret("")`, "../coordinator", "TestAGroupsJobHasItsOwnCacheSecret"},
+	{"a group's inputs have the public secret", "../coordinator/link.go", "cacheSecret(r.ledger.GroupOf(j))", `cacheSecret("")`, "../coordinator", "TestAGroupsJobHasItsOwnCacheSecret"},
 	{"probation shows a group's work", "dispatch/probation.go", " || !d.mayTake(a, w)", "", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
 	{"a draw shows a group's work", "trust/candidates.go", "b.job.Admits(m) && m.MayVote()", "m.open && m.MayVote()", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
 }
