@@ -71,6 +71,8 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
 | | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
+| | [salvage](salvage.md) | How does a restore get the most from damaged sources? |
+| | [what-a-job-needs](what-a-job-needs.md) | What must the pool keep, so that a job can still be checked? |
 | | [damage-keeps-its-vote](damage-keeps-its-vote.md) | How does a pool mend damage on most of its disks? |
 | | [judging-a-leader](judging-a-leader.md) | When is a leader that still has a majority of no use? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
@@ -147,6 +149,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [frozen-beyond-4-gib](frozen-beyond-4-gib.md) | How does WebAssembly hold a study of 100 million cells? |
 | | [terrain-and-evidence](terrain-and-evidence.md) | What shows that a terrain is wrong, if it looks sound? |
 | | [buildings-in-the-water](buildings-in-the-water.md) | Which buildings cannot be flooded every year, and what is done with them? |
+| | [calm-day](calm-day.md) | What do the river and the sea do on a day with no flood? |
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
