@@ -20,11 +20,13 @@ if not CONTROL:
     Bucket.read_only.add(reader)
 time.sleep(12)
 print("with a read-only key on", Bucket.read_only, "doctor says:", doctor()["storage"])
+began = time.monotonic()
 if not CONTROL and (first := leader()) != reader:
     (third,) = set(THREE) - {first, reader}
     stop(third)  # or drains may pass the lead between those two for ever
     operator.must("pool", "drain", first)
     need(leader() == reader, "the lead did not move")
+    began = time.monotonic()
     start(third)
     need(all_up(3), f"{third} did not come back")
 answers: list[Json] = []
@@ -35,5 +37,5 @@ def seals() -> bool:
     return not answers[-1]["exit"]
 
 
-ok = until(70, seals)
+ok = until(began + 70 - time.monotonic(), seals)
 verdict(ok, "the job is sealed" if ok else f"after 70 s {leader()} still leads, and submit says {answers[-1].get('error')!r}. doctor: {complaints()}")

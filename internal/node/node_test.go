@@ -252,6 +252,8 @@ func TestALostPoolIsRestored(t *testing.T) {
 	if err := errors.Join(os.WriteFile(whole, backup.Bytes(), 0o600), os.WriteFile(cut, backup.Bytes()[:bytes.LastIndex(backup.Bytes()[:4096], []byte("before"))], 0o600)); err != nil {
 		t.Fatal(err)
 	}
+	unended := filepath.Join(p.dir, "unended") // a backup's last byte holds no data
+	p.check(os.WriteFile(unended, backup.Bytes()[:backup.Len()-1], 0o600))
 	if p.restore("c2", whole) == nil {
 		t.Fatal("a restore overwrote a data folder")
 	}
@@ -259,7 +261,7 @@ func TestALostPoolIsRestored(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	for from, want := range map[string][]string{whole: {"before", "operator"}, survivor: {"before", "later", "operator"}} {
+	for from, want := range map[string][]string{whole: {"before", "operator"}, unended: {"before", "operator"}, survivor: {"before", "later", "operator"}} {
 		for _, name := range coordinators {
 			os.RemoveAll(p.config(name).Data)
 		}

@@ -58,12 +58,16 @@ func TestARestoreIsWholeOrNamesTheJobsThatItLacks(t *testing.T) {
 	if got, err := restore(node.RestoreOptions{}, noLog, noObjects); !errors.Is(err, backup.ErrNotWhole) || len(got.Jobs) > 0 || len(got.Losses) != 1 || got.From != noObjects {
 		t.Errorf("beside a folder without its log: %+v, %v", got, err)
 	}
+	hasObjects := func() bool { return len(must(filepath.Glob(filepath.Join(p.config("c1").Data, "objects", "*")))) > 0 }
+	if got, err := restore(node.RestoreOptions{AcceptLoss: true}, noLog, noObjects); err != nil || len(got.Jobs) > 0 || !hasObjects() {
+		t.Errorf("with that loss accepted: %+v, %v", got, err)
+	}
 	// In the last, the job is only in the log of a folder that has lost its store.
 	for _, from := range [][]string{{rotten, noStore}, {early, noStore}} {
 		if got, err := restore(node.RestoreOptions{}, from...); err != nil || len(got.Losses) > 0 || got.From == early {
 			t.Fatalf("from %v: %+v, %v", from, got, err)
 		}
-		if len(must(filepath.Glob(filepath.Join(p.config("c1").Data, "objects", "*")))) == 0 {
+		if !hasObjects() {
 			t.Errorf("from %v it has no objects", from)
 		}
 	}

@@ -79,7 +79,7 @@ func (r *rig) settleWithout(offices ...string) bool {
 
 func TestARecheckNeedsNoFourthVote(t *testing.T) {
 	r := newSetRig(t)
-	for _, name := range strings.Fields("dee eve mal fay gil hal ida") {
+	for name := range strings.FieldsSeq("dee eve mal fay gil hal ida") {
 		r.enrol(name, "", true)
 		r.compute(r.add("", name, 1), 1, "right", name, "ann", "bob") // so that it counts among the pool's voters
 	}

@@ -57,6 +57,24 @@ func TestABuildingThatOnlyTheYearlyFloodReachesIsPriced(t *testing.T) {
 	}
 }
 
+func TestACalmDayHasTheFlowThatAColumnShowsOrAShareOfTheFlood(t *testing.T) {
+	t.Parallel()
+	for rows, want := range map[string]float64{"0,1\n2,300\n8,200\n": 6, "0,30\n8,300\n": 30, "0,19\n2,300\n8,14\n": 14} {
+		site := brook.New().Replace("study.toml", "duration_hours = 3", "series = 'series.csv'").Append("series.csv", "hours,creek_m3s\n"+rows).
+			Append("study.toml", "[[tributary]]\npoint = [350, 450]\nflow = 'creek_m3s'\n[[tributary]]\npoint = [450, 450]\nflow = 50\n").
+			Append("study.toml", "[[tributary]]\npoint = [550, 450]\nflow = 7\ncalm_flow = 7\n")
+		s := load(t, site, nil)
+		for day, flows := range map[*study.CalmDay][]float64{&s.Calm.Low: {2, want, 1, 7}, &s.Calm.High: {25, want, 12.5, 7}} {
+			inflows := calmSite(s.Scenarios[0].Site, *day).River.Inflows
+			for i, want := range flows {
+				if flow := inflows[i].Flow.At(calmRampSeconds, 100); flow != want {
+					t.Errorf("with the rows %q, inflow %d has %v on a calm day, want %v", rows, i, flow, want)
+				}
+			}
+		}
+	}
+}
+
 // estuary returns a channel that runs west to the sea. On its north side are a flat at 0.3 m, and then land at 2 m.
 func estuary(buildings, keys, series string) brook.Site {
 	return madeUp(8, 5, 100, func(x, y float64) float64 { return x/2000 + []float64{6, -3, 0.3, 2, 6}[int(y/100)] }, buildings, "years = 20\nhydraulics = { series = 's.csv' }\n"+keys).Append("s.csv", series)

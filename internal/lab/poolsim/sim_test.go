@@ -25,9 +25,11 @@ func TestMain(m *testing.M) {
 
 var seeds = flag.Uint64("seeds", 100, "how many seeds each sweep runs")
 
-// sweep runs more seeds if some fault has yet to strike. The rarest does in 4 seeds of 100, and any change of the pool's timing draws them anew.
 func sweep(t *testing.T, options Options) {
-	const mostRounds = 3
+	summary := Sweep(t.Context(), 1, *seeds, options, func(uint64) {})
+	for _, violation := range summary.Violations {
+		t.Error(violation)
+	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
 		"parcels shipped", "value read from a batch", "coordinator spared an object", "crate put", "voter sent other files"}
 	if options.LogOnly {
@@ -39,15 +41,10 @@ func sweep(t *testing.T, options Options) {
 			wanted = append(wanted, f.name)
 		}
 	}
-	for round := uint64(0); round < mostRounds && len(wanted) > 0 && !t.Failed(); round++ {
-		summary := Sweep(t.Context(), 1+round*(*seeds), *seeds, options, func(uint64) {})
-		for _, violation := range summary.Violations {
-			t.Error(violation)
+	for _, name := range wanted {
+		if summary.Counts[name] == 0 && !t.Failed() {
+			t.Errorf("no seed had %q", name)
 		}
-		wanted = slices.DeleteFunc(wanted, func(name string) bool { return summary.Counts[name] > 0 })
-	}
-	if len(wanted) > 0 && !t.Failed() {
-		t.Errorf("no seed had %q", wanted)
 	}
 }
 
