@@ -262,3 +262,13 @@ submit 1`)
 		t.Errorf("seven sound machines could clear the engine, but the kernel's next job is %s", next)
 	}
 }
+
+func TestKnownBug_contradicted_vouched_seal_stands(t *testing.T) {
+	const fleet, miscompile = "lab ann bob cy dee eve fay", "work wasmtime=wrong"
+	steps := "trusted " + fleet + "; vouch lab; engines; lead; attach " + fleet + "; start; wait 10; submit 1 vouched; " +
+		miscompile + "; finish; unvouch lab; " + miscompile + "; wait 700; " + miscompile
+	j := scriptOf(t, strings.ReplaceAll(steps, "; ", "\n")).ledger.Job(1)
+	if j.Dispute() == nil && j.Unsettled() == 0 {
+		t.Error("a second engine has contradicted the seal, which stands in no doubt")
+	}
+}
