@@ -2758,7 +2758,13 @@ type Set struct {
 	// It was cancelled or stopped while more were to come, and so takes none until its next run.
 	CutShort bool `protobuf:"varint,12,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// From version 6 on: the study was cancelled, and so takes not even an extension until its next run.
-	Cancelled     bool `protobuf:"varint,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled bool `protobuf:"varint,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// From version 6 on: the least progress that its latest run shows, since it has shown that much before.
+	LeastDone uint64 `protobuf:"varint,14,opt,name=least_done,json=leastDone,proto3" json:"least_done,omitempty"`
+	// From version 6 on: its report was made before its latest run began.
+	EarlierReport bool `protobuf:"varint,15,opt,name=earlier_report,json=earlierReport,proto3" json:"earlier_report,omitempty"`
+	// From version 6 on: about how many shards its latest run is to have, or zero if that is not known.
+	Shards        uint64 `protobuf:"varint,16,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2882,6 +2888,27 @@ func (x *Set) GetCancelled() bool {
 		return x.Cancelled
 	}
 	return false
+}
+
+func (x *Set) GetLeastDone() uint64 {
+	if x != nil {
+		return x.LeastDone
+	}
+	return 0
+}
+
+func (x *Set) GetEarlierReport() bool {
+	if x != nil {
+		return x.EarlierReport
+	}
+	return false
+}
+
+func (x *Set) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // What an analyst can change afterwards.
@@ -5213,7 +5240,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x9f\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xfd\x03\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -5229,7 +5256,11 @@ const file_record_proto_rawDesc = "" +
 	"\fmore_to_come\x18\v \x01(\bR\n" +
 	"moreToCome\x12\x1b\n" +
 	"\tcut_short\x18\f \x01(\bR\bcutShort\x12\x1c\n" +
-	"\tcancelled\x18\r \x01(\bR\tcancelled\"\xfe\x01\n" +
+	"\tcancelled\x18\r \x01(\bR\tcancelled\x12\x1d\n" +
+	"\n" +
+	"least_done\x18\x0e \x01(\x04R\tleastDone\x12%\n" +
+	"\x0eearlier_report\x18\x0f \x01(\bR\rearlierReport\x12\x16\n" +
+	"\x06shards\x18\x10 \x01(\x04R\x06shards\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
