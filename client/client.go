@@ -8,7 +8,7 @@
 //	job, err = pool.Wait(ctx, job.ID, nil)
 //
 // Every call tries all gateways and rides out a fail-over, but gives up with
-// [ErrUnavailable] within five seconds. Only [Client.Wait] waits for ever.
+// [ErrUnavailable] within five seconds, or more over a round trip of over 0.6 s. Only [Client.Wait] waits for ever.
 package client
 
 import (
@@ -43,6 +43,7 @@ type Client struct {
 	// clockAhead is for [Client.ClockAhead].
 	clockAhead atomic.Int64
 
+	distance distance
 	receipts receipts
 	permit   permit
 }
@@ -57,16 +58,18 @@ func New(config Config) (*Client, error) {
 	}
 	gatewayPin, coordinatorPin := pki.Follow(pki.Pin(config.CAPin), config.movePin), pki.Follow(pki.Pin(config.CoordinatorPin), config.movePin)
 	transport := pki.NewTransport(gatewayPin.GatewayTLS(), nil)
+	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin}
+	transport.DialContext = c.distance.measuring(transport.DialContext)
 	if config.CoordinatorPin != "" {
 		transport.DisableKeepAlives = true // each of its connections becomes a tunnel, or is refused
 		transport = pki.NewTunnelTransport(transport, coordinatorPin)
 	}
 	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost = idleTimeout, keptConnections
 	transport.DialTLSContext = race.InTurn(openingAtOnce, transport.DialTLSContext)
-	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin, http: &http.Client{
+	c.http = &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	}
 	c.receipts.load(config.ReceiptPath)
 	c.permit.load(config.PermitPath)
 	return c, nil

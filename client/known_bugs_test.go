@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -20,13 +19,4 @@ func TestKnownBug_receipts_miss_a_rollback(t *testing.T) {
 	if kept.show(header); !slices.Contains(header.Values(ReceiptHeader), "newest-seal") {
 		t.Errorf("the client shows only %v, so the pool could lose its newest seal unseen", header.Values(ReceiptHeader))
 	}
-}
-
-func TestKnownBug_far_pool_is_called_unavailable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if _, err := farAway(899 * time.Millisecond).client("a").Me(t.Context()); err != nil {
-			t.Errorf("over a round trip of 0.9 s: %v", err)
-		}
-		time.Sleep(time.Minute)
-	})
 }

@@ -124,7 +124,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	watchdog := time.AfterFunc(min(silence, share), func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	moved := func() {
-		watchdog.Reset(silence)
+		watchdog.Reset(silence + c.distance.delay())
 		if r.onMoved != nil {
 			r.onMoved()
 		}
@@ -136,7 +136,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 			got.Conn.Close() // the caller has been told that nothing was sent
 		}
 		took := time.Since(began)
-		watchdog.Reset(max(silence-took, took/2)) // that took three round trips or more, and the answer takes one
+		watchdog.Reset(max(silence-took, took/2) + c.distance.delay()) // that took three round trips or more, and the answer takes one
 	}}
 	// Far from the pool, no gateway connects within its share. But a connection goes on being
 	// made once its attempt has been given up, so the next attempt takes the first that opens.

@@ -46,7 +46,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 	}
 	r.openedLate = new(atomic.Pointer[func(string)])
 	now := time.Now()
-	e := effort{request: r, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
+	e := effort{request: r, distance: &c.distance, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
 	for {
 		gateway, started := c.gateway.Load(), time.Now()
 		got := c.attempt(ctx, c.config.Gateways[gateway], &e)
@@ -66,7 +66,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 			if e.strangers == e.attempts {
 				return e.failure // no gateway is this pool's, so waiting will not help
 			}
-			if time.Now().Before(e.deadline) { // after it, a pause would only delay the refusal
+			if e.left() > 0 { // after it, a pause would only delay the refusal
 				pause(ctx)
 			}
 		}
@@ -83,6 +83,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 // An effort is what the attempts at one request have come to so far.
 type effort struct {
 	request
+	distance           *distance
 	began, deadline    time.Time
 	gateways, attempts int
 	// strangers counts the attempts that met a certificate which is not the pool's.
@@ -95,8 +96,10 @@ type effort struct {
 	uncertain bool
 }
 
+func (e *effort) left() time.Duration { return time.Until(e.deadline) + e.distance.delay() }
+
 func (e *effort) silence() time.Duration {
-	return min(quickSilence, max(time.Until(e.deadline), leastSilence))
+	return min(quickSilence, max(e.left(), leastSilence))
 }
 
 func (e *effort) record(gateway string, got outcome) {
@@ -132,7 +135,7 @@ func (e *effort) renew() {
 }
 
 func (e *effort) mayGoOn(lastAttempt time.Duration) bool {
-	left := time.Until(e.deadline)
+	left := e.left()
 	if e.attempts >= e.gateways && left < leastSilence {
 		return false // only a gateway that has not been tried is worth a late refusal
 	}

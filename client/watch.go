@@ -39,7 +39,7 @@ func (c *Client) watch(ctx context.Context, gateway string, silence time.Duratio
 
 // lives reports whether a gateway gives any answer in time.
 func (c *Client) lives(ctx context.Context, gateway string) bool {
-	ctx, cancel := context.WithTimeout(ctx, quickSilence)
+	ctx, cancel := context.WithTimeout(ctx, quickSilence+c.distance.delay())
 	defer cancel()
 	question, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+"/healthz", nil)
 	if err != nil {

@@ -1,13 +1,13 @@
 # Far pool is called unavailable
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](bug-half-second-link-fails-every-command.md).
 
 **How it shows.** Over a round trip of more than about 650 ms, commands other than `wait` can call a sound pool unavailable.
 
 **Cause.** A command has five seconds in all, and opening a tunnel takes several round trips.
 
-**A fix to try.** Scale its patience by the measured round trip.
+**Fix.** The client times each new connection's first answer. For what the round trip has over 0.6 s, up to 3 s, a call gets seven times as much more patience.
 
-**Test.** `TestKnownBug_far_pool_is_called_unavailable`, in `client`, is expected to fail.
+**Cost.** A command that is so far away refuses later than after five seconds. So can one whose only connection was to a gateway that had frozen for a moment.
+
+**Test.** `TestAPoolSecondsAwayAnswers` and `TestAGatewayThatOnceAnsweredLateDelaysNoRefusal`.

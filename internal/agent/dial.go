@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -58,7 +59,8 @@ type Pass struct {
 // Conn is a connection to a gateway. Close makes the other methods return.
 type Conn interface {
 	Send(*wire.FromAgent) error
-	Receive() (*wire.ToAgent, error)
+	// Receive calls moved while a long frame is coming.
+	Receive(moved func()) (*wire.ToAgent, error)
 	Close()
 }
 
@@ -80,16 +82,15 @@ func newClient(transport *http.Transport) *http.Client {
 
 // Dial implements [Dialer].
 func (n *Network) Dial(ctx context.Context, gateway string) (Conn, error) {
-	options := &websocket.DialOptions{HTTPClient: n.client}
-	socket, response, err := websocket.Dial(ctx, "wss://"+gateway+wire.AgentPath, options) //nolint:bodyclose // Dial owns it
+	conn, response, err := socket.Dial(ctx, *n.client, "wss://"+gateway+wire.AgentPath, nil) //nolint:bodyclose // Dial owns it
 	if err != nil && response != nil && response.StatusCode != http.StatusSwitchingProtocols {
 		return nil, refusedUpgrade(gateway, response)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach gateway %s: %w", gateway, withoutRequest(err))
 	}
-	socket.SetReadLimit(maxFrameToAgentBytes)
-	return socketConn{socket}, nil
+	conn.SetReadLimit(maxFrameToAgentBytes)
+	return socketConn{conn}, nil
 }
 
 // refusedUpgrade gives the gateway's own words, which the library's error leaves out.
@@ -188,7 +189,7 @@ type fileBody struct {
 	fetchedIn time.Duration
 }
 
-type socketConn struct{ socket *websocket.Conn }
+type socketConn struct{ socket *socket.Conn }
 
 func (c socketConn) Send(frame *wire.FromAgent) error {
 	encoded, err := frame.MarshalVT()
@@ -198,13 +199,13 @@ func (c socketConn) Send(frame *wire.FromAgent) error {
 	return c.socket.Write(context.Background(), websocket.MessageBinary, encoded)
 }
 
-func (c socketConn) Receive() (*wire.ToAgent, error) {
-	_, encoded, err := c.socket.Read(context.Background())
-	if err != nil {
+func (c socketConn) Receive(moved func()) (*wire.ToAgent, error) {
+	var encoded bytes.Buffer
+	if err := c.socket.Receive(&encoded, moved); err != nil {
 		return nil, fmt.Errorf("%w: %w", errLost, err)
 	}
 	frame := new(wire.ToAgent)
-	return frame, frame.UnmarshalVT(encoded)
+	return frame, frame.UnmarshalVT(encoded.Bytes())
 }
 
-func (c socketConn) Close() { _ = c.socket.CloseNow() }
+func (c socketConn) Close() { c.socket.HangUp() }

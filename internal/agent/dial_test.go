@@ -62,7 +62,7 @@ func TestAGatewayThatHangsUpIsALostConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if _, err := conn.Receive(); !errors.Is(err, errLost) {
+	if _, err := conn.Receive(func() {}); !errors.Is(err, errLost) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -190,7 +190,7 @@ func (p *pipe) Send(frame *wire.FromAgent) error {
 	return nil
 }
 
-func (p *pipe) Receive() (*wire.ToAgent, error) {
+func (p *pipe) Receive(func()) (*wire.ToAgent, error) {
 	select {
 	case frame := <-p.down:
 		return frame, nil

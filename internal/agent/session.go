@@ -68,11 +68,12 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 	defer a.endSession()
 	watchdog := time.AfterFunc(s.silence, func() { hangUp(errSilent) })
 	defer watchdog.Stop()
+	moved := func() { watchdog.Reset(s.patience()) }
 	for ctx.Err() == nil {
-		if err := a.receive(ctx, s); err != nil {
+		if err := a.receive(ctx, s, moved); err != nil {
 			hangUp(err)
 		}
-		watchdog.Reset(s.patience())
+		moved()
 	}
 	if !s.welcomedAt.IsZero() {
 		worked = time.Since(s.welcomedAt)
@@ -81,8 +82,8 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 }
 
 // receive handles one frame.
-func (a *Agent) receive(ctx context.Context, s *session) error {
-	frame, err := s.conn.Receive()
+func (a *Agent) receive(ctx context.Context, s *session, moved func()) error {
+	frame, err := s.conn.Receive(moved)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ type Chore struct {
 	panel   keeper.Panel
 	permit  *permit
 	verdict keeper.Verdict
+	// turns has the gateways that still ship parcels for it.
+	turns []uint64
 	// finish gets the outcomes of the task's first plans. It must propose at once whatever names a new object.
 	finish func([]keeper.Agreed)
 }
@@ -61,6 +63,7 @@ func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []kee
 		task.Stamp, task.Disks = chore.permit.stamp, chore.permit.disks
 	}
 	r.keepers.book(chore, +1)
+	r.takeTurns(chore)
 	return chore
 }
 
@@ -74,6 +77,7 @@ func (c *Core) FinishChore(chore *Chore) {
 		return
 	}
 	r.keepers.book(chore, -1)
+	r.endTurns(chore)
 	r.judgeKeepers(chore.job, chore.verdict)
 	r.shunUnreached(chore)
 	if chore.permit != nil && !r.returnPermit(*chore.permit) {

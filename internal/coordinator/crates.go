@@ -59,15 +59,17 @@ func (v *heldValue) timeForFiles() time.Duration {
 	return time.Duration(v.have/slowestBytesPerSecond) * time.Second
 }
 
-// addToLoad takes a cargo that has come, and returns a chore if its load is now full.
-func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
+// addToLoad takes a cargo that has come, unless its load waits for a gateway's turn. It returns a chore if the load is now full.
+func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) (chores []*Chore, taken bool) {
 	v, all := g.values[0], &r.fetching.crating
 	at := slices.IndexFunc(all.loads, func(l *load) bool { return l.job == v.job })
 	if at < 0 {
 		at, all.loads = len(all.loads), append(all.loads, &load{job: v.job, began: now})
 	}
 	l := all.loads[at]
-	if len(l.cargoes) == 0 {
+	if l.isFull() {
+		return nil, false
+	} else if len(l.cargoes) == 0 {
 		l.since = now
 	}
 	shards := v.span().Size()
@@ -77,10 +79,14 @@ func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) []*Chore {
 	if r.ledger.NeedsValue(v.vote) {
 		l.values++
 	}
-	if l.bytes >= crateBytes || len(l.cargoes) >= crateBlocks || l.values >= crateValues {
-		return r.crate(l)
+	if l.isFull() && r.mayShip(l.cargoes...) {
+		chores = r.crate(l)
 	}
-	return nil
+	return chores, true
+}
+
+func (l *load) isFull() bool {
+	return l.bytes >= crateBytes || len(l.cargoes) >= crateBlocks || l.values >= crateValues
 }
 
 // cratingChores are for the loads that have waited long enough.
@@ -95,7 +101,8 @@ func (r *valueFetcher) cratingChores() (chores []*Chore) {
 		if waiting += l.bytes; l.pressing || j.Settings().Paused || j.FailsAt() < j.Contract().Shards || waiting > fetchedBytes/2 {
 			wait = shortestCrateWait
 		}
-		if len(l.cargoes) > 0 && (now-l.since >= wait || l.shards*lastCrateShare >= j.Unsettled()) {
+		isDue := l.isFull() || now-l.since >= wait || l.shards*lastCrateShare >= j.Unsettled()
+		if len(l.cargoes) > 0 && isDue && r.mayShip(l.cargoes...) {
 			chores = append(chores, r.crate(l)...)
 		}
 	}
@@ -121,6 +128,7 @@ func (r *valueFetcher) crate(l *load) []*Chore {
 	r.fetching.storingBytes += bytes
 	return []*Chore{r.newChore(j, keeper.Crate, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
 		r.fetching.storingBytes -= bytes
+		r.rooms.spentBytes += agreed[0].Object.GetSize()
 		r.proposeCrate(j, cargoes, agreed[0].Outcome)
 	})}
 }

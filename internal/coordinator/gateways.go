@@ -8,19 +8,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // ServeLink serves a gateway's link. The caller lets nobody else in.
 func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(wire.PaddingHeader, r.Header.Get(wire.PaddingHeader))
-	conn, err := websocket.Accept(w, r, nil)
+	conn, err := socket.Accept(w, r)
 	if err != nil {
 		return // Accept has answered
 	}
-	defer func() { _ = conn.CloseNow() }()
+	defer conn.HangUp()
 	conn.SetReadLimit(wire.MaxLinkFrameBytes)
 	c.links.Add(1)
 	defer c.links.Add(-1)
@@ -45,18 +44,13 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 }
 
 // readLink reads and checks each frame while the core takes the one before.
-func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
-	silence := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
+func (c *Coordinator) readLink(conn *socket.Conn, link *Link) error {
+	silence := time.AfterFunc(wire.LinkSilence, conn.HangUp)
 	defer silence.Stop()
 	var receiving sync.WaitGroup
 	var buffer bytes.Buffer
 	for {
-		_, body, err := conn.Reader(context.Background())
-		if err != nil {
-			return err
-		}
-		buffer.Reset()
-		if _, err := buffer.ReadFrom(body); err != nil {
+		if err := conn.Receive(&buffer, func() { silence.Reset(wire.LinkSilence) }); err != nil {
 			return err
 		}
 		silence.Stop()
@@ -112,7 +106,7 @@ func (c *Coordinator) awaitRelief(link *Link) {
 
 var errLinkClosed = errors.New("the coordinator closed it")
 
-func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link *Link, wake <-chan struct{}) error {
+func (c *Coordinator) writeLink(ctx context.Context, conn *socket.Conn, link *Link, wake <-chan struct{}) error {
 	heartbeat := time.NewTicker(wire.LinkHeartbeat / 2)
 	defer heartbeat.Stop()
 	var pacer wire.Pacer
@@ -138,7 +132,7 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 	}
 }
 
-// partBytes of contracts cross a slow link well within [wire.LinkSilence].
+// partBytes of contracts cross a slow link well within [wire.LinkSilence], as a whole frame must for a gateway of release 0.6.0.
 const partBytes = 1 << 20
 
 // inParts sends a frame's jobs ahead of the rest, a few at a time. Those of a greeting have no bound together.
@@ -153,13 +147,13 @@ func inParts(frame *wire.ToGateway) (parts []*wire.ToGateway) {
 	return append(parts, frame)
 }
 
-func writeFrame(conn *websocket.Conn, frame *wire.ToGateway) error {
+func writeFrame(conn *socket.Conn, frame *wire.ToGateway) error {
 	data, err := frame.MarshalVT()
 	if err != nil {
 		return err
 	}
 	// A gateway that stops reading would make its frames pile up.
-	stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
+	stuck := time.AfterFunc(wire.LinkSilence, conn.HangUp)
 	defer stuck.Stop()
-	return conn.Write(context.Background(), websocket.MessageBinary, data)
+	return conn.Send(data, func() { stuck.Reset(wire.LinkSilence) })
 }

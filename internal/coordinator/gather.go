@@ -146,7 +146,8 @@ func (r *valueFetcher) wake(at place) {
 func (r *valueFetcher) fetchDue(now time.Duration) {
 	f, most := &r.fetching, fetchedBytes*uint64(len(r.links))
 	if !r.rooms.InBucket {
-		most = min(most, r.rooms.RoomBytes/spendShare)
+		share := r.rooms.RoomBytes / spendShare
+		most = min(most, share-min(share, r.rooms.spentBytes))
 	}
 	for ; len(f.due) > 0 && f.claimedBytes < most; f.due = f.due[1:] {
 		first := f.due[0]
@@ -158,7 +159,7 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 		}
 		g := r.gatherAround(now, first)
 		for _, v := range g.values {
-			v.gathering, f.claimedBytes = g, f.claimedBytes+r.claimOf(v)
+			v.gathering, v.standbyEnd, f.claimedBytes = g, 0, f.claimedBytes+r.claimOf(v)
 			r.askFor(now, v)
 		}
 	}
@@ -166,7 +167,7 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 
 // mayFetch leaves a holder that is stalled to catch up first, so that it fills no room and keeps no neighbour waiting.
 func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
-	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now) && r.findRoomFor(v)
+	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now) && !r.standsBy(now, v) && r.findRoomFor(v)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.

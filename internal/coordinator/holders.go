@@ -24,7 +24,7 @@ const (
 	promisePatience = 15 * time.Second
 	// shortPatience is how long a silent holder's neighbours wait for it, and so does a job that has next to nothing else left.
 	shortPatience = 3 * time.Second
-	// awayPatience is how long what has come of a value is kept for a holder that is away.
+	// awayPatience is how long what has come of a value is kept for a holder that is away or silent.
 	awayPatience = 5 * time.Minute
 	// holderReview is how often those times are looked at.
 	holderReview = 250 * time.Millisecond
@@ -45,6 +45,8 @@ type heldValue struct {
 	// counted says that its job has been given the room for countedBytes of rows or files.
 	counted      bool
 	countedBytes uint64
+	// standbyEnd is set once it has lost a trial against its rivals.
+	standbyEnd time.Duration
 	// gathering is nil while it is parked.
 	gathering *gathering
 	upload
@@ -77,6 +79,8 @@ type holder struct {
 	busySince, began time.Duration
 	// heard is when it last sent a piece, or was attached with nothing to send.
 	heard time.Duration
+	// windowTakes is how long its next window should take, at the speed of its last.
+	windowTakes time.Duration
 }
 
 // A valueFetcher knows which agents hold which values, and when to ask for them.
@@ -155,8 +159,7 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 	worker, at, all := ledger.WorkerID(vote.Worker), place{vote.Job, vote.Start}, &r.held
 	if v := r.heldBy(worker, at); v != nil {
 		if !v.promised && vote.Awaited { // the ledger may take that for a new promise
-			v.promised, v.holder.began = true, r.config.Uptime()
-			r.askForWindow(v.holder.began, v.holder)
+			r.renewPromise(v)
 		}
 		return
 	}
@@ -174,6 +177,16 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 	h.values, h.bytes, all.copies[at] = append(h.values, v), h.bytes+vote.ValueBytes, append(all.copies[at], v)
 	r.fetching.inflow.shards += v.span().Size()
 	r.schedule(v)
+}
+
+// renewPromise repeats the last request only if it seems lost. On a slow link, a window that came twice would halve the speed.
+func (r *valueFetcher) renewPromise(v *heldValue) {
+	h, now := v.holder, r.config.Uptime()
+	v.promised, h.began = true, now
+	if sending := h.sending(); sending != nil && now-max(h.heard, sending.askedAt) > promisePatience {
+		h.heard = now
+		r.askForWindow(now, h)
+	}
 }
 
 // letGo forgets a value, and tells its holder to do so too, or to send its answer again.
@@ -246,10 +259,11 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		h.heard = now
 	}
 	silence, took := now-h.heard, now-h.began
-	stalled := h.stalled(now)
+	overdue, stalled := silence-2*h.windowTakes, h.stalled(now)
 	for _, v := range slices.Backward(h.values) {
+		others := r.rivalsOf(now, v)
 		switch {
-		case !v.job.Open(), !v.whole() && (silence > awayPatience || attached && silence > promisePatience):
+		case !v.job.Open(), !v.whole() && silence > awayPatience, v.hasStoodByEnough(now, others):
 			r.letGo(v, wire.Ack_OUTCOME_DONE)
 			continue
 		case r.lostParcels(v) && !v.gathering.storing, stalled && v != sending && !v.whole():
@@ -257,8 +271,12 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		case stalled && v == sending:
 			r.separate(v)
 		}
-		late := v == sending && took > promisePatience+v.timeForFiles() || sending != nil && took > awayPatience
-		if v.promised && !v.whole() && (late || silence > promisePatience || silence > shortPatience && h.holdsUp(v.job)) {
+		if v == sending && v.gathering != nil {
+			r.judgeTrial(now, v, others)
+		}
+		late := v == sending && took > others.stretch(promisePatience)+v.timeForFiles() || sending != nil && took > awayPatience
+		silent := overdue > others.stretch(promisePatience) || overdue > others.stretch(shortPatience) && h.holdsUp(v.job)
+		if v.promised && !v.whole() && (late || silent) && !r.standsBy(now, v) {
 			v.promised = false
 			r.withdrawPromise(v.job, v.span())
 		}

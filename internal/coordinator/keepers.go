@@ -42,13 +42,15 @@ type keepers struct {
 	nextFault    map[string]time.Duration
 	lagsUntil    map[string]time.Duration
 	turn, cores  int
+	// shipping counts the chores that each gateway ships parcels for.
+	shipping map[uint64]int
 	// committed is as of the last review.
 	committed uint64
 }
 
 func newKeepers() keepers {
 	type times = map[string]time.Duration
-	return keepers{tasks: map[string]int{}, shunnedUntil: times{}, nextFault: times{}, lagsUntil: times{}}
+	return keepers{tasks: map[string]int{}, shipping: map[uint64]int{}, shunnedUntil: times{}, nextFault: times{}, lagsUntil: times{}}
 }
 
 // book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.

@@ -213,6 +213,9 @@ func (r *reign) open(l *Link, event *wire.Event, h *handover) {
 
 func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 	s := l.sessions[event.Session]
+	if s == nil || s.worker == nil {
+		r.dropPieces(l, event.Pieces)
+	}
 	switch {
 	case s == nil:
 		return
@@ -231,6 +234,7 @@ func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
 	for i, answer := range event.Answers {
 		r.takeAnswer(now, s, answer, findings[i])
 		if s.ended {
+			r.dropPieces(s.link, event.Pieces)
 			return
 		}
 	}

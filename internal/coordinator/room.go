@@ -68,6 +68,8 @@ type rooms struct {
 	tenants          room.Tenants
 	due, reviewDue   time.Duration
 	reviewBelowBytes uint64
+	// spentBytes of held values have been stored since the disks were looked at.
+	spentBytes uint64
 }
 
 func (r *reign) reviewRoom(now time.Duration) {
@@ -76,7 +78,7 @@ func (r *reign) reviewRoom(now time.Duration) {
 		return
 	}
 	wasFull := all.Full
-	all.due, all.Disks = now+roomInterval, r.Storage()
+	all.due, all.Disks, all.spentBytes = now+roomInterval, r.Storage(), 0
 	r.reviewKeepers()
 	if all.tenants.Settled() && now < all.reviewDue && all.RoomBytes >= all.reviewBelowBytes && all.Full == wasFull {
 		return

@@ -29,10 +29,12 @@ func (r *valueFetcher) storingChores() (chores []*Chore) {
 	f.arrived = slices.DeleteFunc(f.arrived, func(g *gathering) bool {
 		switch first := g.values[0]; {
 		case first.gathering != g || !first.job.Open(): // it has been split, or the next review ends it
-		case r.keepersAreFull() || now < g.retryAt || slices.ContainsFunc(g.values, r.lostParcels):
+		case r.keepersAreFull() || now < g.retryAt || !r.mayShip(g) || slices.ContainsFunc(g.values, r.lostParcels):
 			return false
 		case first.job.KeepsFiles():
-			chores = append(chores, r.addToLoad(now, g)...)
+			full, taken := r.addToLoad(now, g)
+			chores = append(chores, full...)
+			return taken
 		default:
 			chores = append(chores, r.storingChore(g))
 		}
@@ -59,6 +61,7 @@ func (r *valueFetcher) storingChore(g *gathering) *Chore {
 	g.storing, r.fetching.storingBytes = true, r.fetching.storingBytes+rawBytes
 	return r.newChore(j, product, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
 		r.fetching.storingBytes -= rawBytes
+		r.rooms.spentBytes += agreed[0].Object.GetSize()
 		if err := agreed[0].Err(); err != nil {
 			r.finishStoring(g, err)
 			return

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -21,7 +22,7 @@ const lagPatience = 3 * time.Second
 
 // keeper returns this coordinator's.
 func (c *Coordinator) keeper(ctx context.Context) keeper.Keeper {
-	return keeper.Keeper{Store: c.host.Store(), Objects: keeper.Within(ctx, c.objects), Receive: c.dock.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}
+	return keeper.ForTask(ctx, c.host.Store(), keeper.Within(ctx, c.objects), &c.dock)
 }
 
 // DoTask is for [keeper.Path].
@@ -66,15 +67,23 @@ func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.
 // run gives keepers more time from now on if no pair of them has had enough, as when many tasks share a slow link to the bucket.
 func (c *Coordinator) run(chore *Chore) {
 	usual := chore.task.Patience()
+	// Its gateways' turns end once the keepers that are asked first have their parcels.
+	var unshipped atomic.Int32
+	unshipped.Store(int32(len(chore.panel.Pick(chore.task.Product, 0))))
+	hear := func(news peer.News) {
+		if news == keeper.Shipped && unshipped.Add(-1) == 0 {
+			c.stepper.post(func() { chore.keepers.endTurns(chore) })
+		}
+	}
 	c.pace.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {
 		chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
-			return c.ask(name, objects.Stretch(ctx, usual), task)
+			return c.ask(name, objects.Stretch(ctx, usual), task, hear)
 		})
 		return len(chore.verdict.Silent) > 0 && chore.verdict.Plans[0].Err() != nil
 	})
 }
 
-func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task) func() ([]keeper.Outcome, error) {
+func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task, hear func(peer.News)) func() ([]keeper.Outcome, error) {
 	var outcomes []keeper.Outcome
 	var err error
 	if shipments := task.Shipments(); len(shipments) > 0 {
@@ -87,9 +96,9 @@ func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task
 	go func() {
 		defer close(done)
 		if name == c.objects.Name {
-			outcomes = c.keeper(c.running).Do(task)
+			outcomes = c.keeper(peer.Listening(c.running, hear)).Do(task)
 		} else {
-			outcomes, err = c.call(name, patience, task)
+			outcomes, err = c.call(name, patience, task, hear)
 		}
 	}()
 	return func() ([]keeper.Outcome, error) {
@@ -98,15 +107,19 @@ func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task
 	}
 }
 
-// call gives up as soon as the keeper is no longer heard.
-func (c *Coordinator) call(name string, patience time.Duration, task *keeper.Task) (outcomes []keeper.Outcome, err error) {
+// call gives up as soon as the keeper is no longer heard, or has given no news for patience.
+func (c *Coordinator) call(name string, patience time.Duration, task *keeper.Task, hear func(peer.News)) (outcomes []keeper.Outcome, err error) {
 	const poll = 100 * time.Millisecond
 	address := c.addressOf(name)
 	if address == "" {
 		return nil, fmt.Errorf("%s is down", name)
 	}
-	ctx, stop := context.WithTimeout(c.running, patience)
+	ctx, moved, stop := wait.WhileItMoves(c.running, patience)
 	defer stop()
+	ctx = peer.Listening(ctx, func(news peer.News) {
+		moved()
+		hear(news)
+	})
 	go func() {
 		defer stop()
 		for wait.For(ctx, poll) {

@@ -17,8 +17,9 @@ import (
 // notes which gateway has which, and has them shipped to the keepers that it gives the task.
 
 const (
-	windowTime                           = 400 * time.Millisecond
-	firstWindow, leastWindow, mostWindow = 128 << 10, 16 << 10, 2 << 20
+	windowTime = 400 * time.Millisecond
+	// The first is small, so that even a machine with a sliver of a shared link soon shows that it sends.
+	firstWindow, leastWindow, mostWindow = 4 << 10, 16 << 10, 2 << 20
 )
 
 // An upload is what has come of a value.
@@ -27,6 +28,8 @@ type upload struct {
 	size, have, askedTo uint64
 	askedAt             time.Duration
 	parcels             []keeper.Parcel
+	// rivalBytes is how far its rivals had come when it began.
+	rivalBytes uint64
 }
 
 func (u *upload) whole() bool { return u.have > 0 && u.have == u.size }
@@ -66,6 +69,9 @@ func (r *valueFetcher) askForWindow(now time.Duration, h *holder) {
 		return
 	}
 	v.askedAt, v.askedTo = now, v.have+s.window
+	if v.have == 0 {
+		v.rivalBytes = r.rivalsOf(now, v).bytes
+	}
 	s.link.announce(v.job)
 	frame := s.frame()
 	frame.Acks = append(frame.Acks, &wire.Ack{Block: v.block(), Outcome: wire.Ack_OUTCOME_SEND_VALUE, Offset: v.have, Length: s.window})
@@ -120,42 +126,11 @@ func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValu
 		r.offer(v.gathering)
 	case v.have >= v.askedTo:
 		const mostGrowth = 4
-		scale := min(mostGrowth, float64(windowTime)/float64(now-v.askedAt+1))
-		s.window = max(leastWindow, min(uint64(scale*float64(s.window)), mostWindow))
+		took, last := float64(now-v.askedAt+1), float64(s.window)
+		s.window = max(leastWindow, min(uint64(min(mostGrowth, float64(windowTime)/took)*last), mostWindow))
+		v.holder.windowTakes = min(time.Duration(took*float64(s.window)/last), promisePatience)
 		r.askForWindow(now, v.holder)
 	}
-}
-
-// linkNumbered returns nil if the link has closed.
-func (c *Core) linkNumbered(number uint64) *Link {
-	if at := slices.IndexFunc(c.links, func(l *Link) bool { return l.number == number }); at >= 0 {
-		return c.links[at]
-	}
-	return nil
-}
-
-// Ship has gateways send a keeper the [keeper.Task.Shipments] of a task with a ticket.
-func (c *Core) Ship(shipments map[uint64][]uint64, ticket uint64, name, address string) {
-	for _, l := range c.links {
-		if parcels := shipments[l.number]; parcels != nil {
-			frame := l.frame()
-			frame.Shipments = append(frame.Shipments, &wire.Shipment{Keeper: name, Address: address, Ticket: ticket + l.number, Parcels: parcels})
-		}
-	}
-}
-
-func (c *Core) dropParcels(parcels ...keeper.Parcel) {
-	for _, parcel := range parcels {
-		if l := c.linkNumbered(parcel.Gateway); l != nil {
-			frame := l.frame()
-			frame.DroppedParcels = append(frame.DroppedParcels, parcel.ID)
-		}
-	}
-}
-
-// lostParcels reports whether some of a value's bytes were with a gateway whose link has closed.
-func (c *Core) lostParcels(v *heldValue) bool {
-	return slices.ContainsFunc(v.parcels, func(p keeper.Parcel) bool { return p.Data == nil && c.linkNumbered(p.Gateway) == nil })
 }
 
 func without(values []*heldValue, v *heldValue) []*heldValue {

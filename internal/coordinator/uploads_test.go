@@ -608,7 +608,9 @@ func TestAnUploadClaimsRoomForItsOwnSize(t *testing.T) {
 func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
 	t.Parallel()
 	m := newMapsRig(t, 1, 1, 2, 3)
-	m.sendWindow(m.firstWindow())
+	holder, ask := m.firstWindow()
+	ask.Length = mostWindow
+	m.sendWindow(holder, ask)
 	chore := m.core.Chores()[0]
 	chore.Run(m.ask)
 	fence, _ := m.core.Fence()

@@ -8,8 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/coder/websocket"
-
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -30,7 +29,7 @@ func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this gateway has all the agents that it can take", http.StatusServiceUnavailable)
 		return
 	}
-	conn, err := websocket.Accept(w, r, nil)
+	conn, err := socket.Accept(w, r)
 	if err != nil {
 		g.connections.Release(1)
 		return

@@ -14,8 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coder/websocket"
-
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -96,12 +95,12 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	dialCtx, cancel := context.WithTimeout(l.ctx, dialTimeout)
 	defer cancel()
 
-	socket, err := new(net.Dialer).DialContext(dialCtx, "tcp", address)
+	plain, err := new(net.Dialer).DialContext(dialCtx, "tcp", address)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(l.ctx, func() { socket.Close() })
-	l.socket = &corkedConn{Conn: socket, buffer: bufio.NewWriterSize(socket, corkBytes)}
+	context.AfterFunc(l.ctx, func() { plain.Close() })
+	l.socket = &corkedConn{Conn: plain, buffer: bufio.NewWriterSize(plain, corkBytes)}
 	secure := tls.Client(l.socket, g.config.Identity.DialTLS())
 	if err := secure.HandshakeContext(dialCtx); err != nil {
 		return err
@@ -117,11 +116,11 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	header := padding()
 	maps.Copy(header, g.pool.Header())
 	//nolint:bodyclose // Dial owns the body
-	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, HTTPHeader: header})
+	l.conn, _, err = socket.Dial(dialCtx, http.Client{Transport: transport}, "wss://"+address+wire.LinkPath, header)
 	if err != nil {
 		return err
 	}
-	defer l.conn.CloseNow() //nolint:errcheck // the link has failed already
+	defer l.conn.HangUp()
 	l.conn.SetReadLimit(wire.MaxLinkFrameBytes)
 	go l.keepAlive()
 	l.close(g.readLink(l))

@@ -96,7 +96,9 @@ func (c exchangeConn) Read(p []byte) (int, error) {
 func (c exchangeConn) Write(p []byte) (int, error) {
 	e := c.exchange
 	e.allow(c.SetWriteDeadline, e.limits.writeStall)
-	return e.out.time(func() (int, error) { return c.Conn.Write(p) })
+	n, err := e.out.time(func() (int, error) { return c.Conn.Write(p) })
+	e.in.credit(n, uptime()) // a read is always under way, though a client that takes an answer has nothing to say
+	return n, err
 }
 
 func (e *exchange) behind(now time.Duration) time.Duration {

@@ -64,7 +64,7 @@ func (s *session) readUpTo(body io.Reader, data []byte, limit int) (_ []byte, wh
 		progressed := (len(data)+n)/progressBytes > len(data)/progressBytes
 		data = data[:len(data)+n]
 		switch {
-		case err == io.EOF: // or the connection's: a frame that it cuts short is unreadable, or only says less
+		case err == io.EOF:
 			s.pulse.noteHeard()
 			return data, len(data) <= limit, nil
 		case err != nil:

@@ -165,7 +165,6 @@ func (g *Gateway) Run(ctx context.Context) {
 			g.cache.trim()
 		case <-sweep.C:
 			g.endUnannouncedJobs()
-			g.dropOldParcels()
 			if g.isCutOff() {
 				g.sendAgentsAway()
 			}

@@ -2,17 +2,20 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"io"
 	"math/rand/v2"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -153,6 +156,26 @@ func FuzzPoolFrames(f *testing.F) {
 			if err := again.(interface{ UnmarshalVT([]byte) error }).UnmarshalVT(known); err != nil || !proto.Equal(again, reference) {
 				t.Fatalf("%v reads as %v: %v", reference, again, err)
 			}
+		}
+	})
+}
+
+func TestParcelsOutlastASlowUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, _ := pki.NewAuthority()
+		identity, _ := authority.NewIdentity(pki.Gateway, "g1")
+		g, err := New(Config{Identity: identity, Dir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.links["c1"] = &link{ctx: t.Context(), leading: true}
+		ld := &leader{link: g.links["c1"], depot: depot{parcels: map[uint64][]byte{}}}
+		ld.depot.keep([]*wire.Piece{{Data: make([]byte, leastParcelBytes)}})
+		g.leader = ld
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+		defer stop()
+		if g.Run(ctx); g.leader != ld || len(ld.depot.parcels) != 1 {
+			t.Errorf("after an hour the gateway has %d parcels", len(ld.depot.parcels))
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (g *Gateway) follow(l *link) {
 	g.metrics.leaderChanges.Inc()
 	ld := &leader{link: l, term: l.term, since: uptime(), filled: sync.NewCond(&g.mu), drained: sync.NewCond(&g.mu)}
 	ld.ctx, ld.end = context.WithCancel(l.ctx)
-	ld.depot.parcels = map[uint64]parcel{}
+	ld.depot.parcels = map[uint64][]byte{}
 	g.leader = ld
 	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
 	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {

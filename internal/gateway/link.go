@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -31,7 +32,7 @@ type link struct {
 	address string
 	name    string
 	socket  *corkedConn
-	conn    *websocket.Conn
+	conn    *socket.Conn
 	ctx     context.Context
 	close   context.CancelCauseFunc
 	heard   atomic.Int64 // uptime
@@ -90,18 +91,14 @@ func (g *Gateway) readLink(l *link) error {
 	watchdog := time.AfterFunc(wire.LinkSilence, func() { l.close(errLinkSilent) })
 	defer watchdog.Stop()
 	var buffer bytes.Buffer
-	for {
-		_, body, err := l.conn.Reader(context.Background())
-		if err != nil {
-			return err
-		}
-		buffer.Reset()
-		if _, err := buffer.ReadFrom(body); err != nil {
-			return err
-		}
+	moved := func() {
 		watchdog.Reset(wire.LinkSilence)
 		l.heard.Store(int64(uptime()))
-
+	}
+	for {
+		if err := l.conn.Receive(&buffer, moved); err != nil {
+			return err
+		}
 		frame := new(wire.ToGateway)
 		if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {
 			return fmt.Errorf("unreadable frame: %w", err)

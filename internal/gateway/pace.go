@@ -34,7 +34,22 @@ func (p *pace) begin(now time.Duration) {
 func (p *pace) end(bytes int, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.waiting, p.lag = false, max(p.lag+now-p.since-time.Duration(bytes)*time.Second/minBytesPerSecond, 0)
+	p.settle(bytes, now)
+	p.waiting = false
+}
+
+// credit counts bytes that the peer has taken, while a wait for it to send goes on.
+func (p *pace) credit(bytes int, now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settle(bytes, now)
+}
+
+func (p *pace) settle(bytes int, now time.Duration) {
+	if p.waiting {
+		p.lag, p.since = p.lag+now-p.since, now
+	}
+	p.lag = max(p.lag-time.Duration(bytes)*time.Second/minBytesPerSecond, 0)
 }
 
 func (p *pace) behind(now time.Duration) time.Duration {

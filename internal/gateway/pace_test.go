@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"io"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -17,4 +20,25 @@ func TestAFastStartEarnsNoRightToStall(t *testing.T) {
 	if lag := p.behind(2 * time.Hour); lag != 0 {
 		t.Errorf("after catching up it is %v behind", lag)
 	}
+}
+
+func TestATunnelFallsBehindOnlyWhileNothingMovesEitherWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		e := &exchange{limits: new(newLimits())}
+		tunnel := exchangeConn{near, e}
+		go func() { _, _ = io.Copy(io.Discard, tunnel) }()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		for range 100 {
+			time.Sleep(leastLag / 2)
+			if lag := e.behind(uptime()); lag > leastLag {
+				t.Fatalf("a download that moves is %v behind", lag)
+			}
+			_, _ = tunnel.Write(make([]byte, minBytesPerSecond))
+		}
+		if time.Sleep(time.Minute); e.behind(uptime()) != time.Minute {
+			t.Errorf("after an idle minute it is %v behind", e.behind(uptime()))
+		}
+	})
 }

@@ -2,13 +2,14 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -19,20 +20,13 @@ import (
 const (
 	// Pieces go to the leader if they are under leastParcelBytes, or once the gateway keeps maxParcelBytes.
 	leastParcelBytes, maxParcelBytes = 1 << 10, 512 << 20
-	// parcelLife outlasts any upload. It is for parcels that the leader has never heard of.
-	parcelLife = 10 * time.Minute
-	// shipmentPatience outlasts the keeper's.
+	// shipmentPatience is how long a keeper may give no news of a shipment. It outlasts the keeper's own.
 	shipmentPatience = time.Minute
 )
 
-type parcel struct {
-	data  []byte
-	since time.Duration // uptime
-}
-
-// A depot has the parcels of one leadership. It is guarded by Gateway.mu.
+// A depot has the parcels of one leadership, each until the leader drops it. It is guarded by Gateway.mu.
 type depot struct {
-	parcels map[uint64]parcel
+	parcels map[uint64][]byte
 	bytes   int
 	last    uint64
 }
@@ -42,7 +36,7 @@ func (d *depot) keep(pieces []*wire.Piece) {
 	for _, piece := range pieces {
 		if d.bytes < maxParcelBytes && len(piece.Data) >= leastParcelBytes {
 			d.last++
-			d.parcels[d.last], d.bytes = parcel{piece.Data, uptime()}, d.bytes+len(piece.Data)
+			d.parcels[d.last], d.bytes = piece.Data, d.bytes+len(piece.Data)
 			piece.Parcel, piece.ParcelBytes, piece.Data = d.last, uint32(len(piece.Data)), nil
 		}
 	}
@@ -50,21 +44,8 @@ func (d *depot) keep(pieces []*wire.Piece) {
 
 func (d *depot) drop(ids ...uint64) {
 	for _, id := range ids {
-		d.bytes -= len(d.parcels[id].data)
+		d.bytes -= len(d.parcels[id])
 		delete(d.parcels, id)
-	}
-}
-
-func (g *Gateway) dropOldParcels() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.leader == nil {
-		return
-	}
-	for id, p := range g.leader.depot.parcels {
-		if uptime()-p.since > parcelLife {
-			g.leader.depot.drop(id)
-		}
 	}
 }
 
@@ -75,9 +56,10 @@ func (g *Gateway) ship(shipment *wire.Shipment) {
 		address = named[0].address
 	}
 	for i, id := range shipment.Parcels {
-		contents[i] = g.leader.depot.parcels[id].data
+		contents[i] = g.leader.depot.parcels[id]
 	}
-	ctx, stop := context.WithTimeout(g.leader.ctx, shipmentPatience)
+	ctx, moved, stop := wait.WhileItMoves(g.leader.ctx, shipmentPatience)
+	ctx = peer.Listening(ctx, func(peer.News) { moved() })
 	go func() {
 		defer stop()
 		if err := g.toKeepers.Send(ctx, http.MethodPut, address+wire.ShipmentPath+strconv.FormatUint(shipment.Ticket, 10), bytes.Join(contents, nil), nil); err != nil {

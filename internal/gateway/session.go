@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coder/websocket"
-
+	"github.com/tidepool-compute/tidepool/internal/socket"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -27,7 +26,7 @@ const (
 
 // A session is one agent's connection. At rest it has one goroutine, which reads.
 type session struct {
-	conn   *websocket.Conn
+	conn   *socket.Conn
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	pulse  pulse
@@ -54,7 +53,7 @@ type heldLease struct {
 
 func (e ending) Error() string { return string(e) }
 
-func newSession(parent context.Context, conn *websocket.Conn) *session {
+func newSession(parent context.Context, conn *socket.Conn) *session {
 	s := &session{
 		conn:      conn,
 		held:      map[wire.BlockKey]heldLease{},
@@ -63,7 +62,7 @@ func newSession(parent context.Context, conn *websocket.Conn) *session {
 	}
 	s.ctx, s.cancel = context.WithCancelCause(parent)
 	// Closing TLS writes to the peer, and so may block.
-	context.AfterFunc(s.ctx, func() { _ = conn.CloseNow() })
+	context.AfterFunc(s.ctx, conn.HangUp)
 	return s
 }
 

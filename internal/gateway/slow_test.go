@@ -3,10 +3,12 @@ package gateway_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -181,4 +183,18 @@ func TestAFrameOnASlowLinkIsAwaitedAndOneThatStallsIsNot(t *testing.T) {
 	wantProto(t, l.event(), &wire.Event{Session: stalled.session, Detach: true})
 	finish()
 	wantProto(t, l.event(), &wire.Event{Session: slow.session, Capacity: capacity})
+}
+
+func TestARefusedStrangerWhoStallsInAFrameLosesItsSocket(t *testing.T) {
+	t.Parallel()
+	r, _, _ := withLeader(t)
+	conn := r.sendRaw("GET " + wire.AgentPath + " HTTP/1.1\r\nHost: pool\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+	must(conn.Read(make([]byte, 1)))
+	const unreadableHello, partOfAFrame = "\x82\x81\x00\x00\x00\x00\xff", "\x82\x8a\x00\x00\x00\x00abc"
+	fmt.Fprint(conn, unreadableHello+partOfAFrame)
+	_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the gateway keeps the connection")
+	}
 }

@@ -173,5 +173,5 @@ func (a *Added) DoTask(r *http.Request, task *Task) ([]Outcome, error) {
 	} else if slices.ContainsFunc(task.Plans, Plan.ReadsStore) {
 		return nil, errors.New("it has no log")
 	}
-	return Keeper{Objects: Within(r.Context(), a.store), Receive: a.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}.Do(task), nil
+	return ForTask(r.Context(), nil, Within(r.Context(), a.store), &a.Dock).Do(task), nil
 }

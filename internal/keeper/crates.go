@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -120,6 +121,7 @@ func (k Keeper) crate(task *Task, plan Plan, o *Outcome) (err error) {
 	o.Cargoes = make([]Outcome, len(plan.Pieces))
 	open := func(i int) {
 		opened, err := openCargo(task.Contract, plan.Pieces[i], plan.fetched[i], plan.Sent[i].RawBytes)
+		k.tell(peer.Moved)
 		if err == nil && plan.Sent[i].ValueWanted {
 			o.Cargoes[i].Object, err = k.put(task, plan, slices.Clone(opened.packedValue))
 		}

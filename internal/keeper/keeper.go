@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -54,6 +56,26 @@ type Keeper struct {
 	Receive func(ticket uint64, places [][]byte) error
 	// Goroutines is how many a task may use. A simulator leaves it zero, for none but the caller's.
 	Goroutines int
+	// listener, if set, hears how a task gets on.
+	listener func(peer.News)
+}
+
+// Shipped is a keeper's news that its task needs no more of any gateway.
+const Shipped peer.News = "shipped"
+
+// ForTask returns a server's keeper for a task that ends with ctx, and whose news go there.
+func ForTask(ctx context.Context, store replica.Reader, stored Objects, dock *Dock) Keeper {
+	tell := func(news peer.News) { peer.Tell(ctx, news) }
+	receive := func(ticket uint64, places [][]byte) error {
+		return dock.receive(ticket, places, func() { tell(peer.Moved) })
+	}
+	return Keeper{Store: store, Objects: stored, Receive: receive, Goroutines: 2 * runtime.GOMAXPROCS(0), listener: tell}
+}
+
+func (k Keeper) tell(news peer.News) {
+	if k.listener != nil {
+		k.listener(news)
+	}
 }
 
 // Do returns the outcomes of the task's first plans: of all, unless it makes pages or fails as a whole.
@@ -233,6 +255,7 @@ func (k Keeper) put(task *Task, plan Plan, data []byte) (*schema.Object, error) 
 	if err != nil {
 		return nil, err
 	}
+	k.tell(peer.Moved)
 	object := &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
 	if spared {
 		object.Spared = plan.Spare

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -29,10 +30,21 @@ func TestAKeeperHasTimeToReadEveryPageFromADistantBucket(t *testing.T) {
 	}
 	plan.Sent = nil
 	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		made := Keeper{Objects: distantBucket{}}.Do(task)[0]
-		if took := time.Since(began); made.Err() != nil || took > task.Patience() {
-			t.Errorf("it took %v of %v, and gave %v", took, task.Patience(), made.Err())
+		last, longest := time.Now(), time.Duration(0)
+		hear := func(peer.News) { last, longest = time.Now(), max(longest, time.Since(last)) }
+		made := ForTask(peer.Listening(t.Context(), hear), nil, distantBucket{}, nil).Do(task)[0]
+		if hear(peer.Moved); made.Err() != nil || longest > task.Patience() {
+			t.Errorf("it gave no news for %v of %v, and gave %v", longest, task.Patience(), made.Err())
 		}
 	})
+}
+
+func TestAKeeperThatHangsIsNoticedSoonHoweverLargeItsTask(t *testing.T) {
+	task := sumOf(Page, make([]float64, 4096)...)
+	for i := range task.Plans[0].Pieces {
+		task.Plans[0].Pieces[i].Object = &schema.Object{}
+	}
+	if patience := task.Patience(); patience > 5*time.Minute {
+		t.Errorf("a keeper that hangs at once holds its job for %v", patience)
+	}
 }

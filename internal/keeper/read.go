@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -114,6 +115,7 @@ func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) er
 			return err
 		}
 		at++
+		k.tell(peer.Moved)
 		return nil
 	}
 	for at < len(plan.Pieces) && err == nil {

@@ -113,10 +113,11 @@ func (t *Task) InputBytes() (bytes uint64) {
 	return bytes
 }
 
-// Patience returns how long a keeper may take over the task.
+// Patience returns how long a keeper may give no news of the task. For a small task that is time to do all of it.
 func (t *Task) Patience() time.Duration {
 	const (
-		least = 15 * time.Second
+		// most is time to move the largest object, which is the longest step.
+		least, most = 15 * time.Second, 3 * time.Minute
 		// It has a second for each slowestBytes that it reads, and for each slowestUnpackedBytes that those may stand for.
 		slowestBytes, slowestUnpackedBytes = 2 << 20, 16 << 20
 		// It reads objects one by one, and a distant bucket takes so long over even the smallest.
@@ -136,7 +137,7 @@ func (t *Task) Patience() time.Duration {
 		}
 	}
 	seconds := t.InputBytes()/slowestBytes + unpacked/slowestUnpackedBytes
-	return least + time.Duration(seconds)*time.Second + time.Duration(requests+len(batches))*slowestRequest
+	return min(least+time.Duration(seconds)*time.Second+time.Duration(requests+len(batches))*slowestRequest, most)
 }
 
 // MaxValueBytes is more than any value whose concat outputs keep a pool's limit, with each number at its longest.

@@ -3,8 +3,10 @@
 package objects
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -38,4 +40,29 @@ func TestKnownBug_half_failing_leader_stays(t *testing.T) {
 		}
 	}
 	t.Error("nine puts in ten have failed for an hour, and that never counted against the leader")
+}
+
+type hungSource struct{ Source }
+
+func (hungSource) Read(ctx context.Context, _ Name, _ Range) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestKnownBug_stuck_copy_is_noticed_late(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pace Pace
+		var began time.Time
+		crate := Name{Size: 16 << 20}
+		for range 4 {
+			began = time.Now()
+			pace.Do(t.Context(), patienceFor(crate.Size), func(ctx context.Context) bool {
+				_, err := readPart(ctx, hungSource{}, crate, crate.Whole())
+				return err != nil
+			})
+		}
+		if took := time.Since(began); took > 5*time.Minute {
+			t.Errorf("a copy that never moved was given %v", took)
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 		request.Header = c.tells.Header()
 	}
 	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
-	response, err := c.Do(request)
+	response, err := c.Do(askingForNews(request))
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func Handler[Question, Answer any](answerTo func(*http.Request, Question) (Answe
 		var answer Answer
 		err := gob.NewDecoder(r.Body).Decode(&question)
 		if err == nil {
-			answer, err = answerTo(r, question)
+			PassingNews(w, r, func(ctx context.Context) { answer, err = answerTo(r.WithContext(ctx), question) })
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -20,19 +20,15 @@ const (
 	TunnelProtocol = "tidepool-tls"
 )
 
-const (
-	// tunnelPatience bounds the opening of a tunnel, which goes on after its request has given up.
-	tunnelPatience = 15 * time.Second
-	// maxRefusalBytes holds a gateway's reason.
-	maxRefusalBytes = 1 << 10
-)
+// maxRefusalBytes holds a gateway's reason.
+const maxRefusalBytes = 1 << 10
 
 // NewTunnelTransport returns a transport whose requests reach a coordinator
 // of the pool with a pin, through the gateway that their URL names.
 func NewTunnelTransport(toGateways http.RoundTripper, pin *Follower) *http.Transport {
 	return &http.Transport{DialTLSContext: func(_ context.Context, _, gateway string) (net.Conn, error) {
 		// The request's own context would have it take the gateway's connection for the coordinator's.
-		ctx, cancel := context.WithTimeout(context.Background(), tunnelPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), dialPatience)
 		defer cancel()
 		stream, err := openTunnel(ctx, toGateways, gateway)
 		if err != nil {

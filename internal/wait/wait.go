@@ -1,4 +1,4 @@
-// Package wait bounds waiting: it has a sleep that a context can cut short, and a writer that gives up on a slow reader.
+// Package wait bounds waiting: it has a sleep that a context can cut short, a watchdog on progress, and a writer that gives up on a slow reader.
 package wait
 
 import (

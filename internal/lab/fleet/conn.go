@@ -61,7 +61,7 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 	return c.socket.Send(frame)
 }
 
-func (c *conn) Receive() (*wire.ToAgent, error) {
+func (c *conn) Receive(func()) (*wire.ToAgent, error) {
 	frame, err := c.read()
 	if err := cmp.Or(c.in.clock.thaw(c.in.ctx), err); err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func (c *conn) Receive() (*wire.ToAgent, error) {
 func (c *conn) read() (*wire.ToAgent, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	return c.socket.Receive()
+	return c.socket.Receive(func() {})
 }
 
 // Close leaves the socket of a vanished stand-in open until the gateway gives up on it.

@@ -44,8 +44,8 @@ func (f forger) Send(frame *wire.FromAgent) error {
 	return f.Conn.Send(passed)
 }
 
-func (f forger) Receive() (*wire.ToAgent, error) {
-	frame, err := f.Conn.Receive()
+func (f forger) Receive(moved func()) (*wire.ToAgent, error) {
+	frame, err := f.Conn.Receive(moved)
 	for _, job := range frame.GetJobs() {
 		if f.down != nil {
 			f.acts.Add(1)

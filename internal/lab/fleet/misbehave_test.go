@@ -72,8 +72,8 @@ func (r rogue) Send(frame *wire.FromAgent) error {
 	return r.Conn.Send(frame)
 }
 
-func (r rogue) Receive() (*wire.ToAgent, error) {
-	frame, err := r.Conn.Receive()
+func (r rogue) Receive(moved func()) (*wire.ToAgent, error) {
+	frame, err := r.Conn.Receive(moved)
 	if err != nil {
 		return nil, err
 	}
@@ -92,8 +92,8 @@ type spy struct {
 	seen chan<- *wire.Lease
 }
 
-func (s spy) Receive() (*wire.ToAgent, error) {
-	frame, err := s.Conn.Receive()
+func (s spy) Receive(moved func()) (*wire.ToAgent, error) {
+	frame, err := s.Conn.Receive(moved)
 	for _, lease := range frame.GetLeases() {
 		select {
 		case s.seen <- lease:
