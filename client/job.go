@@ -97,6 +97,8 @@ type Job struct {
 	Ended     time.Time `json:"ended,omitzero"`
 	// Receipt is the pool's signed word that the job had come this far.
 	Receipt string `json:"receipt,omitempty"`
+	// SealOrder comes with the receipt, and is higher for a later seal. It is zero if a release before 0.7.0 sealed the job.
+	SealOrder uint64 `json:"seal_order,omitempty"`
 
 	// ProvisionalShards is set with the outputs of an unfinished job. They
 	// cover this many of its first shards, and may yet change.

@@ -1,6 +1,10 @@
 package client
 
 import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"os"
@@ -29,10 +33,26 @@ type receipts struct {
 	kept [receiptKinds]keptReceipt
 }
 
-// A keptReceipt gives way only to one of at least its rank.
 type keptReceipt struct {
 	text string
-	rank int64
+	// date orders only the seals of earlier releases, which have no index.
+	date int64
+	// index is as [Job.SealOrder].
+	index uint64
+}
+
+// epoch returns the number that every receipt starts with.
+func (k keptReceipt) epoch() uint64 {
+	raw, _ := base64.RawURLEncoding.DecodeString(k.text)
+	if len(raw) < ed25519.SignatureSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(raw)
+}
+
+// outranks is false across epochs, since a pool that answers in another has given up the kept one's.
+func (k keptReceipt) outranks(next keptReceipt) bool {
+	return k.epoch() == next.epoch() && cmp.Or(cmp.Compare(k.index, next.index), cmp.Compare(k.date, next.date)) > 0
 }
 
 func (r *receipts) load(path string) {
@@ -47,7 +67,7 @@ func (r *receipts) saved(kind int) (saved keptReceipt) {
 		return saved
 	}
 	text, _ := os.ReadFile(r.path + receiptSuffixes[kind])
-	if _, _ = fmt.Sscan(string(text), &saved.text, &saved.rank); !isWord(saved.text) {
+	if _, _ = fmt.Sscan(string(text), &saved.text, &saved.date, &saved.index); !isWord(saved.text) {
 		return keptReceipt{}
 	}
 	return saved
@@ -66,22 +86,22 @@ func (r *receipts) show(header http.Header) {
 func (r *receipts) keepJob(job Job) {
 	r.keep(lastJob, keptReceipt{text: job.Receipt})
 	if job.State == Sealed {
-		r.keep(lastSeal, keptReceipt{job.Receipt, job.Ended.Unix()})
+		r.keep(lastSeal, keptReceipt{job.Receipt, job.Ended.Unix(), job.SealOrder})
 	}
 }
 
 func (r *receipts) keep(kind int, receipt keptReceipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if receipt.text == "" || receipt == r.kept[kind] || receipt.rank < r.kept[kind].rank {
+	if receipt.text == "" || receipt == r.kept[kind] || r.kept[kind].outranks(receipt) {
 		return
 	}
 	r.kept[kind] = receipt
 	text := receipt.text
-	if receipt.rank != 0 {
-		text = fmt.Sprint(text, " ", receipt.rank)
+	if kind == lastSeal {
+		text = fmt.Sprint(text, " ", receipt.date, " ", receipt.index)
 	}
-	if r.path != "" && receipt.rank >= r.saved(kind).rank {
+	if r.path != "" && !r.saved(kind).outranks(receipt) {
 		// A torn receipt is ignored, so it is not worth an fsync. A config in a read-only folder must still work.
 		_ = os.WriteFile(r.path+receiptSuffixes[kind], []byte(text), 0o600)
 	}

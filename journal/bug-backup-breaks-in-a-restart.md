@@ -1,13 +1,13 @@
-# Backup breaks in a restart
-
-This bug is open, and no fix has been tried here.
+# A backup broke off when a follower restarted
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-backup-across-restarts.md).
 
-**How it shows.** A backup can break off if a coordinator restarts during it.
+**How it showed.** The followers were restarted during a slow backup, which then failed.
 
-**Cause.** Followers keep a backup's pin only in memory, so after a restart they delete what a running job has merged since.
+**Cause.** They kept the backup's pin only in memory, so they deleted what a running job had merged since.
 
-**A fix to try.** Put the pin in the ledger, with an end.
+**Fix.** The leader's report of its storage, which all ask for four times a second, now has the pin. A coordinator that starts deletes nothing until it has asked once. A pin in the ledger would have needed a time limit, in case its leader died. A backup still ends with the leader that sends it.
 
-**Test.** `scenarios/known-bug-backup-breaks-in-a-restart.py` is expected to fail.
+**Cost.** Deletion begins up to 2 s later after a start.
+
+**Test.** `TestACoordinatorThatRestartsKeepsWhatABackupHasPinned`, in `internal/objects`.

@@ -1,13 +1,13 @@
-# Half failing leader stays
-
-This bug is open, and no fix has been tried here.
+# A leader stayed though most of its puts failed
 
 **Found by** a reviewer, a model, in reading [an earlier record](judging-a-leader.md).
 
-**How it shows.** A leader stays though most of its writes of objects fail, as long as some succeed.
+**How it showed.** Nine puts in ten failed for an hour, and that never counted against the leader.
 
-**Cause.** One put that succeeds clears the streak of failures. A leader also stays while any one gateway reaches it, which the test does not show.
+**Cause.** One put that succeeded ended the streak of failures.
 
-**A fix to try.** Judge a leader by the share of its work that fails.
+**Fix.** A success now makes up for one failure. The first success after an outage still ends the streak, so that a leader whose bucket is back keeps the lead, but only once in two minutes. A leader that any one gateway reaches still stays, since clients and agents go on to that gateway.
 
-**Test.** `TestKnownBug_half_failing_leader_stays`, in `internal/objects`, is expected to fail.
+**Cost.** After a second outage within two minutes, it takes up to six puts to clear a leader.
+
+**Test.** `TestALeaderFailsIfMostOfItsPutsDo`, in `internal/objects`.

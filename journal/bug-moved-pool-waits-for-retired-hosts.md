@@ -8,6 +8,6 @@
 
 **Fix.** `members.toml` decides alone where it exists. `added.toml` counts only for a copy that has no such note and no peer, and only with hosts that were planned after it. The message names both files.
 
-**Cost.** If all coordinators of a pool are set up afresh, on copies from before it grew, they resume without the later ones.
+**Cost.** If all coordinators of a pool are set up afresh, on copies from before it grew, they resumed without the later ones, until [a later fix](bug-old-copies-resume-without-later-hosts.md).
 
 **Test.** `TestAMovedPoolDoesNotWaitForRetiredHosts`, in `internal/replica`, and the tester's script.

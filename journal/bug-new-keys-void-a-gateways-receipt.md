@@ -1,11 +1,13 @@
-# New keys void a gateways receipt
-
-This bug is open, and no fix has been tried here.
+# New keys voided a gateway's receipt
 
 **Found by** a tester, a model, on release 0.6.0.
 
-**How it shows.** Just after the pool's keys are replaced, gateways do not notice that the coordinators' disks have gone back in time, so a revoked token can work again.
+**How it showed.** Just after the pool's keys were replaced, a gateway did not notice that the coordinator's disk had gone back in time, so a revoked token worked again.
 
-**Cause.** `checkTestimony` (`internal/api/witness.go`) ignores a gateway's receipt once its key is retired, and counts on the gateway getting one under the new key. But `Ledger.LastAudit` is not stored, so a leader that has restarted, as it must for new keys, gives none until the next change.
+**Cause.** A gateway's receipt was ignored once its key was retired. And a leader that had restarted gave no new one until the next change, so a new gateway had none either.
 
-**Test.** `scenarios/known-bug-new-keys-void-a-gateways-receipt.py` is expected to fail.
+**Fix.** The leader finds the last change in its store. A retired key's receipt counts from a gateway or keeper as from an account, until the next epoch. It cannot shut an operator out.
+
+**Cost.** A thief who has both a retired key and a working gateway can halt the pool once.
+
+**Test.** `TestALeaderThatHasRestartedGivesAReceiptForItsLastChange`, in `internal/node`.

@@ -1,13 +1,13 @@
-# Old copies resume without later hosts
-
-This bug is open, and no fix has been tried here.
+# Old copies resumed without the later hosts
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-moved-pool-waits-for-retired-hosts.md).
 
-**How it shows.** If all coordinators are set up afresh on copies of their data from before the pool grew, they go on without the later coordinators and their writes.
+**How it showed.** All coordinators were set up afresh, on copies of their data from before the pool grew. They went on without the later coordinators and their writes.
 
-**Cause.** A copy with no `members.toml` takes its peers for the whole pool. `added.toml` names the later hosts, but cannot tell them from retired ones.
+**Cause.** `added.toml` names the later hosts, but retired ones too, so only a lone copy heeded it.
 
-**A fix to try.** Mark retired hosts in `added.toml`, and have copies wait for every other host in it.
+**Fix.** The roster now remembers who was removed, or given up in a restore. A copy without `members.toml` waits for every other host that was planned after it. Marking retired hosts in `added.toml` would not do, since the command that removes one does not have the plan's folder.
 
-**Test.** `TestKnownBug_old_copies_resume_without_later_hosts`, in `internal/replica`, is expected to fail.
+**Cost.** A pool that is moved without its `members.toml` also waits for a host that was planned and never added, or that an earlier release removed. It says which file to delete. If the plan's folder is as old as the copies, this is [copy-from-before-growth-leads-alone](bug-copy-from-before-growth-leads-alone.md).
+
+**Tests.** `TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater` and `TestAMovedPoolDoesNotWaitForRetiredHosts`, in `internal/replica`. The second now really adds and removes its retired hosts.

@@ -1,13 +1,13 @@
-# Receipts miss a rollback
-
-This bug is open, and no fix has been tried here.
+# A client missed that its newest seal was lost
 
 **Found by** a reviewer, a model, in reading [an earlier record](receipts.md).
 
-**How it shows.** A client can miss that the pool has lost its newest seal, above all after a leader's clock has run fast.
+**How it showed.** After a seal by a leader whose clock ran fast, a client kept that seal's receipt in place of all later ones.
 
-**Cause.** A client keeps three receipts, and orders those of seals by their dates.
+**Cause.** It ordered seals by their dates, in whole seconds and across epochs.
 
-**A fix to try.** Order them by epoch and log index.
+**Fix.** From version 6 of the rules a job's record has the log index of its seal, which the API gives as `seal_order`. The client goes by that. A receipt of another epoch always replaces the kept one. Dates order only the seals of earlier releases, among themselves.
 
-**Test.** `TestKnownBug_receipts_miss_a_rollback`, in `client`, is expected to fail.
+**Cost.** A few bytes for each job, and one more field in the API.
+
+**Test.** `TestTheNewestSealKeepsItsReceiptWhateverTheClocksSay`, in `client`.

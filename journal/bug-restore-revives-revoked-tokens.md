@@ -1,11 +1,20 @@
-# Restore revives revoked tokens
-
-This bug is open, and no fix has been tried here.
+# A restore revived revoked tokens
 
 **Found by** a tester, a model, on release 0.6.0.
 
-**How it shows.** A restore brings back the tokens that were revoked since the backup, and lifts the later bans.
+**How it showed.** A restore brought back the tokens that were revoked since the backup, and lifted the later bans.
 
-**Cause.** A revocation is only an entry of the ledger. No gateway keeps it, so `internal/node/recover.go` has nothing to apply again.
+**Cause.** A revocation was only an entry of the ledger.
 
-**Test.** `scenarios/known-bug-restore-revives-revoked-tokens.py` is expected to fail.
+**Fix.** Gateways and keepers keep the pool's signed list of ended tokens, revoked invitations and gateways, and banned machines, in `revoked.v1`. The list names an entry of the audit log. A leader of a later epoch that lacks this entry repeats what the list has, and a gateway waits for that before it passes on any request. A replaced token gives way to its successor. If no operator would be left, the later ones are added. The answer to a revocation waits until the running gateways and keepers have stored it.
+
+| Option | Why not, or why |
+|---|---|
+| `recover` collects the lists | It misses a gateway that is down then, and `pool new-epoch`. |
+| List the tokens that count | After two restores from different backups, an old list would end a newer token. |
+| An unsigned list | The thief of a gateway could ban every machine. |
+| **A signed list of what has ended, shown to each leader** | Chosen. An ended token never returns, so lists can come in any order. |
+
+**Cost.** A revocation or ban takes a few hundredths of a second longer, or 1.5 s if a gateway has just stopped. An account keeps 8 bytes for each of its last 1,000 tokens. A gateway that returns late can repeat a lost ban that the operator has lifted since the restore. Tokens that an earlier release replaced are in no list, and a list under a retired key does not count.
+
+**Tests.** `TestARestoreBringsBackNothingThatAGatewayKnowsToBeRevoked` and `TestAGatewayThatWasOffUndoesNoLaterPardon` in `internal/node`, and `FuzzOnlyAKeyThatCountsCanSignRevocations` in `internal/api`.

@@ -16,7 +16,7 @@ A later fix gave each coordinator [a tally beside its keys](bug-rsync-copy-keeps
 
 That left a whole host that goes back: the revoked token worked until that operator called. So gateways and keepers are now witnesses. Each holds a request open at the leader, gets the receipt for a change within a few hundredths of a second, and stores it in `founded.v1` within a second. A gateway shows it to each new leader before it follows that one, so the pool has halted before the first request or agent comes through it.
 
-Three rules keep this from stopping a sound pool. Only the pool can sign a receipt, and one of a retired key does not count here. A receipt of a later epoch is ignored, since it may come from a restore drill. A halted pool gives none out, so the newer disks can be put back. A leader that does not answer the gateway within 3 s is followed anyway.
+Three rules keep this from stopping a sound pool. Only the pool can sign a receipt. A receipt of a later epoch is ignored, since it may come from a restore drill. A halted pool gives none out, so the newer disks can be put back.
 
 **What stays, and why no fix is possible.** Take coordinators A, B and C, and two runs.
 
@@ -26,6 +26,15 @@ Three rules keep this from stopping a sound pool. Only the pool can sign a recei
 B and C have the same bytes in both runs, and so has every node that they can reach. So any program does the same in both. In the first it must serve, since the pool promises to go on with a majority. In the second it then lacks the write. Waiting for A would only turn each crash of one coordinator at a restart into an outage. Clocks do not help, since both runs can have the same times. Nor does a bucket, which a pool need not have.
 
 The second run has two faulty coordinators of three, which is more than the pool promises to survive. It ends as soon as any evidence comes back: A, a gateway or keeper, or a client's receipt each halt the pool. Votes and seals are not in the audit log, so only A or an analyst's receipt shows their loss.
+
+**A second reader's verdict.** Another model checked this proof, and found it sound. Even a message from A before it stops cannot help, since both runs may end in a power cut. But the proof needs every node that saw the write to be down, and the code also failed in four cases where one was up. Those are fixed:
+
+- A gateway that was killed within a second of a revocation had not stored its receipt. The answer to a revocation now waits for that.
+- A gateway followed a leader that took over 3 s to look at its receipt. It now waits for the answer.
+- A gateway had [no receipt from a restarted leader, or only one of a retired key](bug-new-keys-void-a-gateways-receipt.md).
+- After the halt, `pool new-epoch` let the token work again. The pool now [repeats the revocation](bug-restore-revives-revoked-tokens.md).
+
+A bucket's marks can also show a later state. They halt nothing, since the floor rises at each start, when nothing that a client saw need have been written.
 
 **Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files. A gateway makes one request more before it follows a new leader, and two a second while nothing changes. A pool that is started on earlier copies halts at once.
 

@@ -91,8 +91,8 @@ func newRestoreCommand() *cobra.Command {
 		answer["coordinators"] = members
 		return cli.Printf(cmd, answer,
 			"%sRestored %s into %s. Now start %s, and then run `tidepool recover` on %s.\n"+
-				"Tokens are as they were then: one that was replaced or revoked since works again, and a newer one does not. "+
-				"So repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
+				"The pool repeats each later revocation, new token and ban that a gateway or keeper has kept. "+
+				"If none of those has survived, repeat every later `account token`, `account revoke`, `invite revoke`, `worker ban` and `pool revoke-gateway`.\n%s\n",
 			caveats, restored.From, config.Data, strings.Join(members, ", "), config.Name, advice)
 	}
 	return cmd

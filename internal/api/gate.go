@@ -66,7 +66,7 @@ func (s *server) admit(c *call) error {
 	var shown []shownPromise
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		halted, epoch, retiredKeys = l.Pool().Halted, l.Pool().Epoch, l.Pool().RetiredKeys
+		halted, epoch, retiredKeys = l.Pool().Halted, l.Pool().Epoch, keysRetiredBefore(l.Pool(), s.Keys)
 		account = c.credentials.account(l).CloneVT()
 		return nil
 	})

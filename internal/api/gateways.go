@@ -25,6 +25,9 @@ func (s *server) heardGateways() (names []string) {
 // keepNotingGateways has the ledger list them, so that any later leader misses one that is down.
 func (s *server) keepNotingGateways(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
+		if s.noteKeys(ctx) != nil {
+			continue
+		}
 		heard := s.heardGateways()
 		unknown, _ := read(s, func(l *ledger.Ledger) ([]string, error) {
 			return slices.DeleteFunc(heard, func(name string) bool { return slices.Contains(l.Pool().Gateways, name) }), nil
@@ -33,6 +36,17 @@ func (s *server) keepNotingGateways(ctx context.Context) {
 			_, _ = s.node.Do(ctx, &schema.Command{Op: &schema.Command_NoteGateway{NoteGateway: name}}) // or in the next round
 		}
 	}
+}
+
+// noteKeys lets a restore under other keys find out that the ledger's gateways are not its own.
+func (s *server) noteKeys(ctx context.Context) error {
+	due, err := read(s, func(l *ledger.Ledger) (bool, error) {
+		return l.RulesVersion() >= 6 && l.Pool().Keys != string(s.FirstPin), nil
+	})
+	if due {
+		_, err = s.node.Do(ctx, &schema.Command{Op: &schema.Command_NoteKeys{NoteKeys: string(s.FirstPin)}})
+	}
+	return err
 }
 
 func checkGateways(l *ledger.Ledger, heard []string) client.Finding {

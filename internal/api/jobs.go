@@ -103,7 +103,7 @@ func (s *server) ownJob(c *call) (snapshot, error) {
 // withReceipt returns the job as an answer. Signing happens here, outside the ledger's lock.
 func (s *server) withReceipt(job snapshot) client.Job {
 	if job.view.Members == nil {
-		job.view.Receipt = s.sign(job.receipt)
+		job.view.Receipt, job.view.SealOrder = s.sign(job.receipt), job.record.GetSealedAt()
 	}
 	return job.view
 }

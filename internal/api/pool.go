@@ -149,6 +149,9 @@ func (s *server) revokeGateway(c *call) (any, error) {
 	if name == pki.PeerOf(c.Request).Name {
 		return nil, invalid("this request came through gateway %s: take it out of your config's gateways, and ask through another", name)
 	}
+	if err := s.noteKeys(c.Context()); err != nil {
+		return nil, err
+	}
 	return s.commandPool(c, &schema.Command{Op: &schema.Command_RevokeGateway{RevokeGateway: name}})
 }
 

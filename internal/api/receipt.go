@@ -112,6 +112,15 @@ func promisesIn(values []string, keys pki.History, retiredBefore uint32) (shown 
 	return shown
 }
 
+// keysRetiredBefore counts those that were retired when the pool's epoch began. Release 0.5.0 did not note that, but its epoch is that date.
+func keysRetiredBefore(pool *schema.Pool, keys pki.History) uint32 {
+	began := time.Unix(int64(pool.Epoch), 0)
+	if timeline.Generation(pool.Epoch) > 0 || pool.Epoch == pool.FirstEpoch || began.After(time.Now()) {
+		return pool.RetiredKeys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(p pki.Period) bool { return p.Until.After(began) }).Retired()
+}
+
 // signingKeys are all that have signed the pool's receipts, oldest first.
 func (o Options) signingKeys() pki.History {
 	current := pki.Period{Key: hex.EncodeToString(o.SigningKey.Public().(ed25519.PublicKey))}
@@ -147,15 +156,22 @@ func (s *server) lostChange(r changeReceipt) (lost string, err error) {
 	if decided || err != nil {
 		return lost, err
 	}
-	var entry schema.AuditEntry
-	stored, err := s.node.Replica().Store().Get(r.Key())
-	if err == nil {
-		err = entry.UnmarshalVT(stored)
-	}
-	if errors.Is(err, replica.ErrNotFound) || err == nil && entry.Time != r.Time {
+	lacks, err := s.lacksAuditEntry(r.AuditMark)
+	if lacks {
 		return fmt.Sprintf("a change at %s, which the audit log lacks", time.Unix(r.Time, 0).UTC().Format(time.RFC3339)), nil
 	}
 	return "", err
+}
+
+func (s *server) lacksAuditEntry(mark ledger.AuditMark) (bool, error) {
+	var entry schema.AuditEntry
+	stored, err := s.node.Replica().Store().Get(mark.Key())
+	if errors.Is(err, replica.ErrNotFound) {
+		return mark.Index != 0, nil
+	} else if err == nil {
+		err = entry.UnmarshalVT(stored)
+	}
+	return err == nil && entry.Time != mark.Time, err
 }
 
 // giveChangeReceipt is for the answer to a request that has changed something.

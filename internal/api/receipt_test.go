@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -180,6 +182,39 @@ func BenchmarkReceipt(b *testing.B) {
 			if r, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); !ok || r.lostBy(l) != "" {
 				b.Fatal("the receipt was refused")
 			}
+		}
+	})
+}
+
+func TestAnEpochOfAnEarlierReleaseStillVoidsTheKeysThatWereRetiredBeforeIt(t *testing.T) {
+	const founded, first, raised, second = 1_600_000_000, 1_610_000_000, 1_620_000_000, 1_630_000_000
+	keys := pki.History{{Until: time.Unix(first, 0)}, {Until: time.Unix(second, 0)}, {}}
+	for name, test := range map[string]struct {
+		pool *schema.Pool
+		void uint32
+	}{
+		"raised between the two": {&schema.Pool{FirstEpoch: founded, Epoch: raised}, 1},
+		"a random first epoch":   {&schema.Pool{FirstEpoch: raised, Epoch: raised}, 0},
+		"raised by a fast clock": {&schema.Pool{FirstEpoch: founded, Epoch: 4_000_000_000}, 0},
+		"a later generation":     {&schema.Pool{FirstEpoch: founded, Epoch: 1<<32 + raised, RetiredKeys: 2}, 2},
+	} {
+		if void := keysRetiredBefore(test.pool, keys); void != test.void {
+			t.Errorf("%s: %d keys are void", name, void)
+		}
+	}
+}
+
+func FuzzOnlyAKeyThatCountsCanSignRevocations(f *testing.F) {
+	list := revocationList{Epoch: 7, Revocations: ledger.Revocations{Gateways: []string{"g1"}}}
+	f.Add(list.sign(testKey).Signed)
+	f.Add(list.sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{9}, ed25519.SeedSize))).Signed[1:])
+	keys := Options{SigningKey: testKey}.signingKeys()
+	f.Fuzz(func(t *testing.T, text string) {
+		if got, ok := parseRevocations(text, keys); ok != reflect.DeepEqual(got, list) || !ok && text == list.sign(testKey).Signed {
+			t.Errorf("it reads %+v, %v", got, ok)
+		}
+		if _, ok := parseRevocations(text, pki.History{{Key: keys[0].Key, Until: time.Now()}}); ok {
+			t.Error("a retired key counts")
 		}
 	})
 }

@@ -15,9 +15,9 @@ import (
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
-	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -31,6 +31,9 @@ type Options struct {
 	Keys       pki.History
 	// Authority is the certificate of the key that signs the nodes' certificates, as DER.
 	Authority []byte
+	// FirstPin and FirstTokenHash are those of the pool's first keys, and of its first operator.
+	FirstPin       pki.Pin
+	FirstTokenHash contract.Hash
 	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.
 	NodeKeys func() []client.NodeKeys
 	Logger   *slog.Logger
@@ -59,9 +62,12 @@ type server struct {
 	// changes is rung after each command.
 	changes        bell
 	laterOperators laterOperators
+	attendance     attendance
+	storedAudit    storedAudit
+	signedList     signedList
 }
 
-// New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath].
+// New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath] and [peer.RevocationsPath].
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
@@ -90,7 +96,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
 		timed.ServeHTTP(w, r)
-	}), http.MaxBytesHandler(peer.Handler(s.hearWitness), maxTestimonyBytes)
+	}), s.witnessRoutes()
 }
 
 func (s *server) handler(route route) http.Handler {
@@ -119,6 +125,7 @@ func (s *server) handler(route route) http.Handler {
 		}
 		if c.changed && err == nil {
 			s.giveChangeReceipt(c)
+			s.awaitWitnesses(c)
 		}
 		if c.changed && errors.Is(err, replica.ErrNotLeader) {
 			err = replica.ErrUnknown // the change was made, and only its answer is lost

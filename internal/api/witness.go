@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
@@ -43,10 +44,38 @@ func (b *bell) ring() {
 	}
 }
 
+func (s *server) witnessRoutes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(peer.WitnessPath, http.MaxBytesHandler(peer.Handler(s.hearWitness), maxTestimonyBytes))
+	mux.Handle(peer.RevocationsPath, http.MaxBytesHandler(peer.Handler(s.compareRevocations), maxRevocationsBytes))
+	return mux
+}
+
+// storedAudit is the end of the audit log as a leader found it, for as long as its ledger has added nothing.
+type storedAudit struct {
+	mu   sync.Mutex
+	term uint64
+	last ledger.AuditMark
+}
+
+func (s *server) lastStoredAudit() ledger.AuditMark {
+	a := &s.storedAudit
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if term := s.node.Replica().Status().Term; term != a.term {
+		last, err := ledger.LastAuditIn(s.node.Replica().Store())
+		if err != nil {
+			return ledger.AuditMark{} // the witness keeps the receipt that it has
+		}
+		a.term, a.last = term, last
+	}
+	return a.last
+}
+
 // hearWitness is for [peer.WitnessPath].
 func (s *server) hearWitness(r *http.Request, testimony peer.Testimony) (newest string, err error) {
 	changed := s.changes.next()
-	if newest, err = s.checkTestimony(r.Context(), testimony); err != nil {
+	if newest, err = s.checkTestimony(r, testimony); err != nil {
 		return "", err
 	}
 	if !testimony.Hold || newest != "" && !slices.Contains(testimony.Receipts, newest) {
@@ -56,7 +85,7 @@ func (s *server) hearWitness(r *http.Request, testimony peer.Testimony) (newest 
 	defer stop()
 	select {
 	case <-changed:
-		return s.checkTestimony(r.Context(), testimony)
+		return s.checkTestimony(r, testimony)
 	case <-held.Done():
 		return "", nil
 	}
@@ -64,27 +93,28 @@ func (s *server) hearWitness(r *http.Request, testimony peer.Testimony) (newest 
 
 // checkTestimony halts the pool if it lacks what a witness has seen, and otherwise gives a receipt that stands for that too.
 // A halted pool gives none, or its witnesses would halt the newer disks in turn.
-func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (newest string, err error) {
+func (s *server) checkTestimony(r *http.Request, testimony peer.Testimony) (newest string, err error) {
+	ctx := r.Context()
 	var own changeReceipt
-	var heeds bool
+	var heeds, witnessed bool
+	var voidKeys uint32
 	err = s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		own, heeds = changeReceiptFor(l), l.Pool().Halted == ""
-		if l.RulesVersion() < witnessedRules {
-			own.Index = 0
-		}
+		witnessed, voidKeys = l.RulesVersion() >= witnessedRules, keysRetiredBefore(l.Pool(), s.Keys)
 		return nil
 	})
 	if err != nil {
 		return "", err
 	}
-	shown := promisesIn(testimony.Receipts, s.signingKeys(), s.Keys.Retired())
+	shown := promisesIn(testimony.Receipts, s.signingKeys(), voidKeys)
+	s.attendance.note(pki.PeerOf(r), own.Epoch, shown)
 	var lost string
 	for _, p := range shown {
-		lacking, err := s.findLost([]shownPromise{p}, false)
+		lacking, err := s.findLost([]shownPromise{p}, true) // its certificate stands for an account
 		if err != nil {
 			return "", err
 		}
-		if change, ok := p.promise.(changeReceipt); ok && lacking != "" {
+		if change, ok := p.promise.(changeReceipt); ok && lacking != "" && !p.retired {
 			s.laterOperators.note(own.Epoch, change.Operators)
 		}
 		lost = cmp.Or(lost, lacking)
@@ -96,6 +126,9 @@ func (s *server) checkTestimony(ctx context.Context, testimony peer.Testimony) (
 		_, err = s.haltForRollback(ctx, "A gateway or keeper", lost, shown)
 		return "", err
 	case own.Index == 0:
+		own.AuditMark = s.lastStoredAudit()
+	}
+	if own.Index == 0 || !witnessed {
 		return "", nil
 	}
 	return s.sign(own), nil

@@ -272,6 +272,7 @@ func (c *Core) Lead() {
 	if c.ledger.Founded() {
 		if !c.raiseRules() {
 			c.beginReign()
+			c.haltIfOutdated(c.log.Status())
 		}
 		return
 	}
@@ -320,9 +321,7 @@ func (c *Core) Tick() {
 	if c.ticks%memberTicks == 0 {
 		status := c.log.Status()
 		c.tellMembers(status)
-		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
-			c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
-		}
+		c.haltIfOutdated(status)
 		if c.reign != nil && !c.raiseRules() && !status.AwaitsVerdict() {
 			c.reign.compareStates()
 		}

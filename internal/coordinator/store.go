@@ -68,7 +68,7 @@ func (a bucketAddress) Note(ctx context.Context, bucket string) error {
 // A seat that no disk has filled holds nothing, so nobody waits to hear whether it has an object.
 func (c *Coordinator) group() objects.Group {
 	status := c.host.Status()
-	group := objects.Group{Leading: status.Role == replica.Leader}
+	group := objects.Group{Leading: status.Role == replica.Leader, FromCopies: status.FromCopies}
 	if status.Role == replica.Learner {
 		group.Teacher, group.Cramped = status.Leader, status.Cramped
 	}

@@ -69,7 +69,7 @@ func (s *server) startCoordinator() error {
 	callers := newCallers(s.config.Name, authority)
 	public, witnesses := api.New(s.ctx, c, api.Options{
 		SigningKey: authority.SigningKey, Keys: authority.History, Authority: authority.Certificate().Raw,
-		NodeKeys: callers.list, Logger: s.log,
+		FirstPin: identity.FirstPin(), FirstTokenHash: s.config.Coordinator.OperatorTokenHash, NodeKeys: callers.list, Logger: s.log,
 	})
 	starter := &starter{host: c.Replica(), callers: callers, keys: authority.History, permit: timeline.Permit(s.config.Coordinator.OperatorTokenHash), began: time.Now()}
 	routes := callers.watch(coordinatorRoutes(c, authority, starter, s.withTunnels(identity, public), witnesses))
@@ -115,13 +115,15 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, sta
 	nodes.Handle("POST "+timeline.FoundPath, forGateways(c, http.HandlerFunc(starter.found)))
 	nodes.Handle("POST "+holdingPath, pki.Only(pki.Coordinator, peer.Handler(starter.holding)))
 	nodes.Handle("POST "+confirmPath, pki.Only(pki.Coordinator, peer.Handler(starter.confirm)))
-	nodes.HandleFunc("POST "+peer.WitnessPath, func(w http.ResponseWriter, r *http.Request) {
+	forWitnesses := func(w http.ResponseWriter, r *http.Request) {
 		if pki.PeerOf(r).Role == pki.Keeper {
 			forKeepers(c, witnesses).ServeHTTP(w, r)
 		} else {
 			forGateways(c, witnesses).ServeHTTP(w, r)
 		}
-	})
+	}
+	nodes.HandleFunc("POST "+peer.WitnessPath, forWitnesses)
+	nodes.HandleFunc("POST "+peer.RevocationsPath, forWitnesses)
 	public = forGateways(c, public)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

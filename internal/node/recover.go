@@ -57,5 +57,5 @@ func Recover(ctx context.Context, config *Config, lost []string) (survey recover
 	}
 	ctx, stop := context.WithTimeout(ctx, confirmPatience)
 	defer stop()
-	return survey, peers.To(own.Name).Call(ctx, config.Coordinator.Listen+confirmPath, confirmation{survey.Group, survey.Epoch}, new(bool))
+	return survey, peers.To(own.Name).Call(ctx, config.Coordinator.Listen+confirmPath, confirmation{survey.Group, survey.Epoch, survey.Seats()}, new(bool))
 }

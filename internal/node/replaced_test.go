@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -40,4 +41,28 @@ func TestAnEmptiedGatewayFindsAPoolWhoseFoundersAreAllReplaced(t *testing.T) {
 	p.eventually("the gateway says that it is the one that may be lost", func() bool {
 		return strings.Contains(must(operator.Diagnose(ctx)).Findings[0].Message, "reaches none of the coordinators")
 	})
+}
+
+// The gateway has never met the restored pool, and no node of the old one knows its address.
+func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) {
+	p := newPool(t, 3, "c1", "c2", "c3", "g1")
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	backup, added := p.backUp(), must(launch.LoopbackHosts("c4"))
+	p.stop("c1", "c2", "c3", "g1")
+	p.check(p.Add(added, nil))
+	for _, name := range []string{"c2", "c3"} {
+		p.check(os.Remove(filepath.Join(p.Folder(name), "added.toml")))
+	}
+	p.list("c4", added...)
+	p.check(p.replaceWith("c4", backup))
+	p.start("c4")
+	p.check(p.recover("c4"))
+	p.awaitReady("c4")
+	p.stop("c4")
+	p.start("c4", "c2", "c3", "g1")
+	p.awaitHalt("replaced by a restore")
+	if !p.isReady("c4") {
+		t.Error("the old pool has stopped the restored one")
+	}
 }

@@ -67,7 +67,10 @@ func (s *starter) holding(r *http.Request, _ struct{}) (recovery.Holding, error)
 }
 
 // A confirmation names the restore that an operator has seen, and the latest epoch that it must supersede.
-type confirmation struct{ Group, After uint64 }
+type confirmation struct {
+	Group, After uint64
+	Surveyed     []replica.Seat
+}
 
 func (s *starter) confirm(r *http.Request, c confirmation) (done bool, err error) {
 	if s.host.Holding().Group != c.Group {
@@ -75,5 +78,5 @@ func (s *starter) confirm(r *http.Request, c confirmation) (done bool, err error
 	}
 	var secret [ledger.SecretBytes]byte
 	rand.Read(secret[:])
-	return true, s.host.Confirm(r.Context(), coordinator.ForkEntry(&schema.Fork{After: c.After, RetiredKeys: s.keys.Retired()}, secret, time.Now()))
+	return true, s.host.Confirm(r.Context(), coordinator.ForkEntry(&schema.Fork{After: c.After, RetiredKeys: s.keys.Retired()}, secret, time.Now()), c.Surveyed...)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -16,9 +17,13 @@ import (
 // first raises the floor or deletes, it claims the folder: it lists it, and then compares the highest
 // such mark with its ledger's floor. A mark that is higher comes from a state that this one never had.
 // It then leaves forkMark there, and from then on neither state deletes anything in that folder.
+//
+// A later state may also have ended before its floor rose. Its last objects then look just like those of puts that
+// a crash has cut short. So a pool that knows its disks to be copies gives each such object a keptMark, and never deletes it.
 const (
 	floorMark = "floor-%d"
 	forkMark  = "used-by-two-states"
+	keptMark  = "kept-"
 )
 
 // marks are what a listing shows beside the objects.
@@ -26,6 +31,7 @@ type marks struct {
 	floors   []uint64
 	forked   bool
 	forwards []forward
+	kept     []Name
 }
 
 func marksAmong(keys []string) (found marks) {
@@ -34,6 +40,9 @@ func marksAmong(keys []string) (found marks) {
 		var floor uint64
 		if _, err := fmt.Sscanf(path.Base(key), floorMark, &floor); err == nil {
 			found.floors = append(found.floors, floor)
+		}
+		if text, isKept := strings.CutPrefix(path.Base(key), keptMark); isKept {
+			found.kept = append(found.kept, namesAmong([]string{text})...)
 		}
 		found.forked = found.forked || path.Base(key) == forkMark
 	}
@@ -48,7 +57,15 @@ type claim struct {
 	marks
 	// spent are the forwards that led nowhere at the last listing.
 	spent []forward
+	// made says that this coordinator has claimed some folder since it started.
+	made bool
+
+	// written are the marks of the floor that it has left since it last cleared old ones away. A put needs them during a listing too.
+	writtenMu sync.Mutex
+	written   []writtenMark
 }
+
+type writtenMark struct{ epoch, floor uint64 }
 
 // surveyBucket lists the folder of the ledger's epoch, and claims it. It is for the leader.
 func (s *Store) surveyBucket(ctx context.Context) error {
@@ -76,13 +93,49 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 		}
 		found.forked = true
 	}
-	c.epoch, c.marks, c.spent = epoch, found, s.spentAmong(found, namesAmong(keys))
+	if !c.made && !found.forked && s.Group().FromCopies {
+		for _, name := range s.Inventory.unexplainedAmong(namesAmong(keys)) {
+			s.Logger.Warn("an object may belong to a later state of this pool, so it stays in the bucket", "object", folder+name.String())
+			if err := s.Bucket.put(ctx, folder+keptMark+name.String(), nil); err != nil {
+				return err
+			}
+			found.kept = append(found.kept, name)
+		}
+	}
+	c.made, c.epoch, c.marks, c.spent = true, epoch, found, s.spentAmong(found, namesAmong(keys))
 	finish(namesAmong(keys))
-	s.Inventory.setClaimed(epoch, found.forked)
+	s.Inventory.setClaimed(epoch, found)
 	return nil
 }
 
 var errNotLeading = errors.New("this coordinator does not lead")
+
+func (s *Store) keyOfMark(mark writtenMark) string {
+	return s.Bucket.folderOf(mark.epoch) + fmt.Sprintf(floorMark, mark.floor)
+}
+
+// leaveMark returns once a bucket's folder shows how far the ledger's floor has come.
+func (s *Store) leaveMark(ctx context.Context) error {
+	c := &s.claim
+	epoch, floor, _ := s.Inventory.claimedFloor()
+	mark := writtenMark{epoch, floor}
+	c.writtenMu.Lock()
+	written := slices.Contains(c.written, mark)
+	c.writtenMu.Unlock()
+	if written || s.Bucket == nil || floor == 0 {
+		return nil
+	}
+	if err := s.Bucket.put(ctx, s.keyOfMark(mark), nil); err != nil {
+		return err
+	}
+	c.writtenMu.Lock()
+	defer c.writtenMu.Unlock()
+	if !s.inCharge() { // the leader's next listing finds them
+		c.written = nil
+	}
+	c.written = append(c.written, mark)
+	return nil
+}
 
 // markFloor replaces the folder's marks with one of the ledger's floor, once that has risen.
 func (s *Store) markFloor(ctx context.Context) {
@@ -90,11 +143,18 @@ func (s *Store) markFloor(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	epoch, floor, claimed := s.Inventory.claimedFloor()
-	if !claimed || epoch != c.epoch || !s.inCharge() || floor <= slices.Max(append(c.floors, 0)) {
+	if !claimed || epoch != c.epoch || !s.inCharge() || floor <= slices.Max(append(c.floors, 0)) || s.leaveMark(ctx) != nil {
 		return
 	}
-	key := func(floor uint64) string { return s.Bucket.folderOf(epoch) + fmt.Sprintf(floorMark, floor) }
-	if s.Bucket.put(ctx, key(floor), nil) == nil {
-		c.floors = append(slices.DeleteFunc(c.floors, func(old uint64) bool { return s.Bucket.remove(ctx, key(old)) == nil }), floor)
+	c.writtenMu.Lock()
+	for _, mark := range c.written {
+		if mark.epoch == epoch && mark.floor <= floor && !slices.Contains(c.floors, mark.floor) {
+			c.floors = append(c.floors, mark.floor)
+		}
 	}
+	c.written = slices.DeleteFunc(c.written, func(mark writtenMark) bool { return mark.epoch != epoch || mark.floor < floor })
+	c.writtenMu.Unlock()
+	c.floors = slices.DeleteFunc(c.floors, func(old uint64) bool {
+		return old < floor && s.Bucket.remove(ctx, s.keyOfMark(writtenMark{epoch, old})) == nil
+	})
 }

@@ -307,3 +307,39 @@ func TestABucketThatDeniesDeletionsIsReportedUntilItAllowsThem(t *testing.T) {
 	bucket.SetFault(nil)
 	eventually(t, "the object has gone", func() bool { return leader.Report().Trouble == "" && !leader.has(name) })
 }
+
+// The later state has confirmed a put at floor 2, and has stopped at once.
+func TestAPutIsConfirmedOnlyOnceItsFloorIsMarked(t *testing.T) {
+	bucket := startMockBucket(t)
+	h, name := startHolders(t, 1, bucket.config("pool"))[0], NameOf(2, []byte("depths"))
+	h.Inventory.Replace(Change{Floor: 1})
+	eventually(t, "the folder was claimed", h.Inventory.Claimed)
+	h.Inventory.Follow(Change{Floor: 2})
+	must(0, h.Put(t.Context(), name, []byte("depths")))
+	h.Inventory.Follow(Change{Added: []Name{name}, Floor: 2})
+
+	h.Inventory.Replace(Change{Floor: 1})
+	eventually(t, "the folder was claimed again", h.Inventory.Claimed)
+	h.Inventory.Follow(Change{Floor: 3})
+	if h.deleteDead(t.Context()); !bucket.Has("pool/0/" + name.String()) {
+		t.Error("the earlier state has deleted what the later one stored")
+	}
+}
+
+func TestAPoolOnCopiesKeepsWhatALaterStateStoredUnderTheSameFloor(t *testing.T) {
+	for _, fromCopies := range []bool{true, false} {
+		bucket := startMockBucket(t)
+		h, dropped, later := startHolders(t, 1, bucket.config("pool"))[0], NameOf(1, []byte("old")), NameOf(2, []byte("depths"))
+		has := func(name Name) bool { return bucket.Has("pool/7/" + name.String()) }
+		bucket.Put("pool/7/"+later.String(), "depths")
+		for start, floor := range []uint64{2, 3} { // the second is a plain restart
+			bucket.Put("pool/7/"+dropped.String(), "old")
+			s := h.restarted(t, Change{Epoch: 7, Floor: floor}, fromCopies && start == 0)
+			eventually(t, "what was dropped was deleted", func() bool { return !has(dropped) })
+			s.Inventory.Follow(Change{Epoch: 7, Floor: 3})
+			if s.deleteDead(t.Context()); has(later) != fromCopies || s.Report().Forked {
+				t.Fatalf("from copies: %v, at start %d the object is kept: %v; %+v", fromCopies, start, has(later), s.Report())
+			}
+		}
+	}
+}

@@ -12,18 +12,24 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// Puts count as failing once they have failed for failingAfter, with none that succeeded, and one that began after the
+// Puts count as failing once they have failed for failingAfter, more often than they succeeded, with one that began after the
 // first had ended. A slow link passes that one, since it gets more time. The followers meet an outage of the bucket sooner.
 const (
 	failingAfter = 12 * time.Second
 	// failureMemory is how long the last failure counts, and streakGap how long it may be until the next.
 	failureMemory, streakGap = 15 * time.Second, 2 * time.Minute
+	// A put that succeeds makes up for one that has failed, and mostOwed in a row end any streak.
+	mostOwed = 6
 )
 
-// A streak is the puts that have failed since one succeeded.
+// A streak is a run of puts of which most have failed.
 type streak struct {
 	mu                           sync.Mutex
 	began, firstEnded, lastEnded time.Time
+	// owed counts the failures that no success has made up for.
+	owed int
+	// recovered is when a single success was last taken for the end of an outage. That is not believed twice in a row.
+	recovered time.Time
 	// failing is set once the streak is long enough.
 	failing error
 	// outnumbered says that too few of the coordinators that answer could store anything.
@@ -35,11 +41,18 @@ func (f *streak) notePut(began, ended time.Time, err error) {
 	defer f.mu.Unlock()
 	switch {
 	case err == nil:
-		f.lastEnded, f.failing = time.Time{}, nil
+		f.owed = max(f.owed-1, 0)
+		if f.failing != nil && ended.Sub(f.recovered) > streakGap {
+			f.owed, f.recovered = 0, ended
+		}
+		if f.owed == 0 {
+			f.lastEnded, f.failing = time.Time{}, nil
+		}
 	case wantsOnlyRoom(err), errors.Is(err, context.Canceled) && ended.Sub(began) < transferPatience:
 	case ended.Sub(f.lastEnded) > streakGap:
-		f.began, f.firstEnded, f.lastEnded, f.failing = began, ended, ended, nil
+		f.began, f.firstEnded, f.lastEnded, f.failing, f.owed = began, ended, ended, nil, 1
 	default:
+		f.owed = min(f.owed+1, mostOwed)
 		if f.lastEnded = ended; began.After(f.firstEnded) && ended.Sub(f.began) >= failingAfter {
 			f.failing = fmt.Errorf("this coordinator cannot store objects: %w", err)
 		}

@@ -51,3 +51,26 @@ func TestACoordinatorKnowsWhetherItReachesAMajorityWithRoom(t *testing.T) {
 	holders[2].down.Store(false)
 	eventually(t, "both could store", func() bool { return leader.Failing() == nil && follower.Failing() == nil })
 }
+
+func TestALeaderFailsIfMostOfItsPutsDo(t *testing.T) {
+	for failuresInTen, want := range map[int]bool{1: false, 4: false, 7: true, 9: true} {
+		s, began := new(Store), time.Now().Add(-time.Minute)
+		for second := range 60 {
+			var err error
+			if second*3%10 < failuresInTen {
+				err = errors.New("the bucket refuses")
+			}
+			at := began.Add(time.Duration(second) * time.Second)
+			s.streak.notePut(at, at.Add(time.Second/2), err)
+			if failing := s.streak.failing != nil; second > 40 && failing != want {
+				t.Fatalf("with %d failures in ten, at second %d it counts as failing: %v", failuresInTen, second, failing)
+			}
+		}
+		for range mostOwed {
+			s.streak.notePut(time.Now(), time.Now(), nil)
+		}
+		if err := s.Failing(); err != nil {
+			t.Errorf("the bucket is back, and yet: %v", err)
+		}
+	}
+}

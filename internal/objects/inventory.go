@@ -74,6 +74,9 @@ type Inventory struct {
 	shelfPerEpoch bool
 	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
 	claimed, forked bool
+	kept            set
+	// pinnedElsewhere is as [Pin.below], for the backups that the coordinators report.
+	pinnedElsewhere uint64
 	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
 	loads, filledAt uint64
 }
@@ -314,12 +317,19 @@ func (v *Inventory) Claimed() bool {
 	return claimed
 }
 
-func (v *Inventory) setClaimed(epoch uint64, forked bool) {
+func (v *Inventory) setClaimed(epoch uint64, found marks) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if epoch == v.epoch {
-		v.claimed, v.forked = true, forked
+		v.claimed, v.forked, v.kept = true, found.forked, setOf(found.kept)
 	}
+}
+
+// unexplainedAmong returns the listed objects that are too new for the ledger to have dropped, and that neither it nor this coordinator has stored.
+func (v *Inventory) unexplainedAmong(listed []Name) []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(listed, func(name Name) bool { return name.Stamp < v.floor || v.states[name] != state{} })
 }
 
 func (v *Inventory) allWanted() []Name        { return v.all(state.wanted) }
@@ -339,7 +349,7 @@ func (v *Inventory) Dead() []Name {
 
 // mayBeNeeded is for an object that is not wanted now.
 func (v *Inventory) mayBeNeeded(name Name) bool {
-	if v.isPinned(name) {
+	if v.isPinned(name) || v.kept.has(name) {
 		return true
 	}
 	return name.Stamp >= v.floor

@@ -4,42 +4,23 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// The later state has confirmed a put at floor 2, and has stopped before it marked that floor.
+// The hosts went back whole, so nothing shows that they are copies. The later state's floor never rose.
 func TestKnownBug_rollback_deletes_last_second_from_bucket(t *testing.T) {
 	bucket := startMockBucket(t)
-	h, name := startHolders(t, 1, bucket.config("pool"))[0], NameOf(2, []byte("depths"))
-	h.Inventory.Replace(Change{Floor: 1})
-	eventually(t, "the folder was claimed", h.Inventory.Claimed)
-	must(0, h.Put(t.Context(), name, []byte("depths")))
-	h.Inventory.Follow(Change{Added: []Name{name}})
-
-	h.Inventory.Replace(Change{Floor: 1})
-	eventually(t, "the folder was claimed again", h.Inventory.Claimed)
-	h.Inventory.Follow(Change{Floor: 3})
-	if h.deleteDead(t.Context()); !bucket.Has("pool/0/" + name.String()) {
+	key := "pool/7/" + NameOf(2, []byte("depths")).String()
+	bucket.Put(key, "depths")
+	s := startHolders(t, 1, bucket.config("pool"))[0].restarted(t, Change{Epoch: 7, Floor: 2}, false)
+	eventually(t, "the folder was claimed", s.Inventory.Claimed)
+	s.gatherReports(t.Context())
+	s.Inventory.Follow(Change{Epoch: 7, Floor: 3})
+	if s.deleteDead(t.Context()); !bucket.Has(key) {
 		t.Error("the earlier state has deleted what the later one stored")
 	}
-}
-
-func TestKnownBug_half_failing_leader_stays(t *testing.T) {
-	var puts streak
-	began := time.Now()
-	for second := range 3600 {
-		err, at := errors.New("the bucket refuses"), began.Add(time.Duration(second)*time.Second)
-		if second%10 == 0 {
-			err = nil
-		}
-		if puts.notePut(at, at.Add(time.Second/2), err); puts.failing != nil {
-			return
-		}
-	}
-	t.Error("nine puts in ten have failed for an hour, and that never counted against the leader")
 }
 
 type hungSource struct{ Source }

@@ -50,7 +50,7 @@ func (v *Inventory) isPinned(name Name) bool {
 			return true
 		}
 	}
-	return false
+	return name.Stamp < v.pinnedElsewhere
 }
 
 func (v *Inventory) unpinned(names []Name) []Name {
@@ -65,7 +65,16 @@ func (v *Inventory) unpinned(names []Name) []Name {
 func (s *Store) PinOnOthers(ctx context.Context) (intact func() bool, release func()) {
 	const patience, stampsAhead = 2 * time.Second, 10
 	ctx, stop := context.WithCancel(ctx)
-	path := fmt.Sprintf("%s?"+pinQuery, pinName, s.Inventory.newestStamp()+stampsAhead)
+	pin := &Pin{below: s.Inventory.newestStamp() + stampsAhead}
+	s.mu.Lock()
+	s.pins[pin] = true
+	s.mu.Unlock()
+	context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.pins, pin)
+	})
+	path := fmt.Sprintf("%s?"+pinQuery, pinName, pin.below)
 	var pinning sync.WaitGroup
 	var agreed []context.Context
 	var holding atomic.Int64
@@ -91,6 +100,33 @@ func (s *Store) PinOnOthers(ctx context.Context) (intact func() bool, release fu
 		<-answered.Done()
 	}
 	return func() bool { return holding.Load() == int64(len(agreed)) }, func() { stop(); pinning.Wait() }
+}
+
+// pinnedBelow goes into this coordinator's report, from which one that has restarted learns of the pins again.
+func (s *Store) pinnedBelow() (stamp uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for pin := range s.pins {
+		stamp = max(stamp, pin.below)
+	}
+	return stamp
+}
+
+// heedPins keeps what the coordinators' last reports ask for.
+func (s *Store) heedPins() {
+	var stamp uint64
+	for _, report := range s.Reports() {
+		if report.Name != s.Name {
+			stamp = max(stamp, report.PinnedBelow)
+		}
+	}
+	s.Inventory.pinElsewhere(stamp)
+}
+
+func (v *Inventory) pinElsewhere(below uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pinnedElsewhere = below
 }
 
 const pinQuery = "below=%d"

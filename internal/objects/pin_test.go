@@ -85,3 +85,19 @@ func TestABackupIsWholeWithoutALostValueThatWillBeMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACoordinatorThatRestartsKeepsWhatABackupHasPinned(t *testing.T) {
+	holders, data := startHolders(t, 3, nil), []byte("depths")
+	follower, name, later := holders[1], NameOf(1, data), NameOf(100, data)
+	for _, name := range []Name{name, later} {
+		must(0, follower.Folder.Write(t.Context(), name, data))
+	}
+	_, release := holders[0].PinOnOthers(t.Context())
+	restarted := follower.restarted(t, Change{Floor: later.Stamp + 1}, false)
+	eventually(t, "it deleted the later one", func() bool { return !follower.has(later) })
+	if restarted.deleteDead(t.Context()); !follower.has(name) {
+		t.Error("it has deleted what the backup needs")
+	}
+	release()
+	eventually(t, "it deleted both", func() bool { return !follower.has(name) })
+}

@@ -20,11 +20,13 @@ type Report struct {
 	BucketFolder string `json:"-"`
 	// Trouble says why its shelf last failed, unless that was for want of room.
 	Trouble string `json:"trouble,omitempty"`
+	// PinnedBelow asks the others to delete no object with a lower stamp, since it is writing a backup.
+	PinnedBelow uint64 `json:"pinned_below,omitempty"`
 }
 
 // Report returns this coordinator's.
 func (s *Store) Report() Report {
-	report := Report{Name: s.Name, InBucket: s.Bucket != nil, Trouble: s.describeTrouble()}
+	report := Report{Name: s.Name, InBucket: s.Bucket != nil, Trouble: s.describeTrouble(), PinnedBelow: s.pinnedBelow()}
 	report.Space, _ = s.Folder.Space() // zero then
 	if s.Bucket != nil {
 		report.Bucket = s.Bucket.location()
@@ -74,7 +76,10 @@ func (s *Store) Reports() []Report {
 	return reports
 }
 
-func (s *Store) gatherReports(ctx context.Context) { s.askAll(ctx) }
+func (s *Store) gatherReports(ctx context.Context) {
+	s.askAll(ctx)
+	s.heedPins()
+}
 
 type answer struct {
 	Report

@@ -31,6 +31,8 @@ type Group struct {
 	Teacher string
 	// Cramped says that it has no room for its teacher's ledger.
 	Cramped bool
+	// FromCopies says that the group has gone on from copies of its disks, which may be old.
+	FromCopies bool
 }
 
 // Config describes one coordinator's part in the store.
@@ -78,6 +80,8 @@ type Store struct {
 	reports  map[string]Report
 	// buckets has the last that each coordinator named. It outlasts their reports.
 	buckets map[string]string
+	// pins are what this coordinator has asked the others to keep.
+	pins map[*Pin]bool
 	// turns has a token for each copy that is on its way to a coordinator.
 	turns map[string]chan struct{}
 }
@@ -123,7 +127,7 @@ func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *St
 func newStore(config Config, home Shelf) *Store {
 	return &Store{
 		Config: config, home: home, client: peer.NewClient(config.TLS),
-		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{},
+		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{}, pins: map[*Pin]bool{},
 	}
 }
 
@@ -291,7 +295,12 @@ func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
 // keep puts an object that has been checked on this coordinator's own shelf.
 func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	epoch := s.Inventory.currentEpoch()
-	err := s.writes.unlessHung(patienceIn(ctx, name.Size), func() error { return s.home.Write(ctx, name, data) })
+	err := s.writes.unlessHung(patienceIn(ctx, name.Size), func() error {
+		if err := s.leaveMark(ctx); err != nil {
+			return err
+		}
+		return s.home.Write(ctx, name, data)
+	})
 	if err == nil {
 		s.Inventory.setHeldIn(epoch, name)
 	}

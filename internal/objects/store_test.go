@@ -22,8 +22,9 @@ import (
 // A holder is one coordinator's store, on a real folder and socket.
 type holder struct {
 	*Store
-	down atomic.Bool
-	disk *sizedDisk
+	down   atomic.Bool
+	disk   *sizedDisk
+	bucket *BucketConfig
 	// Puts wait while slow is locked.
 	slow sync.RWMutex
 	puts atomic.Int64
@@ -64,7 +65,7 @@ func startHoldersOf(t testing.TB, buckets ...*BucketConfig) []*holder {
 	holders, members := make([]*holder, count), make([]Member, count)
 	servers := make([]*httptest.Server, count)
 	for i := range holders {
-		h := &holder{disk: &sizedDisk{FS: vfs.Default}}
+		h := &holder{disk: &sizedDisk{FS: vfs.Default}, bucket: buckets[i]}
 		servers[i] = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if h.down.Load() {
 				panic(http.ErrAbortHandler)
@@ -108,6 +109,22 @@ func startHoldersOf(t testing.TB, buckets ...*BucketConfig) []*holder {
 		})
 	}
 	return holders
+}
+
+// restarted runs another store on the holder's shelf, which has only a ledger to go by.
+func (h *holder) restarted(t *testing.T, ledger Change, fromCopies bool) *Store {
+	config, group := h.Config, h.Group()
+	group.FromCopies = fromCopies
+	config.Inventory, config.Group = NewInventory(), func() Group { return group }
+	if h.Bucket != nil {
+		config.Bucket = must(OpenBucket(*h.bucket))
+	}
+	s := must(Open(t.Context(), config))
+	s.Inventory.Replace(ledger)
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return s
 }
 
 func must[T any](value T, err error) T {

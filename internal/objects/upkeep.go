@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const (
 
 // Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
+	s.Inventory.pinElsewhere(math.MaxUint64) // until the first reports are in
 	var loops sync.WaitGroup
 	rounds := []func(context.Context){s.gatherReports, s.proof.whenAsked(s.prove), s.objectsProof.whenAsked(s.proveObjects)}
 	if s.Folder != nil {

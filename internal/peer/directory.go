@@ -40,6 +40,8 @@ type Directory struct {
 	roster []string
 	// receipts has the newest that a leader gave, or at first the one of each folder.
 	receipts []string
+	// revocations are kept likewise.
+	revocations []Revocations
 }
 
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
@@ -69,6 +71,7 @@ func (d *Directory) read(dir string) {
 			d.timeline = noted
 		}
 	}
+	d.readRevocations(dir)
 	d.roster = union(d.roster, addresses)
 	// An operator who has since listed wholly other coordinators means those alone, as for a restore on new hosts.
 	edited := err == nil && len(d.configured) > 0 && settings != d.settings()

@@ -1,13 +1,17 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
@@ -47,7 +51,7 @@ func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 		{60, 60, errSecondPool},
 		{0, generation + 7, nil},
 		{0, 70, errReplacedPool},
-		{0, generation + 8, errReplacedPool}, // another restore of the same backup
+		{0, generation + 800, errReplacedPool}, // another restore of the same backup
 		{0, generation + 7, nil},
 		{0, 2*generation + 1, nil},
 	} {
@@ -86,4 +90,25 @@ func TestNotedAddressesCountOnlyForTheSamePoolAndUnlessTheSettingsNameOthers(t *
 	if got := open("keys", "drill").Memory(); !slices.Equal(got.Coordinators, []string{"c2", "c3"}) {
 		t.Errorf("it has forgotten whom a restore leaves out: %+v", got)
 	}
+}
+
+func TestAWitnessWaitsForASlowLeaderToLookAtItsReceipt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler))
+		d.receipts = []string{"receipt"}
+		client := NewClient(nil)
+		client.Transport = silentLeader{}
+		link, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		if d.Show(link, client, "leader"); link.Err() == nil {
+			t.Error("it would follow a leader that has not looked")
+		}
+	})
+}
+
+type silentLeader struct{}
+
+func (silentLeader) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -30,34 +31,54 @@ type Testimony struct {
 	Hold bool
 }
 
-// Show returns once a new leader has halted, if it has lost a change that was seen here. One that does not
-// answer is not refused for that: [Directory.Witness] tries again.
+// Show returns once a new leader has halted, if it has lost a change that was seen here, or has repeated the revocations
+// that a restore has lost. It waits for a slow one until ctx ends. After any other failure, [Directory.Witness] tries again.
 func (d *Directory) Show(ctx context.Context, client Client, leader string) {
-	if receipts := d.seen(); len(receipts) > 0 {
-		_, _ = testify(ctx, client, leader, Testimony{Receipts: receipts})
+	for tooSlow := len(d.seen()) > 0; tooSlow && ctx.Err() == nil; {
+		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen()}, new(string))
+		if err == nil {
+			_, err = d.compareRevocations(ctx, client, leader)
+		}
+		tooSlow = errors.Is(err, context.DeadlineExceeded)
 	}
 }
 
-// Witness keeps the newest receipt of the leader that is followed, until ctx ends. The next [Directory.HearLeader] stores it.
+// Witness keeps the newest receipt and the revocations of the leader that is followed, until ctx ends. The next
+// [Directory.HearLeader] stores the receipt. That for a revocation is stored before it is shown, since the leader then confirms it.
 func (d *Directory) Witness(ctx context.Context, client Client, followed func() (address string, ok bool)) {
 	defer client.CloseIdleConnections()
+	var compared bool
 	for pause := witnessPause; wait.For(ctx, pause); {
 		leader, ok := followed()
 		if !ok {
 			continue
 		}
-		newest, err := testify(ctx, client, leader, Testimony{Receipts: d.seen(), Hold: true})
-		if pause = witnessPause; err != nil {
-			pause = WitnessHold / 5
-		} else if newest != "" {
+		var newest string
+		var revoked bool
+		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen(), Hold: true}, &newest)
+		if err == nil && (newest != "" || !compared) {
+			revoked, err = d.compareRevocations(ctx, client, leader)
+			compared = err == nil
+		}
+		if newest != "" {
 			d.mu.Lock()
 			d.receipts = []string{newest}
 			d.mu.Unlock()
 		}
+		if revoked {
+			d.storeReceipt()
+		}
+		if pause = witnessPause; err != nil {
+			pause = WitnessHold / 5
+		}
 	}
+	d.storeReceipt()
+}
+
+func (d *Directory) storeReceipt() {
 	d.saving.Lock()
 	defer d.saving.Unlock()
-	if len(d.saved) > 0 {
+	if d.Memory().Epoch != 0 && len(d.saved) > 0 {
 		d.saveTimeline()
 	}
 }
@@ -68,9 +89,8 @@ func (d *Directory) seen() []string {
 	return slices.Clone(d.receipts)
 }
 
-func testify(ctx context.Context, client Client, leader string, testimony Testimony) (newest string, err error) {
+func ask(ctx context.Context, client Client, target string, question, answer any) error {
 	ctx, stop := context.WithTimeout(ctx, witnessPatience)
 	defer stop()
-	err = client.Call(ctx, leader+WitnessPath, testimony, &newest)
-	return newest, err
+	return client.Call(ctx, target, question, answer)
 }

@@ -161,6 +161,14 @@ func (s Survey) unasked() (hosts []Host) {
 	return slices.Compact(hosts)
 }
 
+// Seats returns the names and addresses of all that were asked.
+func (s Survey) Seats() (seats []replica.Seat) {
+	for _, f := range s.Findings {
+		seats = append(seats, replica.Seat{Name: f.Name, Address: f.Address})
+	}
+	return seats
+}
+
 // AwaitsAnswer reports whether a coordinator is silent, and may just be starting.
 func (s Survey) AwaitsAnswer() bool {
 	return s.Findings[0].silent || slices.ContainsFunc(s.Findings, func(f Finding) bool { return f.silent && !f.Lost })

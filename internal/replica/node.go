@@ -81,6 +81,7 @@ type Node struct {
 	marks       []Mark
 	marksDirty  bool
 	newest      Roster // the newest heard of, which may be ahead of applied.Roster
+	otherPool   otherPool
 	note        Note
 	writtenNote Note // as Config.OnNote last got it
 

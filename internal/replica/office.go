@@ -156,6 +156,7 @@ func (n *Node) tickOffice() {
 		n.cfg.Logger.Warn("handing over the leadership", "because", "this coordinator's store is damaged")
 	}
 	n.govern()
+	n.tellReplaced()
 	n.tickDuty()
 	n.tickPlacement()
 }

@@ -151,6 +151,7 @@ func (n *Node) namesake(p *peer, m Message) bool {
 }
 
 func (n *Node) stepHello(m Message) {
+	n.hearOfOtherPool(m)
 	if m.Hello.To != "" && m.Hello.To != n.cfg.Name {
 		return
 	}

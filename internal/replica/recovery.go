@@ -173,16 +173,16 @@ func (n *Node) hasReturned(s Seat) bool {
 func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
-// the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
+// the members, a copy goes by who was planned after it, and is not known to have retired.
 func (n *Node) laterMembers() []string {
 	if n.newest.Restored {
 		return nil // an operator must answer for them
 	}
 	names := slices.Sorted(maps.Keys(n.cfg.Noted.Members))
-	if len(names) == 0 && n.alone() {
+	if len(names) == 0 {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
 			_, earlier := n.cfg.Peers[name]
-			return earlier || n.present(n.peerNamed(name))
+			return earlier || slices.Contains(n.newest.Retired, name) || n.present(n.peerNamed(name))
 		})
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })

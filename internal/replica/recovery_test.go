@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -331,12 +332,15 @@ func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 	for size, noted := range map[int]map[string]string{1: {"c1": "its address"}, 3: nil} {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {
 			g := startGroup(t, size)
-			g.stop(g.members...)
 			retired := map[string]string{}
 			for range 3 {
 				m := g.newMember()
 				retired[m.cfg.Name] = m.cfg.Address
+				must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), m.cfg.Name, m.cfg.Address) }))
+				must(t, g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), m.cfg.Name) }))
 			}
+			g.converge()
+			g.stop(g.members[:size]...)
 			for _, m := range g.members[:size] {
 				m.cfg.Others, m.cfg.Noted.Members = retired, noted
 				copyOf(t, m)()
@@ -374,4 +378,26 @@ func TestAnEmptyMemberOnANewHostFindsALeaderThatItsSettingsMisplace(t *testing.T
 	heir.cfg.Peers = map[string]string{leader.cfg.Name: "127.0.0.1:1", follower.cfg.Name: follower.cfg.Address}
 	g.start(heir)
 	g.converge()
+}
+
+// Their settings are new, so only the plan tells them of the two that joined later, which are down.
+func TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater(t *testing.T) {
+	g := startGroup(t, 3)
+	first := slices.Clone(g.members)
+	g.stop(first...)
+	var putBacks []func()
+	for _, m := range first {
+		putBacks = append(putBacks, copyOf(t, m))
+	}
+	g.start(first...)
+	g.growToThreeAndStop() // which adds two
+	for i, m := range first {
+		putBacks[i]()
+		m.cfg.Others = map[string]string{"c4": g.members[3].cfg.Address, "c5": g.members[4].cfg.Address}
+	}
+	g.start(first...)
+	if time.Sleep(2 * time.Second); g.leaderNow() != nil {
+		t.Fatal("they go on without the later coordinators and their writes")
+	}
+	g.says(first[0], "know nothing of c4, c5")
 }

@@ -28,6 +28,10 @@ type Roster struct {
 	Former map[string]string `json:"former,omitempty"`
 	// Replaces is as in [Config], for as long.
 	Replaces bool `json:"replaces,omitempty"`
+	// Replaced has the addresses of all coordinators that the pool was known to have had when it was last restored.
+	Replaced []string `json:"replaced,omitempty"`
+	// Retired names those that were removed, or given up in a restore. Releases before 0.7.0 keep neither list.
+	Retired []string `json:"retired,omitempty"`
 }
 
 // staged reports a restore that no operator has confirmed.
@@ -118,11 +122,21 @@ func (r Roster) enteringJoint() Roster {
 }
 
 func (r Roster) leavingJoint() Roster {
+	for _, s := range r.Seats {
+		if s.Leaving {
+			r.Retired = withWord(r.Retired, s.Name)
+		}
+	}
 	r.Seats = slices.DeleteFunc(slices.Clone(r.Seats), func(s Seat) bool { return s.Leaving })
 	for i := range r.Seats {
 		r.Seats[i].Outgoing = 0
 	}
 	return r.releasedIfMostVote()
+}
+
+// withWord returns a sorted copy of a list that also has the word.
+func withWord(list []string, word string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(list), word))))
 }
 
 func (r Roster) releasedIfMostVote() Roster {

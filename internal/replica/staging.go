@@ -42,7 +42,8 @@ func (n *Node) Holding() Holding {
 
 // Confirm lets a staged restore begin, with an entry by which the machine can tell. It returns nil once
 // that is durable, and [ErrNotLeader] until then: call it again. The group serves once most seats vote.
-func (n *Node) Confirm(first []byte) (err error) {
+// surveyed are the coordinators that the operator has answered for. A name may be empty.
+func (n *Node) Confirm(first []byte, surveyed ...Seat) (err error) {
 	n.do(func() {
 		r := n.applied.Roster
 		if !r.staged() && n.durable.Commit >= r.At.Index {
@@ -57,6 +58,12 @@ func (n *Node) Confirm(first []byte) (err error) {
 			next.Confirmed, next.GivenUp = true, map[string]uint64{}
 			for _, p := range n.withOtherData() {
 				next.GivenUp[p.name] = p.hello.History.Through
+			}
+			for _, s := range surveyed {
+				next.Replaced = withWord(next.Replaced, s.Address)
+			}
+			for name := range n.cfg.Others {
+				next.Retired = withWord(next.Retired, name)
 			}
 			n.office.changing = n.raft.ProposeConfChange(r.changeTo(next.releasedIfMostVote())) == nil
 		}
@@ -93,8 +100,8 @@ func (n *Node) otherCoordinators() map[string]string {
 func (h *Host) Holding() Holding { return h.node.Holding() }
 
 // Confirm is [Node.Confirm], and waits until that is done.
-func (h *Host) Confirm(ctx context.Context, first []byte) error {
-	for h.node.Confirm(first) != nil {
+func (h *Host) Confirm(ctx context.Context, first []byte, surveyed ...Seat) error {
+	for h.node.Confirm(first, surveyed...) != nil {
 		if !wait.For(ctx, TickInterval) {
 			return fmt.Errorf("%w: %s", ctx.Err(), h.Status().Why)
 		}

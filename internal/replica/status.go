@@ -65,6 +65,8 @@ type Status struct {
 	Idle bool `json:"idle,omitempty"`
 	// Lost says which member holds confirmed writes that the group lacks, if one does.
 	Lost string `json:"lost,omitempty"`
+	// Replaced is set on a serving leader that has heard of a later restore.
+	Replaced *Replacement `json:"-"`
 	// Stray names a member that is up, but on a disk of another group, if one is.
 	Stray string `json:"stray,omitempty"`
 	// Why says in words what the member waits for, if anything.
@@ -78,7 +80,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Replaced: n.replacement(),
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)

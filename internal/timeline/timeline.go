@@ -21,6 +21,8 @@ import (
 
 const (
 	idBits = 32
+	// A leader of release 0.5.0 makes a new epoch by adding one, if the last is past the date. Random ids are almost never this close.
+	mostCountedUp = 64
 	// MostClaimed bounds an epoch that another node or a receipt claims, so that a thief of a key cannot use up
 	// the generations. It leaves a million of them below 2^53, up to which every reader of JSON is exact.
 	MostClaimed = 1 << 52
@@ -52,7 +54,7 @@ func (t Timeline) Supersedes(epoch uint64) bool {
 	if Generation(t.Epoch) == 0 { // only an earlier release can have restored it, and that went by the date
 		return t.Epoch != t.First && epoch < t.Epoch
 	}
-	return Generation(epoch) < Generation(t.Epoch)
+	return Generation(epoch) < Generation(t.Epoch) || epoch < t.Epoch && t.Epoch-epoch <= mostCountedUp
 }
 
 // Continues reports whether a node that has seen an epoch, or zero for none, may take this history for the pool's.

@@ -37,3 +37,11 @@ func TestAClaimedEpochLeavesRoomBelowWhatJSONKeepsExactly(t *testing.T) {
 		t.Errorf("%d generations are left", left)
 	}
 }
+
+func TestAnEpochThatAnEarlierReleaseCountedUpSupersedesTheLast(t *testing.T) {
+	restored := Timeline{After(1_700_000_000, nil), 1_700_000_000}
+	counted := Timeline{restored.Epoch + 1, restored.First}
+	if !counted.Continues(restored.Epoch) || restored.Continues(counted.Epoch) {
+		t.Errorf("%+v does not follow %+v", counted, restored)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,11 +48,15 @@ func openSource(member replica.Config, path string) (s *source, err error) {
 	return s, nil
 }
 
+// rewind starts a reading with a position of its own, since an earlier one may yet be continued.
 func (s *source) rewind() error {
-	if _, err := s.file.Seek(0, io.SeekStart); err != nil && s.rest != nil {
+	var reading io.ReadSeeker = s.file
+	if _, err := s.file.Seek(0, io.SeekStart); err == nil {
+		reading = io.NewSectionReader(s.file, 0, math.MaxInt64)
+	} else if s.rest != nil {
 		return fmt.Errorf("it must be read again, so save it as a file first: %w", err)
 	}
-	s.rest = bufio.NewReaderSize(failingFile{s.file}, headBytes)
+	s.rest = bufio.NewReaderSize(failingFile{reading}, headBytes)
 	return nil
 }
 

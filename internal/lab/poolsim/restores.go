@@ -260,5 +260,7 @@ func (s *sim) confirm(m *member, lost []*member) {
 	binary.BigEndian.PutUint64(secret[:], s.rand.Uint64())
 	p := m.process
 	s.operator.group = survey.Group
-	p.do(func() { _ = p.node.Confirm(coordinator.ForkEntry(&schema.Fork{After: survey.Epoch}, secret, p.date())) }) // the next survey shows whether it has
+	p.do(func() {
+		_ = p.node.Confirm(coordinator.ForkEntry(&schema.Fork{After: survey.Epoch}, secret, p.date()), survey.Seats()...)
+	}) // the next survey shows whether it has
 }

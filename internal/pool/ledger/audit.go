@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,9 @@ func (l *Ledger) audit(command *schema.Command) {
 	if action := l.describe(command); action != "" {
 		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
 		l.lastAudit = AuditMark{l.index, l.time}
+		if l.changesRevocations(command) {
+			l.lastRevocation = l.index
+		}
 	}
 }
 
@@ -24,6 +28,27 @@ type AuditMark struct {
 
 // LastAudit returns the newest entry since the ledger was loaded, or zero.
 func (c *clerk) LastAudit() AuditMark { return c.lastAudit }
+
+// LastAuditIn returns the newest entry in a store, or zero. A store is read only forward, so this halves the range.
+func LastAuditIn(store Reader) (last AuditMark, err error) {
+	errFound := errors.New("found")
+	for step := uint64(1) << 62; step > 0; step /= 2 {
+		var value []byte
+		err := store.ScanFrom(AuditPrefix(), auditKey(last.Index+step), func(key, stored []byte) error {
+			last.Index, value = serialIn(key), slices.Clone(stored)
+			return errFound
+		})
+		if errors.Is(err, errFound) {
+			var entry schema.AuditEntry
+			err = entry.UnmarshalVT(value)
+			last.Time = entry.Time
+		}
+		if err != nil {
+			return AuditMark{}, err
+		}
+	}
+	return last, nil
+}
 
 // Key returns where the entry is stored.
 func (m AuditMark) Key() []byte { return auditKey(m.Index) }

@@ -87,6 +87,9 @@ func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 	} else {
 		book.oweThirdVotes(j)
 		book.oweEngineChecks(j)
+		if book.RulesVersion() >= 6 {
+			j.record.SealedAt = book.index
+		}
 		book.end(j, schema.State_STATE_SEALED)
 	}
 	return nil

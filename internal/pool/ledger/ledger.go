@@ -70,6 +70,8 @@ type Outcome struct {
 
 	// newToken says that an account which was there before has been given another token.
 	newToken bool
+	// endedToken says that a token has been revoked or replaced.
+	endedToken bool
 }
 
 // A BlockRef names a block without keeping its page in memory.
@@ -123,8 +125,9 @@ type clerk struct {
 	unsaved unsaved
 	charges
 	aside func(work func())
-	// lastAudit is not stored, so no rule may read it.
-	lastAudit AuditMark
+	// These two are not stored, so no rule may read them.
+	lastAudit      AuditMark
+	lastRevocation uint64
 
 	// stored has what is not in memory. A ledger that was not loaded has no store, and keeps everything.
 	stored Reader
@@ -224,6 +227,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		if !slices.Contains(l.pool.Gateways, op.NoteGateway) {
 			l.pool.Gateways = append(l.pool.Gateways, op.NoteGateway)
 		}
+	case *schema.Command_NoteKeys:
+		l.noteKeys(op.NoteKeys)
 	case *schema.Command_NoteBucket:
 		l.pool.Bucket = op.NoteBucket
 	case *schema.Command_HeartbeatMs:

@@ -96,6 +96,7 @@ type Command struct {
 	//	*Command_ChecksOff
 	//	*Command_OldestAgent
 	//	*Command_NoteBucket
+	//	*Command_NoteKeys
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -702,6 +703,15 @@ func (x *Command) GetNoteBucket() string {
 	return ""
 }
 
+func (x *Command) GetNoteKeys() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteKeys); ok {
+			return x.NoteKeys
+		}
+	}
+	return ""
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -962,6 +972,11 @@ type Command_NoteBucket struct {
 	NoteBucket string `protobuf:"bytes,460,opt,name=note_bucket,json=noteBucket,proto3,oneof"`
 }
 
+type Command_NoteKeys struct {
+	// Sets the pool's keys. If it had others, as before a drill, it forgets their gateways.
+	NoteKeys string `protobuf:"bytes,480,opt,name=note_keys,json=noteKeys,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -1077,6 +1092,8 @@ func (*Command_ChecksOff) isCommand_Op() {}
 func (*Command_OldestAgent) isCommand_Op() {}
 
 func (*Command_NoteBucket) isCommand_Op() {}
+
+func (*Command_NoteKeys) isCommand_Op() {}
 
 // The request that a command comes from.
 type Origin struct {
@@ -4155,7 +4172,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\x16\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc7\x16\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4228,7 +4245,8 @@ const file_command_proto_rawDesc = "" +
 	"checks_off\x18\xdd\x01 \x01(\bH\x00R\tchecksOff\x12#\n" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12\"\n" +
 	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
-	"noteBucketB\x04\n" +
+	"noteBucket\x12\x1e\n" +
+	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeysB\x04\n" +
 	"\x02op\"[\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
@@ -4685,6 +4703,7 @@ func file_command_proto_init() {
 		(*Command_ChecksOff)(nil),
 		(*Command_OldestAgent)(nil),
 		(*Command_NoteBucket)(nil),
+		(*Command_NoteKeys)(nil),
 	}
 	file_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

@@ -573,6 +573,15 @@ func (m *Command_NoteBucket) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_NoteKeys) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_NoteKeys)(nil)
+	}
+	r := new(Command_NoteKeys)
+	r.NoteKeys = m.NoteKeys
+	return r
+}
+
 func (m *Origin) CloneVT() *Origin {
 	if m == nil {
 		return (*Origin)(nil)
@@ -2834,6 +2843,22 @@ func (m *Command_NoteBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x1c
 	i--
 	dAtA[i] = 0xe2
+	return len(dAtA) - i, nil
+}
+func (m *Command_NoteKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NoteKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.NoteKeys)
+	copy(dAtA[i:], m.NoteKeys)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoteKeys)))
+	i--
+	dAtA[i] = 0x1e
+	i--
+	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -6378,6 +6403,16 @@ func (m *Command_NoteBucket) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Command_NoteKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.NoteKeys)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9671,6 +9706,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Op = &Command_NoteBucket{NoteBucket: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_NoteKeys{NoteKeys: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18745,6 +18812,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Op = &Command_NoteBucket{NoteBucket: stringValue}
+			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_NoteKeys{NoteKeys: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

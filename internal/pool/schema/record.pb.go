@@ -324,6 +324,8 @@ type Pool struct {
 	LoosePacks []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
 	// Every gateway that a leader has heard, by name.
 	Gateways []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The pin of the first keys of the pool that those gateways belong to, once a leader has noted it.
+	Keys string `protobuf:"bytes,480,opt,name=keys,proto3" json:"keys,omitempty"`
 	// The log index of the last catch or ban, from version 4 on.
 	LastVoid uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
 	// The last of each engine and kernel, oldest first.
@@ -529,6 +531,13 @@ func (x *Pool) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *Pool) GetKeys() string {
+	if x != nil {
+		return x.Keys
+	}
+	return ""
 }
 
 func (x *Pool) GetLastVoid() uint64 {
@@ -989,7 +998,9 @@ type Account struct {
 	// The most that an analyst may store. Zero is the pool's default.
 	QuotaBytes uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// How often it has signed out of the web page, which ends all its sessions.
-	SignOuts      uint32 `protobuf:"varint,6,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	SignOuts uint32 `protobuf:"varint,6,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	// From version 6 on, the first bytes of the hashes of its last tokens that were revoked or replaced.
+	FormerTokens  []uint64 `protobuf:"fixed64,480,rep,packed,name=former_tokens,json=formerTokens,proto3" json:"former_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1082,13 @@ func (x *Account) GetSignOuts() uint32 {
 		return x.SignOuts
 	}
 	return 0
+}
+
+func (x *Account) GetFormerTokens() []uint64 {
+	if x != nil {
+		return x.FormerTokens
+	}
+	return nil
 }
 
 // A request that has had its answer.
@@ -3081,6 +3099,8 @@ type Job struct {
 	State     State  `protobuf:"varint,4,opt,name=state,proto3,enum=tidepool.schema.State" json:"state,omitempty"`
 	Submitted int64  `protobuf:"varint,5,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	Ended     int64  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	// From version 6 on, the log index of its seal.
+	SealedAt uint64 `protobuf:"varint,480,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
 	// Shards that have reached a quorum, and that have met the job's assurance. Neither falls.
 	Accepted uint64   `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Screened uint64   `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
@@ -3259,6 +3279,13 @@ func (x *Job) GetSubmitted() int64 {
 func (x *Job) GetEnded() int64 {
 	if x != nil {
 		return x.Ended
+	}
+	return 0
+}
+
+func (x *Job) GetSealedAt() uint64 {
+	if x != nil {
+		return x.SealedAt
 	}
 	return 0
 }
@@ -5002,7 +5029,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x8c\b\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xa1\b\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5032,7 +5059,8 @@ const file_record_proto_rawDesc = "" +
 	"bannedKeys\x12\x1f\n" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
-	"\bgateways\x18y \x03(\tR\bgateways\x12\x1c\n" +
+	"\bgateways\x18y \x03(\tR\bgateways\x12\x13\n" +
+	"\x04keys\x18\xe0\x03 \x01(\tR\x04keys\x12\x1c\n" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
@@ -5071,7 +5099,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
 	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xd5\x01\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xfb\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -5081,7 +5109,8 @@ const file_record_proto_rawDesc = "" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
 	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
 	"quotaBytes\x12\x1b\n" +
-	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\"q\n" +
+	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\x12$\n" +
+	"\rformer_tokens\x18\xe0\x03 \x03(\x06R\fformerTokens\"q\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -5273,7 +5302,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xe5\x10\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x83\x11\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5282,7 +5311,8 @@ const file_record_proto_rawDesc = "" +
 	"\tplaced_at\x18\xf1\x01 \x01(\x04R\bplacedAt\x12,\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.tidepool.schema.StateR\x05state\x12\x1c\n" +
 	"\tsubmitted\x18\x05 \x01(\x03R\tsubmitted\x12\x14\n" +
-	"\x05ended\x18\x06 \x01(\x03R\x05ended\x12\x1a\n" +
+	"\x05ended\x18\x06 \x01(\x03R\x05ended\x12\x1c\n" +
+	"\tsealed_at\x18\xe0\x03 \x01(\x04R\bsealedAt\x12\x1a\n" +
 	"\baccepted\x18\a \x01(\x04R\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\x04R\bscreened\x12\x12\n" +
 	"\x04runs\x18\t \x01(\x04R\x04runs\x12/\n" +

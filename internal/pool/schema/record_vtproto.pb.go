@@ -44,6 +44,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.PairsFrom = m.PairsFrom
 	r.Period = m.Period.CloneVT()
 	r.ForgotWorkers = m.ForgotWorkers
+	r.Keys = m.Keys
 	r.LastVoid = m.LastVoid
 	r.ChecksOff = m.ChecksOff
 	r.TrustedWorkers = m.TrustedWorkers
@@ -238,6 +239,11 @@ func (m *Account) CloneVT() *Account {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.TokenHash = tmpBytes
+	}
+	if rhs := m.FormerTokens; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerTokens = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -871,6 +877,7 @@ func (m *Job) CloneVT() *Job {
 	r.State = m.State
 	r.Submitted = m.Submitted
 	r.Ended = m.Ended
+	r.SealedAt = m.SealedAt
 	r.Accepted = m.Accepted
 	r.Screened = m.Screened
 	r.Runs = m.Runs
@@ -1444,6 +1451,15 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Keys) > 0 {
+		i -= len(m.Keys)
+		copy(dAtA[i:], m.Keys)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys)))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
@@ -2051,6 +2067,17 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerTokens) > 0 {
+		for iNdEx := len(m.FormerTokens) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerTokens[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerTokens)*8))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.QuotaBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
@@ -3941,6 +3968,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedAt))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UntriedShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntriedShards))
@@ -5907,6 +5941,10 @@ func (m *Pool) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Keys)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6077,6 +6115,9 @@ func (m *Account) SizeVT() (n int) {
 	}
 	if m.QuotaBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
+	}
+	if len(m.FormerTokens) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.FormerTokens)*8)) + len(m.FormerTokens)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7029,6 +7070,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.UntriedShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntriedShards))
+	}
+	if m.SealedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8313,6 +8357,38 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Keys = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9320,6 +9396,58 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 480:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FormerTokens = append(m.FormerTokens, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FormerTokens) == 0 {
+					m.FormerTokens = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FormerTokens = append(m.FormerTokens, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerTokens", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -15611,6 +15739,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedAt", wireType)
+			}
+			m.SealedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19688,6 +19835,42 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Bucket = stringValue
 			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Keys = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20709,6 +20892,58 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 480:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FormerTokens = append(m.FormerTokens, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FormerTokens) == 0 {
+					m.FormerTokens = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FormerTokens = append(m.FormerTokens, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerTokens", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -27046,6 +27281,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntriedShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedAt", wireType)
+			}
+			m.SealedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// accepts waits for an answer that says whether a token counts.
+func (p *pool) accepts(token string, gateway int) (accepted bool) {
+	p.t.Helper()
+	p.eventually("the pool judged a token", func() bool {
+		status, _ := call(pki.ClientTLS(p.authority.Pin()), "GET https://"+p.Gateways[gateway].Address+client.Prefix+"/jobs", "Authorization", "Bearer "+token)
+		accepted = status == http.StatusOK || status == http.StatusForbidden
+		return accepted || status == http.StatusUnauthorized
+	})
+	return accepted
+}
+
+func (p *pool) loseAndRestore(backup string) {
+	p.t.Helper()
+	p.stop("c1")
+	p.empty("c1")
+	p.check(p.restore("c1", backup))
+	p.start("c1")
+	p.check(p.recover("c1"))
+}
+
+func TestARestoreBringsBackNothingThatAGatewayKnowsToBeRevoked(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1", "g2"), t.Context()
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	operator, ended := p.operator(0), map[string]string{"operator": p.token}
+	for _, name := range []string{"revoked", "replaced"} {
+		ended[name] = must(operator.AddAccount(ctx, client.NewAccount{Name: name})).Token
+	}
+	untouched := must(operator.AddAccount(ctx, client.NewAccount{Name: "untouched"})).Token
+	invitation := must(operator.Invite(ctx, client.NewInvitation{Owner: "library"}))
+	backup, machine := p.backUp(), strings.Repeat("ab", 32)
+
+	successor := must(operator.NewToken(ctx, "replaced")).Token
+	must(operator.RevokeToken(ctx, "revoked"))
+	must(operator.RevokeInvitation(ctx, invitation.ID))
+	must(operator.RevokeGateway(ctx, "g2"))
+	must(operator.BanKey(ctx, machine))
+	p.token = must(operator.AddAccount(ctx, client.NewAccount{Name: "heir", Role: client.Operator})).Token
+	must(p.operator(0).RevokeToken(ctx, "operator"))
+
+	for _, gatewayIsUp := range []bool{false, true} {
+		if !gatewayIsUp {
+			p.stop("g1")
+		}
+		if p.loseAndRestore(backup); !gatewayIsUp {
+			p.start("g1")
+		}
+		for name, token := range ended {
+			if p.accepts(token, 0) {
+				t.Fatalf("the ended token of %q works again", name)
+			}
+		}
+		if !p.accepts(untouched, 0) || !p.accepts(successor, 0) || !p.accepts(p.token, 0) {
+			t.Fatal("a sound token is refused")
+		}
+		log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100)))
+		for _, action := range []string{"banned the key " + machine, "revoked an invitation", "revoked gateway g2"} {
+			if !strings.Contains(log, action) {
+				t.Errorf("the restored pool has not %s: %s", action, log)
+			}
+		}
+	}
+}
+
+func TestAGatewayThatWasOffUndoesNoLaterPardon(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1", "g2"), t.Context()
+	p.start("c1", "g1", "g2")
+	p.awaitReady("c1", "g1", "g2")
+	operator, machine := p.operator(0), strings.Repeat("ab", 32)
+	p.witnessed("g2", func(operator *client.Client) {
+		must(operator.AddAccount(ctx, client.NewAccount{Name: "hydrology"}))
+		must(operator.RevokeToken(ctx, "hydrology"))
+		must(operator.BanKey(ctx, machine))
+	})
+	p.stop("g2")
+	token := must(operator.NewToken(ctx, "hydrology")).Token
+	must(operator.UnbanKey(ctx, machine))
+	p.loseAndRestore(p.backUp())
+	p.start("g2")
+	if !p.accepts(token, 1) {
+		t.Error("the new token is refused")
+	}
+	if log := fmt.Sprint(must(p.operator(1).AuditLog(ctx, 100))); strings.Contains(log, "(repeated)") {
+		t.Error(log)
+	}
+}
+
+func TestADrillKnowsNoneOfThePoolsRevokedGateways(t *testing.T) {
+	p := newPool(t, 1, "c1", "g2", "g1")
+	p.start("c1", "g2")
+	p.awaitReady("c1", "g2")
+	must(p.operator(0).RevokeGateway(t.Context(), "g1"))
+	backup := p.backUp()
+	must(p.drillOf(backup).operator(0).Pool(t.Context()))
+	p.loseAndRestore(backup)
+	p.awaitReady("g2")
+	if revoked := must(p.operator(0).RevokeGateway(t.Context(), "g3")).RevokedGateways; !slices.Contains(revoked, "g1") {
+		t.Errorf("after a restore under the pool's own keys, only %v are revoked", revoked)
+	}
+}
+
+// A leader restarts for new keys, and a witness then needs a receipt under those though nothing changes.
+func TestALeaderThatHasRestartedGivesAReceiptForItsLastChange(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1", "g2")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.stop("c1", "g1")
+	goBack := p.snapshot("c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+	p.backUp() // so that the store has it
+	p.stop("c1", "g1")
+	p.start("c1", "g2")
+	p.eventually("g2 has a receipt", func() bool { return len(strings.Fields(p.noteOf("g2"))) == 5 })
+	p.stop("c1")
+	goBack("c1", "g1")
+	p.start("c1", "g1")
+	p.awaitHalt("A gateway or keeper holds its receipt")
+}
