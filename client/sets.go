@@ -31,6 +31,9 @@ type NewSet struct {
 	Labels    []string `json:"labels,omitempty"`
 	// Places is how many jobs it is to have. If that is not known, end its run with [Change.Complete].
 	Places uint32 `json:"places,omitempty"`
+	// Shards is about how many all its jobs are to have, if that is known. Only its progress goes by it.
+	// It travels in the query, which a pool of an earlier release ignores.
+	Shards uint64 `json:"-"`
 	// Jobs are earlier ones of no set, which become part of this one.
 	Jobs []string `json:"jobs,omitempty"`
 }
@@ -51,7 +54,7 @@ type Members struct {
 	Partial bool `json:"partial,omitempty"`
 	// MoreToCome says that its client has yet to submit some jobs. Its time left does not cover those.
 	MoreToCome bool `json:"more_to_come,omitempty"`
-	// Done is from 0 to 1. Each job counts alike, since the shards of two jobs may differ a thousandfold in their work.
+	// Done is from 0 to 1. It is the mean of the shares of its jobs and of its shards that are done, and never falls while it has work left.
 	Done float64 `json:"done"`
 	// Running has the places of the first few jobs that are running.
 	Running []string `json:"running,omitempty"`
@@ -63,7 +66,7 @@ type Members struct {
 // OpenSet makes a set, or begins another run of the study that has its key. That cancels any of its
 // unfinished jobs which are outside its group. A sweep that has jobs is returned as it is.
 func (c *Client) OpenSet(ctx context.Context, set NewSet) (Job, error) {
-	return call[Job](ctx, c, request{method: http.MethodPost, path: "/sets", body: set})
+	return call[Job](ctx, c, request{method: http.MethodPost, path: "/sets" + query("shards", set.Shards), body: set})
 }
 
 // FindSet returns the analyst's set with a key, or else the one of which another has shared some jobs.

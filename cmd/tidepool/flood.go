@@ -193,6 +193,9 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	if err := report.CheckFolder(run.dir, run.study); err != nil {
 		return nil, err
 	}
+	if run.pool != nil {
+		run.pool.Shards = run.study.Years / run.study.YearsPerShard * uint64(len(run.study.Scenarios))
+	}
 	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
 	if err != nil {
 		return nil, err

@@ -59,8 +59,11 @@ func (s *server) addAccount(c *call, wanted client.NewAccount) (any, error) {
 	if err := checkShare(account.Share); err != nil {
 		return nil, err
 	}
-	s.editing.Lock()
-	defer s.editing.Unlock()
+	end, err := s.beginEdit(c)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	if existing, err := s.readAccount(wanted.Name); err != nil {
 		return nil, err
 	} else if existing != nil {
@@ -103,8 +106,11 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 
 // editAccount changes the account in the request's path. edit returns any token that it made.
 func (s *server) editAccount(c *call, edit func(*schema.Account) (token string)) (any, error) {
-	s.editing.Lock()
-	defer s.editing.Unlock()
+	end, err := s.beginEdit(c)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	account, err := s.readAccount(c.PathValue("name"))
 	if err != nil {
 		return nil, err

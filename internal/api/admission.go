@@ -123,11 +123,11 @@ func (a *admissions) forget(key admissionKey, work *admission) {
 // rewrite takes one kernel of an analyst's at a time, so that none can fill the budget's queue.
 // Its turn is for work alone: no admission waits behind the commit of another.
 func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, error) {
-	turn := a.turns.of(key.analyst, 1)
-	if err := turn.Acquire(ctx, 1); err != nil {
+	release, err := a.turns.take(ctx, key.analyst, 1, 1)
+	if err != nil {
 		return nil, err
 	}
-	defer turn.Release(1)
+	defer release()
 
 	module, err := a.budget.Admit(ctx, func(ctx context.Context) ([]byte, error) {
 		blob, err := a.files.OpenBlob(ctx, key.submitted)

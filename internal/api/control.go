@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -18,8 +19,11 @@ import (
 const maxListed = 100
 
 func (s *server) changeJob(c *call, change client.Change) (any, error) {
-	s.editing.Lock()
-	defer s.editing.Unlock()
+	end, err := s.beginEdit(c)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	job, err := s.ownJob(c)
 	if err != nil {
 		return nil, err
@@ -178,6 +182,8 @@ func (s *server) extend(c *call, extension client.Extension) (any, error) {
 		return nil, err
 	}
 	terms, order := *parent.contract, parent.record.Order
+	// It takes over its base's rows with no vote, so nothing else would count them before they are stored.
+	order.ConcatBytes = max(order.ConcatBytes, room.RowBytesEach(&terms, parent.record.KeptBytes))
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
 	settings := &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns}
 	return s.submit(c, &terms, &schema.Submit{Order: order, Settings: settings})
@@ -199,6 +205,9 @@ func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
 func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	job, err := s.ownJob(c)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id) }); err != nil { // a stop ends a pause
 		return nil, err
 	}
 	if job.view.Members != nil {

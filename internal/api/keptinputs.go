@@ -81,7 +81,9 @@ func checkMayReadFiles(l *ledger.Ledger, analyst string, sources ...uint64) erro
 
 // checkMayGoOn asks that for a job which exists. The files of a source that was only deleted stay for its sake.
 func checkMayGoOn(l *ledger.Ledger, j *ledger.Job) error {
-	sources := slices.DeleteFunc(slices.Clone(j.Order().KeptBy), func(id uint64) bool { return id == 0 || l.Job(id).Deleted() })
+	sources := slices.DeleteFunc(slices.Clone(j.Order().KeptBy), func(id uint64) bool {
+		return id == 0 || l.Job(id).Deleted() && !l.Job(id).WasTakenBackFrom(j.Order().Analyst)
+	})
 	return checkMayReadFiles(l, j.Order().Analyst, sources...)
 }
 

@@ -83,19 +83,7 @@ func addressOf(r *http.Request) string {
 
 // beginUpload takes one of the analyst's turns, until end is called.
 func (l *limits) beginUpload(analyst string) (end func(), err error) {
-	own := l.uploads.of(analyst, maxUploads)
-	if !own.TryAcquire(1) {
-		return nil, refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
-	}
-	return func() { own.Release(1) }, nil
-}
-
-// turns has a semaphore for each analyst.
-type turns struct{ byAnalyst sync.Map }
-
-func (t *turns) of(analyst string, size int64) *semaphore.Weighted {
-	own, _ := t.byAnalyst.LoadOrStore(analyst, semaphore.NewWeighted(size))
-	return own.(*semaphore.Weighted)
+	return l.uploads.takeOr(refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads), analyst, maxUploads)
 }
 
 // A request that reads a job's outputs holds them in memory until it has been answered: about
@@ -121,8 +109,8 @@ func newReadingRoom() *readingRoom {
 // enter waits until there is room for outputs of some size.
 func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (leave func(), err error) {
 	bytes = min(bytes, readingBytes/2)
-	own := r.analysts.of(analyst, readingBytes/2)
-	if err := own.Acquire(ctx, bytes); err != nil {
+	releaseOwn, err := r.analysts.take(ctx, analyst, bytes, readingBytes/2)
+	if err != nil {
 		return nil, err
 	}
 	room := r.all
@@ -131,11 +119,11 @@ func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (l
 			room = r.aside
 		}
 		if err := room.Acquire(ctx, bytes); err != nil {
-			own.Release(bytes)
+			releaseOwn()
 			return nil, err
 		}
 	}
-	return func() { room.Release(bytes); own.Release(bytes) }, nil
+	return func() { room.Release(bytes); releaseOwn() }, nil
 }
 
 // outputBytes returns the room that reading a job's outputs takes. A contract gives only the largest

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
@@ -45,8 +44,15 @@ func (f listFilter) finds(id uint64, settings *schema.Settings) bool {
 		(f.search == "" || contains(ledger.JobName(id)) || contains(settings.Name) || slices.ContainsFunc(settings.Labels, contains))
 }
 
-func (f listFilter) takesJob(j *ledger.Job) bool {
-	return (f.state == "" || stateOf(j) == f.state) && (f.set == 0 || j.Order().Set == f.set) && f.finds(j.ID(), j.Settings())
+// takesJob also finds a job by a label of its set.
+func (f listFilter) takesJob(l *ledger.Ledger, j *ledger.Job) bool {
+	if f.state != "" && stateOf(j) != f.state || f.set != 0 && j.Order().Set != f.set {
+		return false
+	}
+	if f.label != "" && mayReadWhole(f.reader, l.SetOf(j)) && slices.Contains(l.SetOf(j).Record().Settings.Labels, f.label) {
+		f.label = ""
+	}
+	return f.finds(j.ID(), j.Settings())
 }
 
 func (f listFilter) takesSet(v setView) bool {
@@ -76,52 +82,55 @@ func (f listFilter) candidates(l *ledger.Ledger, before uint64) iter.Seq[*ledger
 	}
 }
 
-// newestOf returns the job at whose place in a list a set's row stands.
-func newestOf(set *ledger.Set, reader string) *ledger.Job {
-	for _, j := range slices.Backward(set.Jobs()) {
-		if mayRead(reader, j) {
-			return j
-		}
-	}
-	return nil
-}
-
 func (s *server) listJobs(c *call) (any, error) {
 	after, size, badPage := c.paging()
 	filter, badFilter := readListFilter(c)
 	if err := cmp.Or(badPage, badFilter); err != nil {
 		return nil, err
 	}
-	before, err := read(s, func(l *ledger.Ledger) (uint64, error) { return serialOf(l, c.account.Name, after) })
+	var place bookmark
+	var before uint64
+	err := s.check(func(l *ledger.Ledger) (err error) {
+		place, before, err = findBookmark(l, c.account.Name, after)
+		return err
+	})
 	list := client.JobPage{Jobs: []client.Job{}}
 	if err != nil {
 		return list, err
 	}
 	var recalled []recollection
-	var last uint64
+	var next string
+	place.complete = place.complete && filter.foldsSets
 	// add is for the row that stands at a job's place.
 	add := func(j *ledger.Job, view func() client.Job) {
 		if len(list.Jobs) == size {
-			list.Next = ledger.JobName(last)
+			list.Next = next
 			return
 		}
 		row := view()
-		row.Log, last = "", j.ID()
+		row.Log, place.last = "", j.ID()
 		if list.Jobs = append(list.Jobs, row); row.Members == nil {
 			recalled = append(recalled, recall(j, row))
 		}
 	}
 	consider := func(l *ledger.Ledger, d *dispatch.Dispatcher, j *ledger.Job) {
-		switch {
-		case !mayRead(filter.reader, j):
-		case !filter.foldsSets || filter.search == ledger.JobName(j.ID()) || !mayReadWhole(filter.reader, l.SetOf(j)):
-			if filter.takesJob(j) {
+		if !mayRead(filter.reader, j) {
+			return
+		}
+		if !filter.foldsSets || filter.search == ledger.JobName(j.ID()) || !mayReadWhole(filter.reader, l.SetOf(j)) {
+			if filter.takesJob(l, j) {
 				add(j, func() client.Job { return s.viewJob(l, j, d, filter.reader) })
 			}
-		case j == newestOf(l.SetOf(j), filter.reader):
-			if v := newSetView(l.SetOf(j), filter.reader); filter.takesSet(v) {
+		} else if set := l.SetOf(j); place.owesRow(set, j, filter.reader) {
+			if v := newSetView(set, filter.reader); filter.takesSet(v) {
 				add(j, func() client.Job { return s.viewSet(l, d, v) })
 			}
+		}
+		if place.complete && mayReadWhole(filter.reader, l.SetOf(j)) {
+			place.pass(l.SetOf(j), j, filter.reader)
+		}
+		if len(list.Jobs) == size && next == "" {
+			next = place.String()
 		}
 	}
 	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
@@ -132,18 +141,4 @@ func (s *server) listJobs(c *call) (any, error) {
 		})
 	})
 	return list, cmp.Or(err, s.checkMemory(recalled...))
-}
-
-// serialOf returns that of the job with a name, or one after all if the name is empty.
-// A page ends at a job's name, since a serial number would tell how busy other analysts are.
-func serialOf(l *ledger.Ledger, analyst, name string) (uint64, error) {
-	if name == "" {
-		return math.MaxUint64, nil
-	}
-	id, _ := ledger.ParseJobName(name)
-	last := l.Job(id)
-	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
-		return 0, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
-	}
-	return last.Serial(), nil
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -60,17 +59,6 @@ func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
 		s.endRevoked(c)
 	}
 	return outcome, err
-}
-
-// commit logs a command in the caller's name. It waits for the outcome even if
-// the caller has gone, so that the next edit starts from it.
-func (s *server) commit(c *call, command *schema.Command) (ledger.Outcome, error) {
-	if err := c.revoked(); err != nil {
-		return ledger.Outcome{}, err
-	}
-	command.Actor = c.account.Name
-	defer s.changes.ring()
-	return s.node.Do(context.WithoutCancel(c.Context()), command)
 }
 
 // doWithSecret is [server.do] for a command with the hash of a new secret, which would be void in a repeat.
@@ -142,11 +130,11 @@ func (s *server) once(c *call, deed func() error) error {
 	if key == nil {
 		return deed()
 	}
-	turn := s.deeds.of(string(key), 1)
-	if err := turn.Acquire(c.Context(), 1); err != nil {
+	release, err := s.deeds.take(c.Context(), string(key), 1, 1)
+	if err != nil {
 		return err
 	}
-	defer turn.Release(1)
+	defer release()
 	switch earlier, err := read(s, func(l *ledger.Ledger) (*schema.Request, error) { return l.Request(key), nil }); {
 	case earlier.GetRefused():
 		return ledger.ErrRefusedBefore

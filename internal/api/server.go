@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -53,8 +55,12 @@ type server struct {
 	reading     *readingRoom
 	arrivals    arrivals
 	submitters  submitters
-	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
-	editing sync.Mutex
+	editing     turns
+	// pending has the turns of the commands that await their commit.
+	pending struct {
+		ofRequest, ofAnalyst turns
+		inAll                *semaphore.Weighted
+	}
 	// calls has each *call that is under way as a key.
 	calls sync.Map
 	// deeds keeps the copies of one request apart.
@@ -74,6 +80,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 	s.arrivals.requests = map[*room.Request]string{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)
+	s.pending.inAll = semaphore.NewWeighted(pendingInAll)
 	s.reading = newReadingRoom()
 	go s.keepSampling(ctx)
 	go s.keepTrimming(ctx)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -30,8 +31,9 @@ func parseSetKind(name client.SetKind) (schema.SetKind, error) {
 func (s *server) openSet(c *call, wanted client.NewSet) (any, error) {
 	kind, badKind := parseSetKind(wanted.Kind)
 	assurance, badAssurance := parseAssurance(wanted.Assurance)
+	shards, badShards := c.number("shards", ledger.MaxSetJobs*contract.MaxShards)
 	settings := &schema.Settings{Name: wanted.Name, Labels: editSet(nil, wanted.Labels, nil)}
-	if err := cmp.Or(badKind, badAssurance, checkSettings(settings), checkText("key", wanted.Key), checkText("group", wanted.Group)); err != nil {
+	if err := cmp.Or(badKind, badAssurance, badShards, checkSettings(settings), checkText("key", wanted.Key), checkText("group", wanted.Group)); err != nil {
 		return nil, err
 	}
 	if wanted.Key == "" {
@@ -46,6 +48,15 @@ func (s *server) openSet(c *call, wanted client.NewSet) (any, error) {
 			return nil, invalid("jobs has %.40q, which is no job's id", name)
 		}
 		open.Jobs = append(open.Jobs, id)
+	}
+	err := s.check(func(l *ledger.Ledger) error {
+		if l.RulesVersion() > setRules { // or a coordinator of 0.6.0 could not read it
+			open.Set.Shards = uint64(shards)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return s.command(c, 0, &schema.Command{Op: &schema.Command_OpenSet{OpenSet: open}})
 }

@@ -55,6 +55,7 @@ func TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob(t *testing.T) {
 
 	u.run("job", "unshare", source.ID, "other")
 	other.refused("no longer shared", "job", "resume", paused.ID)
+	other.refused("no longer shared", "stop", paused.ID, "--shards", "3")
 	other.refused("no longer shared", "sweep", "stop", "s", "--shards", "2")
 	other.refused("no longer shared", "seal", sweep.ID)
 	contains(t, submit(1).body, reader.ID, `"screened"`)
@@ -63,4 +64,28 @@ func TestAnEndedShareGivesNoNewWorkButAKeyStillFindsItsJob(t *testing.T) {
 	u.run("job", "share", source.ID, "other")
 	u.run("job", "delete", source.ID)
 	other.run("seal", sweep.ID)
+
+	source = u.job("submit", writeRelay(t, 9, 10), "--wait")
+	u.run("job", "share", source.ID, "other")
+	paused = other.job("submit", writeRelay(t, 4, 2, filesOf(source), "group = 'of no machine'"))
+	other.run("job", "pause", paused.ID)
+	u.run("job", "unshare", source.ID, "other")
+	u.run("job", "delete", source.ID)
+	other.refused("no longer shared", "job", "resume", paused.ID)
+}
+
+func TestAReaderOfStudiesThatHaveMovedIntoTwoGroupsIsRefused(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
+	u := p.analyst
+	var inputs []string
+	for i, group := range []string{"north", "south"} {
+		set := must(u.OpenSet(t.Context(), client.NewSet{Kind: client.Study, Key: group, Places: 1})).ID
+		source := must(u.Submit(t.Context(), must(jobfile.Load(writeRelay(t, 2+i, 1))), client.SubmitOptions{Set: set, Place: "flows"})).ID
+		u.job("wait", source)
+		must(u.Change(t.Context(), set, client.Change{Group: group}))
+		inputs = append(inputs, fmt.Sprintf("inputs.%s = { job = %q }", group, source))
+	}
+	u.refused("kept to a group", "submit", writeRelay(t, 5, 1, inputs...))
 }

@@ -101,14 +101,15 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 		members.Key = r.Key
 	}
 	if mayReadWhole(v.reader, v.set) {
+		// An earlier run's report must not pass for this one's, but is still the latest if this one has come to nothing.
+		gaveNoResult := row.State == client.Cancelled || row.State == client.Failed
 		row.Name, row.Labels, row.SharedWith = r.Settings.Name, slices.Clone(r.Settings.Labels), slices.Clone(r.Settings.SharedWith)
-		row.Priority, row.HasReport = r.Settings.Priority, len(r.Settings.Report) > 0
+		row.Priority, row.HasReport = r.Settings.Priority, len(r.Settings.Report) > 0 && (!r.EarlierReport || gaveNoResult)
 	}
 	var ended int64
 	for _, j := range v.current {
 		shards := j.Contract().Shards
 		row.Shards, row.Accepted, row.Screened, row.Runs = row.Shards+shards, row.Accepted+j.Accepted(), row.Screened+j.Screened(), row.Runs+j.Runs()
-		members.Done += float64(j.Done()) / float64(shards)
 		if !j.Running() {
 			members.Ended, ended = members.Ended+1, max(ended, j.Ended())
 		}
@@ -123,13 +124,11 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 			row.Dispute.Source = cmp.Or(row.Dispute.Source, ledger.JobName(j.ID()))
 		}
 	}
-	expected := len(v.current)
-	if r.MoreToCome {
-		expected = max(expected+1, int(r.Places))
+	if members.Done = v.set.Done(); v.partial {
+		members.Done = v.set.DoneAmong(v.current)
 	}
-	members.Done /= float64(max(expected, 1))
 	if row.State.Ended() {
-		row.Ended = timeOf(ended)
+		row.Ended = timeOf(max(ended, r.Submitted)) // a later run may have taken up all its jobs
 	}
 	switch row.State {
 	case client.Running:

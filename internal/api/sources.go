@@ -61,7 +61,24 @@ func keepToSourcesGroup(l *ledger.Ledger, order *schema.Order) error {
 		return nil
 	}
 	if order.Group = l.GroupFor(order); order.Group == ledger.Nobody {
-		return refuse(http.StatusConflict, "it reads from a job that is kept to a group, so it cannot run in another group or read from one")
+		return errTwoGroups
+	}
+	return nil
+}
+
+var errTwoGroups = refuse(http.StatusConflict, "it reads from a job that is kept to a group, so it cannot run in another group or read from one")
+
+// checkGroup refuses a new job that no machine could run, or of which nobody can tell who may.
+func checkGroup(l *ledger.Ledger, order *schema.Order) error {
+	switch group := l.GroupFor(order); {
+	case group == ledger.Nobody:
+		return errTwoGroups
+	case group != "":
+		return nil
+	}
+	if source := l.SourceOfUnknownGroup(order); source != nil {
+		return refuse(http.StatusConflict, "it reads from job %s, which was deleted before release 0.6.0, so the pool cannot tell whether that was kept to a group: "+
+			"give this job a group, or run that one again", l.SourceName(order.Analyst, source.ID()))
 	}
 	return nil
 }

@@ -126,3 +126,12 @@ func TestJobsThatWriteMoreThanTheyDeclaredKeepToTheQuota(t *testing.T) {
 		p.analyst.sealsRightly(id, path)
 	}
 }
+
+func TestAnExtensionBooksTheRowsThatItTakesOver(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	base := must(p.analyst.Submit(t.Context(), must(jobfile.Load(writeRows(t, 1))), client.SubmitOptions{})).ID
+	p.analyst.job("wait", base)
+	p.operator.run("account", "quota", "analyst", fmt.Sprint(p.storedBytes()+4_000_000))
+	p.analyst.refused("quota", "job", "extend", base, "--shards", "1001")
+}

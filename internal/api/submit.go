@@ -176,10 +176,11 @@ func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, submit *schem
 		}
 		return nil, nil
 	}
-	if _, earlier, err := l.Placed(submit); earlier != nil || err != nil {
+	placed, earlier, err := l.Placed(submit)
+	if earlier != nil || err != nil {
 		return nil, err
 	}
-	if err := checkMayReadFiles(l, order.Analyst, order.KeptBy...); err != nil {
+	if err := cmp.Or(checkMayReadFiles(l, order.Analyst, order.KeptBy...), checkGroup(l, placed)); err != nil {
 		return nil, err
 	}
 	return s.bookJobs(l, order.Analyst, room.Request{Jobs: 1, Need: room.NeedOf(terms, order)})

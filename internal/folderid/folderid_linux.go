@@ -3,6 +3,7 @@ package folderid
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,4 +16,13 @@ func Of(folder string) (string, error) {
 		return "", &os.PathError{Op: "statx", Path: folder, Err: err}
 	}
 	return fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+}
+
+// MadeAt returns when a folder was made. One whose file system does not say counts as new.
+func MadeAt(folder string) time.Time {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return time.Now()
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
 }

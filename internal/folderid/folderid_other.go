@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 )
 
 // Of returns a folder's identity. The file systems of macOS give no number to a second folder.
@@ -16,3 +17,6 @@ func Of(folder string) (string, error) {
 	}
 	return fmt.Sprint(stat.Ino), nil
 }
+
+// MadeAt takes every folder for a new one, since a copy can keep that date here.
+func MadeAt(string) time.Time { return time.Now() }

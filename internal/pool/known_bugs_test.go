@@ -165,27 +165,6 @@ func TestKnownBug_recheck_stays_open(t *testing.T) {
 	}
 }
 
-func TestKnownBug_old_source_loses_its_group(t *testing.T) {
-	readersGroup := func(rules uint32) string {
-		r := newSetRig(t)
-		r.ledger.Pool().Rules = rules
-		source := r.mustComplete(r.add("", "source", 1, inGroup("insurer")), "root")
-		r.does(r.remove(source))
-		r.apply(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
-		outcome := r.offer("", "reader", 1, func(s *schema.Submit) { s.Order.RestsOn = []uint64{source} })
-		if outcome.Err != nil {
-			return outcome.Err.Error()
-		}
-		return r.ledger.Job(outcome.Job).Order().Group
-	}
-	if got := readersGroup(schema.Version); got != "insurer" {
-		t.Skipf("under the present rules the reader got %q", got)
-	}
-	if readersGroup(4) == "" {
-		t.Error("a job that reads a group's result may run on any volunteer")
-	}
-}
-
 // With so little room for votes, the second job has the first one archived.
 func TestKnownBug_old_jobs_get_no_checks(t *testing.T) {
 	isFoundOut := func(rules int) bool {

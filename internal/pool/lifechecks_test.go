@@ -31,6 +31,7 @@ func (l *life) checkedStep() {
 	}
 	l.asked = nil
 	l.step()
+	l.checkProgress()
 	if l.ledger.RulesVersion() == schema.Version { // the earlier ones bury some jobs with their files
 		l.checkBooks()
 	}
@@ -46,6 +47,21 @@ func (l *life) checkedStep() {
 	}
 	for _, j := range l.ledger.Jobs() {
 		l.checkWhatItReads(j)
+	}
+}
+
+// checkProgress holds that a set's progress does not fall within a run, while it has work left.
+func (l *life) checkProgress() {
+	for _, j := range l.ledger.Jobs() {
+		s := l.ledger.SetOf(j)
+		if s == nil || l.ledger.RulesVersion() < schema.Version {
+			continue
+		}
+		run := [2]uint64{s.ID(), s.Record().Began}
+		if before := l.progress[run]; s.Done() < before && before < 1 || s.Done() > 1 {
+			l.t.Fatalf("set %d went from %v to %v, after %v", s.ID(), before, s.Done(), l.asked)
+		}
+		l.progress[run] = s.Done()
 	}
 }
 

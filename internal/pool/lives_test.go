@@ -54,6 +54,8 @@ type life struct {
 	asked *schema.Command
 	// doomed are the jobs that the next steps try to delete.
 	doomed []uint64
+	// progress is what each run of a set has last shown.
+	progress map[[2]uint64]float64
 
 	follower *rig
 	// tail is the log since the follower's last checkpoint.
@@ -67,12 +69,15 @@ func newLife(t testing.TB, seed uint64, version uint32) *life {
 	}
 	l := &life{
 		setRig: &setRig{rig: newRigAt(t, rules, version), lastID: 1000}, follower: newRigAt(t, rules, version),
-		random: rand.New(rand.NewPCG(seed, 7)), upgraded: version < schema.Version,
+		random: rand.New(rand.NewPCG(seed, 7)), upgraded: version < schema.Version, progress: map[[2]uint64]float64{},
 	}
 	l.reload()
 	l.follower.reload()
 	luck := rand.New(rand.NewPCG(seed, 8))
-	l.onApply = func(command *schema.Command) { l.follow(command, luck) }
+	l.onApply = func(command *schema.Command) {
+		l.checkProgress()
+		l.follow(command, luck)
+	}
 	for i := range 24 {
 		l.enrol(fmt.Sprint("w", i), fmt.Sprint("o", i*5/6), false)
 	}

@@ -193,10 +193,19 @@ func TestOneCommandPausesCancelsAndDeletesAStudy(t *testing.T) {
 	}
 }
 
-func TestASetsReportOutlivesSweepsAndGoesWithItsRunOrItsLastJob(t *testing.T) {
+func TestASetsReportOutlivesSweepsAndGoesWithTheNextOrItsLastJob(t *testing.T) {
 	r, report := newSetRig(t), contract.HashOf([]byte("report"))
+	attach := func(report contract.Hash) {
+		r.must(&schema.Command{Actor: "analyst", Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: report[:]}}})
+		r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Fields: []string{"report"}, Settings: &schema.Settings{Report: report[:]}}}})
+	}
 	for _, end := range []func(job uint64){
-		func(uint64) { r.open(&schema.Set{Kind: study}) },
+		func(uint64) {
+			if r.open(&schema.Set{Kind: study}); r.ledger.Blob(report) == nil {
+				t.Error("the report has gone before the next run has one")
+			}
+			attach(contract.HashOf([]byte("next")))
+		},
 		func(job uint64) { r.does(r.remove(job)) },
 	} {
 		r.open(&schema.Set{Kind: study, Places: 1})
@@ -204,8 +213,7 @@ func TestASetsReportOutlivesSweepsAndGoesWithItsRunOrItsLastJob(t *testing.T) {
 		if r.ledger.Job(job).Running() {
 			r.mustComplete(job, "")
 		}
-		r.must(&schema.Command{Actor: "analyst", Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: report[:]}}})
-		r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Fields: []string{"report"}, Settings: &schema.Settings{Report: report[:]}}}})
+		attach(report)
 		for range 20 {
 			r.must(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}})
 		}

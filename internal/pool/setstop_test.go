@@ -176,3 +176,17 @@ func (r *setRig) failAt(job, shard uint64) {
 		r.count(&schema.Vote{Worker: uint32(r.ids[name]), Job: job, Start: shard, Failure: failure, Drawn: r.ledger.Pool().Applied})
 	}
 }
+
+func TestAStopReachesTheJobsOfAStudysEarlierRuns(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study})
+	begun, idle := r.add("years", "a", 8), r.add("maps", "a", 8)
+	r.compute(begun, 3, "right", "ann", "bob", "cy")
+	r.open(&schema.Set{Kind: study})
+	current := r.mustComplete(r.add("years", "changed", 2), "")
+	r.does(r.stopAll(0))
+	shorter, now := r.ledger.Job(r.ledger.Job(begun).StoppedAs()), r.ledger.Set(r.set).Current()
+	if shorter == nil || shorter.Accepted() != 3 || r.ledger.Job(idle).Running() || len(now) != 1 || now[0].ID() != current {
+		t.Errorf("after the stop: %s", r.everything())
+	}
+}

@@ -24,6 +24,8 @@ type Pool struct {
 	Name string
 	// Twin is the results folder of the study's draft, or of the study if this is its draft. Both have the same data, and so keep to one group.
 	Twin string
+	// Shards is about how many the study's jobs will have, if that is known.
+	Shards uint64
 
 	first     sync.Once
 	set       string
@@ -91,7 +93,7 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 	}
 	terms := client.NewSet{
 		Kind: client.Study, Key: own.Key, Name: fmt.Sprintf("%.*s", jobfile.MaxLabelRunes, p.Name), Group: first.File.Group, Assurance: first.File.Assurance,
-		Labels: []string{"flood"}, Jobs: own.Jobs,
+		Labels: []string{"flood"}, Jobs: own.Jobs, Shards: p.Shards,
 	}
 	set, err := p.Client.OpenSet(ctx, terms)
 	if err == nil && len(terms.Jobs) > 0 { // they have joined as a run of their own, and this is the next

@@ -23,8 +23,9 @@ const keyNoteFile = "set.key"
 // original's set, the copy would be shown to all who may read that, and deleting either would delete both.
 type keyNote struct {
 	Key string `json:"key"`
-	// A note of release 0.6.0 has the path of its Folder in place of a FolderID.
+	// A note of release 0.6.0 has its Host and the path of its Folder in place of a FolderID.
 	FolderID string `json:"folder_id"`
+	Host     string `json:"host,omitempty"`
 	Folder   string `json:"folder,omitempty"`
 	// Jobs are those that this folder submitted before there were sets. As members, they too are kept to the study's group.
 	Jobs []string `json:"jobs,omitempty"`
@@ -39,7 +40,7 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 	}
 	note := keyNote{Key: rand.Text(), FolderID: here}
 	if saved.FolderID == "" && !saved.hasOriginalBeside(here) {
-		if err := note.inherit(ctx, pool, folder, saved.Key); err != nil {
+		if err := note.inherit(ctx, pool, folder, saved); err != nil {
 			return note, err
 		}
 	}
@@ -54,28 +55,44 @@ func (n *keyNote) hasOriginalBeside(folderID string) bool {
 	return err == nil && there != folderID && original.Key == n.Key
 }
 
+// wasWrittenIn reports whether the note names this very folder, and that is older than the run which it began.
+// A copy that has taken its original's place is younger.
+func (n *keyNote) wasWrittenIn(folderID string, runBegan time.Time) bool {
+	there, _ := folderid.Of(n.Folder)
+	host, _ := os.Hostname()
+	return there == folderID && n.Host == host && folderid.MadeAt(n.Folder).Before(runBegan.Add(noteSlack))
+}
+
+// noteSlack lies between a note and what it names: the pool gives whole seconds, and a request takes time.
+const noteSlack = 2 * time.Second
+
 // inherit takes over the set and the jobs that an earlier release noted, if each note was written as they were submitted.
-// One that was written at another time has been copied from elsewhere.
-func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder, key string) (failure error) {
-	const slack = 2 * time.Second // the pool gives whole seconds, and a request lies between the two
-	owns := func(note string, found client.Job, err error) bool {
+// One that was written at another time has been copied from elsewhere, or was written again by a run that never reached the pool.
+func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder string, saved keyNote) (failure error) {
+	submitted := func(found client.Job, err error) (at time.Time, exists bool) {
 		if err != nil && !isNotFound(err) {
 			failure = err
 		}
-		return err == nil && folderid.WrittenAt(note).Sub(found.Submitted.Add(pool.ClockAhead())).Abs() < slack
+		return found.Submitted.Add(pool.ClockAhead()), err == nil
 	}
-	if key != "" {
-		if set, err := pool.FindSet(ctx, client.Study, key); owns(filepath.Join(folder, keyNoteFile), set, err) {
-			n.Key = key
+	isAsOld := func(note string, as time.Time) bool { return folderid.WrittenAt(note).Sub(as).Abs() < noteSlack }
+	if saved.Key != "" {
+		began, exists := submitted(pool.FindSet(ctx, client.Study, saved.Key))
+		if exists && (isAsOld(filepath.Join(folder, keyNoteFile), began) || saved.wasWrittenIn(n.FolderID, began)) {
+			n.Key = saved.Key
 		}
 	}
 	jobs, _ := os.ReadDir(folder)
 	for i := 0; i < len(jobs) && failure == nil; i++ {
-		note := filepath.Join(folder, jobs[i].Name(), "job.id") // of release 0.5.0, or an earlier one
+		note := filepath.Join(folder, jobs[i].Name(), "job.id") // to which release 0.5.0 added each job of that place
 		ids, _ := os.ReadFile(note)
+		var earlier []string
 		for id := range strings.FieldsSeq(string(ids)) {
-			if job, err := pool.Status(ctx, id); owns(note, job, err) {
-				n.Jobs = append(n.Jobs, id)
+			switch at, exists := submitted(pool.Status(ctx, id)); {
+			case exists && isAsOld(note, at):
+				n.Jobs, earlier = append(append(n.Jobs, earlier...), id), nil
+			case exists && folderid.MadeAt(filepath.Dir(note)).Before(at.Add(noteSlack)): // or it came along in a copy
+				earlier = append(earlier, id)
 			}
 		}
 	}

@@ -88,3 +88,29 @@ func TestANoteOfAnEarlierReleaseCountsOnlyIfItIsAsOldAsWhatItNames(t *testing.T)
 		}
 	}
 }
+
+// Release 0.6.0 wrote its note again before it asked the pool, and 0.5.0 added to its note. So both can be younger than what they name.
+func TestAFolderThatIsOlderThanItsJobsKeepsThemThoughItsNotesAreYounger(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	host, _ := os.Hostname()
+	key, _ := json.Marshal(keyNote{Key: "old", Host: host, Folder: folder})
+	stored := fstest.MapFS{keyNoteFile: {Data: key}, "flows/job.id": {Data: []byte("original earlier last")}}
+	if err := os.Mkdir(filepath.Join(folder, "flows"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	made := time.Now()
+	if time.Sleep(2 * noteSlack); folderid.MadeAt(folder).After(made) {
+		t.Skip("this file system does not date its folders")
+	}
+	if err := os.CopyFS(folder, stored); err != nil {
+		t.Fatal(err)
+	}
+	times := map[string]time.Time{"sets": made, "original": made.Add(-time.Minute), "earlier": made, "last": folderid.WrittenAt(filepath.Join(folder, "flows/job.id"))}
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: times[filepath.Base(r.URL.Path)]})
+	}))
+	if note, err := ownNote(t.Context(), pool, folder); err != nil || note.Key != "old" || !slices.Equal(note.Jobs, []string{"earlier", "last"}) {
+		t.Errorf("the folder owns %+v: %v", note, err)
+	}
+}

@@ -147,6 +147,7 @@ func (l *Ledger) raise(j *Job) {
 	if !j.isLive() { // the recount of another member of its set has ended it
 		return
 	}
+	l.holdProgress(j)
 	if j.record.VotesDropped {
 		l.startAgain(j)
 	} else if j.Paired() {

@@ -65,6 +65,7 @@ func (l *Ledger) deleteAll(jobs []*Job) {
 			j.record.Checks = nil
 		}
 		l.removeMember(j)
+		l.noteEndedShares(j)
 		j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
 		if !j.contract.KeepsFiles() { // or it is dropped below, unless a reader needs it
 			l.dropResult(j)
@@ -175,4 +176,21 @@ func (book *jobBook) bury(j *Job) {
 			j.record.LogIndex, j.record.Result.Root = was.LogIndex, was.Result.Root
 		}
 	}
+}
+
+// noteEndedShares is for a job that is about to be deleted, and so to forget who may read it.
+func (book *jobBook) noteEndedShares(j *Job) {
+	if book.RulesVersion() < 6 || !j.contract.KeepsFiles() {
+		return
+	}
+	for _, reader := range book.readersOf(j) {
+		if analyst := reader.record.Order.Analyst; !j.knownTo(analyst) {
+			j.record.TakenBackFrom = edited(j.record.TakenBackFrom, []string{analyst}, nil)
+		}
+	}
+}
+
+// WasTakenBackFrom reports whether a deleted job was by then no longer shared with an analyst whose job reads it.
+func (j *Job) WasTakenBackFrom(analyst string) bool {
+	return slices.Contains(j.record.TakenBackFrom, analyst)
 }

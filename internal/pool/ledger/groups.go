@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -110,4 +113,58 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 		}
 	}
 	l.outcome.Regrouped = len(s.jobs) > 0
+}
+
+// SourceOfUnknownGroup returns one of an order's that may have been kept to a group, but was buried
+// by rules that kept no group. A job with the same result and a known group stands for it.
+func (l *Ledger) SourceOfUnknownGroup(order *schema.Order) *Job {
+	hasLostGroup := func(j *Job) bool {
+		return j != nil && j.contract == nil && j.hasBeenSealed() && len(j.Result().Root) == 0
+	}
+	for _, id := range order.RestsOn {
+		source := l.Job(id)
+		if !hasLostGroup(source) || !slices.ContainsFunc(l.Invitations(), func(i *schema.Invitation) bool { return i.Group != "" }) {
+			continue
+		}
+		isPublic := func(twin *Job) bool { return !hasLostGroup(twin) && l.GroupOf(twin) == "" }
+		if !slices.ContainsFunc(l.twinsOf(contract.Hash(source.Result().Hash)), isPublic) {
+			return source
+		}
+	}
+	return nil
+}
+
+// migrateStudyGroups is for the flood studies of release 0.5.0, which had no set that could be given a group. Their jobs
+// are named "STUDY: PLACE". An ended one keeps to the group that a later job of its study, or of its very contract, has.
+func (l *Ledger) migrateStudyGroups(allInMemory bool) {
+	unread := 100_000 // the pool stands still meanwhile, and the jobs of 0.5.0 come first
+	type kinship struct{ analyst, by string }
+	public := map[kinship][]uint64{}
+	for j := range l.JobsAfter(0) {
+		if unread--; unread < 0 && !allInMemory {
+			return
+		}
+		order, settings := j.record.Order, j.record.Settings
+		if j.contract == nil || !slices.Contains(settings.Labels, "flood") {
+			continue
+		}
+		kinships := []kinship{{order.Analyst, j.contractHash.String()}}
+		if end := strings.LastIndex(settings.Name, ": "); end >= 0 {
+			kinships = append(kinships, kinship{order.Analyst, settings.Name[:end]})
+		}
+		for _, kin := range kinships {
+			switch {
+			case order.Group != "":
+				for _, id := range public[kin] {
+					earlier := l.Job(id)
+					earlier.record.GroupOfSet = order.Group
+					l.saveJob(earlier)
+					l.outcome.Regrouped = true
+				}
+				delete(public, kin)
+			case order.Set == 0 && !j.Running():
+				public[kin] = append(public[kin], j.ID())
+			}
+		}
+	}
 }

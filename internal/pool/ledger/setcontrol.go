@@ -38,6 +38,8 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 		return refuse("the timeout of a %s changes only as it is resumed", SetKindName(r.Kind))
 	case slices.ContainsFunc(change.Fields, isReport) && len(s.jobs) == 0:
 		return refuse("%s has no jobs to report on", s.name())
+	case names("private_report") && r.EarlierReport:
+		return refuse("a private report must follow one of the same run that others may see")
 	}
 
 	if names("complete") && r.MoreToCome && l.RulesVersion() >= termsRules {
@@ -45,6 +47,7 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	}
 	former := r.Settings
 	r.Settings, r.MoreToCome = settings, r.MoreToCome && !names("complete")
+	r.EarlierReport = r.EarlierReport && !names("report")
 	l.replaceReports(r.Analyst, former, settings, change.Fields)
 	if change.Group != "" {
 		l.keepToGroup(s, change.Group)

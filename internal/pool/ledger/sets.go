@@ -19,6 +19,8 @@ type Set struct {
 	jobs   []*Job
 	places map[string][]*Job
 
+	// heldAt is the log index of the last command that has held its progress.
+	heldAt uint64
 	// usedAt is the count of checkpoints when it was last asked for.
 	usedAt           uint64
 	listed           listing
@@ -125,6 +127,7 @@ func (book *jobBook) removeMember(j *Job) {
 	if s == nil {
 		return
 	}
+	book.holdProgress(j)
 	if s.places[place] = unlist(s.places[place], j); len(s.places[place]) == 0 {
 		delete(s.places, place)
 	}
@@ -143,6 +146,7 @@ func (book *jobBook) takePlace(j *Job) {
 	if s == nil || j.record.Order.Place == "" {
 		return
 	}
+	book.holdProgress(j)
 	j.record.PlacedAt = book.index
 	book.saveJob(j)
 	if r := s.record; r.MoreToCome && r.Places > 0 && len(s.places) >= int(r.Places) && len(s.Current()) >= int(r.Places) {
@@ -171,8 +175,12 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 		r.Settings.Paused = s.isPaused()
 	}
 	r.Began, r.Submitted, r.MoreToCome, r.CutShort, r.Cancelled = l.index, l.time, true, false, false
-	// The report was of the last run's jobs.
-	l.unused.blobs, r.Settings.Report, r.Settings.PrivateReport = append(l.unused.blobs, reportsIn(r.Settings)...), nil, nil
+	r.Shards, r.LeastDone, s.heldAt = wanted.Shards, 0, l.index
+	if l.RulesVersion() >= termsRules {
+		r.EarlierReport = len(r.Settings.Report) > 0
+	} else {
+		l.unused.blobs, r.Settings.Report, r.Settings.PrivateReport = append(l.unused.blobs, reportsIn(r.Settings)...), nil, nil
+	}
 	for _, id := range open.Jobs {
 		if j := l.Job(id); j != nil && !j.Deleted() && j.record.Order.Analyst == r.Analyst && j.record.Order.Set == 0 && len(s.jobs) < MaxSetJobs {
 			l.join(s, j)

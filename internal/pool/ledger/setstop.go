@@ -18,6 +18,8 @@ type Cut struct {
 	Rerun *Job
 	// Cancelled is the other unfinished jobs that are longer.
 	Cancelled []*Job
+	// Earlier says that the job is not current, and so its shorter one is not either.
+	Earlier bool
 }
 
 // ownLengthRules is the version from which a stop cuts each job of a study to its own length, and spares what other jobs rest on.
@@ -81,7 +83,7 @@ func (cut Cut) ends() []*Job {
 // cutEachByItself is for a study, whose jobs' shards have nothing in common. A job that another rests on stays whole.
 func (book *jobBook) cutEachByItself(s *Set, shards uint64) (cuts []Cut, err error) {
 	jobs := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !j.Unfinished() && !s.wasCut(j) })
-	if len(jobs) == 0 {
+	if len(jobs) == 0 && !slices.ContainsFunc(s.jobs, (*Job).Unfinished) {
 		return nil, refuse("%s has no unfinished job", s.name())
 	}
 	for _, j := range slices.DeleteFunc(jobs, func(j *Job) bool { return !j.Unfinished() }) {
@@ -94,7 +96,32 @@ func (book *jobBook) cutEachByItself(s *Set, shards uint64) (cuts []Cut, err err
 		}
 		cuts = append(cuts, book.planCut(s, j, length))
 	}
-	return cuts, nil
+	return append(cuts, book.cutEarlierJobs(s, cuts, shards)...), nil
+}
+
+// cutEarlierJobs is for a study's jobs that are running though they are not current, and that no cut has yet.
+// One that would keep no shard of its own is cancelled.
+func (book *jobBook) cutEarlierJobs(s *Set, planned []Cut, shards uint64) (cuts []Cut) {
+	hasCut := map[*Job]bool{}
+	for _, cut := range planned {
+		for _, j := range append(cut.ends(), cut.Kept) {
+			hasCut[j] = true
+		}
+	}
+	for _, j := range s.jobs {
+		if !j.Running() || hasCut[j] || s.holderOf(j.record.Order.Place) == j || book.CheckNoneRestsOn(j) != nil {
+			continue
+		}
+		length, base := cmp.Or(shards, book.commonLength(s, []*Job{j})), book.Job(j.record.Order.Extends)
+		switch {
+		case length >= j.contract.Shards:
+		case length == 0 || base != nil && length <= base.contract.Shards:
+			cuts = append(cuts, Cut{Shards: length, Cancelled: []*Job{j}, Earlier: true})
+		case book.checkStop(j, length) == nil:
+			cuts = append(cuts, Cut{Shards: length, Stopped: j, Earlier: true})
+		}
+	}
+	return cuts
 }
 
 // cutToOneLength is for a sweep, whose variants are compared shard for shard. Version 5 cut a study's unfinished jobs so too.
@@ -248,7 +275,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 		case cut.Stopped != nil:
 			stop := known[cut.Stopped.ID()]
 			_ = l.stopBy(cut.Stopped, &schema.Stop{NewId: seed, Shards: cut.Shards, Searched: stop.GetSearched(), Slots: stop.GetSlots()}, atOnce)
-			if shorter := l.Job(cut.Stopped.StoppedAs()); shorter != nil && l.RulesVersion() >= termsRules {
+			if shorter := l.Job(cut.Stopped.StoppedAs()); shorter != nil && !cut.Earlier && l.RulesVersion() >= termsRules {
 				l.takePlace(shorter) // even if its work is that of an earlier run's extension
 			}
 		case cut.Rerun != nil && (cut.Rerun.isLive() || l.keepsFirstShards(cut.Rerun, cut.Shards)) && l.checkSources(cut.Rerun.record.Order) == nil:

@@ -11,6 +11,7 @@ func (c *clerk) RulesVersion() uint32 { return c.pool.Rules }
 
 // raiseRules brings the records of each version into the shape that the next expects.
 func (l *Ledger) raiseRules(version uint32) {
+	allInMemory := l.pool.Rules < indexRules
 	if l.pool.Rules == 1 && version >= 2 {
 		l.pool.Rules = 2
 		l.migrateOwners()
@@ -38,6 +39,7 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateArbiters()
 		l.beginWarningSeals()
 		l.migrateUnfilledSets()
+		l.migrateStudyGroups(allInMemory)
 	}
 }
 

@@ -60,6 +60,11 @@ func (n Need) with(rows uint64) Need {
 	return Need{n.Result + kept*rows, n.Rows + rows, n.Working + passing*rows, n.Files}
 }
 
+// RowBytesEach returns how many bytes of concat rows a shard wrote on average, by what its job's result takes.
+func RowBytesEach(c *contract.Contract, resultBytes uint64) float64 {
+	return float64(less(resultBytes, reduce.MaxKeptBytes(c))/keptCopies) / float64(c.Shards)
+}
+
 // RowBytesIn returns how much of a block's value of so many bytes must be rows of concat outputs.
 func RowBytesIn(c *contract.Contract, b reduce.Block, bytes uint64) uint64 {
 	return less(bytes, reduce.MaxFixedBytes(c, b.Level))

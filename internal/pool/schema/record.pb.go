@@ -3148,6 +3148,8 @@ type Job struct {
 	Deleted bool `protobuf:"varint,41,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The hash of the report that it had when it was deleted.
 	FormerReport []byte `protobuf:"bytes,42,opt,name=former_report,json=formerReport,proto3" json:"former_report,omitempty"`
+	// From version 6 on: the analysts whose jobs read its files, and with whom it was no longer shared when it was deleted.
+	TakenBackFrom []string `protobuf:"bytes,620,rep,name=taken_back_from,json=takenBackFrom,proto3" json:"taken_back_from,omitempty"`
 	// What has yet to be counted again, oldest first. Until then it cannot end.
 	Recounts []*Recount `protobuf:"bytes,43,rep,name=recounts,proto3" json:"recounts,omitempty"`
 	// Its risk budget, in twentieths of a fair price. Without one it counts whole candidates, up to a fixed limit.
@@ -3475,6 +3477,13 @@ func (x *Job) GetDeleted() bool {
 func (x *Job) GetFormerReport() []byte {
 	if x != nil {
 		return x.FormerReport
+	}
+	return nil
+}
+
+func (x *Job) GetTakenBackFrom() []string {
+	if x != nil {
+		return x.TakenBackFrom
 	}
 	return nil
 }
@@ -5302,7 +5311,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x83\x11\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xac\x11\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5343,7 +5352,8 @@ const file_record_proto_rawDesc = "" +
 	"\twork_kept\x18( \x01(\bR\bworkKept\x12+\n" +
 	"\x11first_shards_kept\x18\xea\x01 \x01(\bR\x0ffirstShardsKept\x12\x18\n" +
 	"\adeleted\x18) \x01(\bR\adeleted\x12#\n" +
-	"\rformer_report\x18* \x01(\fR\fformerReport\x124\n" +
+	"\rformer_report\x18* \x01(\fR\fformerReport\x12'\n" +
+	"\x0ftaken_back_from\x18\xec\x04 \x03(\tR\rtakenBackFrom\x124\n" +
 	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12\x1b\n" +
 	"\x06budget\x182 \x01(\rH\x00R\x06budget\x88\x01\x01\x12(\n" +
 	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShards\x12(\n" +

@@ -934,6 +934,11 @@ func (m *Job) CloneVT() *Job {
 		copy(tmpBytes, rhs)
 		r.FormerReport = tmpBytes
 	}
+	if rhs := m.TakenBackFrom; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TakenBackFrom = tmpContainer
+	}
 	if rhs := m.Recounts; rhs != nil {
 		tmpContainer := make([]*Recount, len(rhs))
 		for k, v := range rhs {
@@ -3968,6 +3973,17 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TakenBackFrom) > 0 {
+		for iNdEx := len(m.TakenBackFrom) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TakenBackFrom[iNdEx])
+			copy(dAtA[i:], m.TakenBackFrom[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TakenBackFrom[iNdEx])))
+			i--
+			dAtA[i] = 0x26
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.SealedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedAt))
@@ -7073,6 +7089,12 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.SealedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealedAt))
+	}
+	if len(m.TakenBackFrom) > 0 {
+		for _, s := range m.TakenBackFrom {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15758,6 +15780,38 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenBackFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TakenBackFrom = append(m.TakenBackFrom, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27304,6 +27358,42 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenBackFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TakenBackFrom = append(m.TakenBackFrom, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -139,7 +139,7 @@ export function bytes(n) {
  * Rounds down, so that 100% means all.
  * @type {(part: number, whole: number) => string}
  */
-export const percent = (part, whole) => `${Math.floor((100 * part) / Math.max(whole, 1))}%`;
+export const percent = (part, whole) => `${Math.floor((100 * part) / Math.max(whole, 1) + 1e-9)}%`; // a float holds 0.29 a little too low
 
 /** @type {(time: string) => string} */
 export const when = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func (c crowd) do(commands ...*schema.Command) {
+	for _, command := range commands {
+		c.doEach(1, func(int) *schema.Command { return command })
+	}
+}
+
+func (c crowd) openStudy(id uint64, labels ...string) {
+	set := &schema.Set{Id: id, Analyst: "analyst", Key: fmt.Sprint(id), Settings: &schema.Settings{Labels: labels}}
+	c.do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: set}}})
+}
+
+func (c crowd) addTo(set uint64) uint64 {
+	id, hash := coordinator.NewID(), contract.HashOf([]byte("analyst"))
+	terms := contract.Contract{Kernel: hash, Shards: 1, MemoryBytes: 1 << 30, Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
+	order := &schema.Order{Id: id, Analyst: "analyst", Contract: terms.Encode(), SubmittedKernel: hash[:], Set: set, Place: fmt.Sprint(id)}
+	c.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	return id
+}
+
+func fetch[T any](c crowd, path string) (answer T) {
+	if err := json.Unmarshal(c.get("analyst", path), &answer); err != nil {
+		c.Fatal(err)
+	}
+	return answer
+}
+
+func TestPagesHaveOneRowForEachSetThoughItsJobsComeAndGo(t *testing.T) {
+	t.Parallel()
+	const sets, firstSet = 8, 100
+	c, random := newCrowd(t, 0, 0, 1), rand.New(rand.NewPCG(1, 2))
+	var jobs [sets][]uint64
+	for set := range uint64(sets) {
+		c.openStudy(firstSet + set)
+		jobs[set] = []uint64{c.addTo(firstSet + set)}
+	}
+	change := func() {
+		set := random.Uint64N(sets)
+		if at := random.IntN(len(jobs[set])); len(jobs[set]) > 2 && at > 0 { // its oldest stays
+			c.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: jobs[set][at]}}, &schema.Command{Op: &schema.Command_Delete{Delete: jobs[set][at]}})
+			jobs[set] = slices.Delete(jobs[set], at, at+1)
+		} else {
+			jobs[set] = append(jobs[set], c.addTo(firstSet+set))
+		}
+	}
+	for round := range 12 {
+		var rows []string
+		for page := (client.JobPage{}); len(rows) == 0 || page.Next != ""; {
+			page = fetch[client.JobPage](c, fmt.Sprintf("/jobs?sets=true&limit=%d&after=%s", 1+round%3, page.Next))
+			for _, row := range page.Jobs {
+				rows = append(rows, row.ID)
+			}
+			change()
+			change()
+		}
+		if slices.Sort(rows); len(rows) != sets+1 || len(slices.Compact(slices.Clone(rows))) != len(rows) {
+			t.Fatalf("round %d: the pages of %d sets and a job have %v", round, sets, rows)
+		}
+	}
+}
+
+func FuzzBookmarks(f *testing.F) {
+	f.Add((&bookmark{last: 7, shown: []setMark{{1, 2, 3}}, complete: true}).String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if b, ok := parseBookmark(text); ok && text != "" {
+			if again, _ := parseBookmark(b.String()); again.last != b.last || again.complete != b.complete || !slices.Equal(again.shown, b.shown) {
+				t.Errorf("%q reads as %+v, and then as %+v", text, b, again)
+			}
+		}
+	})
+}
+
+func TestASetsLabelFindsItsJobs(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 0, 0, 1)
+	c.openStudy(100, "coast")
+	job := ledger.JobName(c.addTo(100))
+	if found := fetch[client.JobPage](c, "/jobs?label=coast").Jobs; len(found) != 1 || found[0].ID != job {
+		t.Errorf("the label finds %+v", found)
+	}
+}
+
+func TestAnEarlierRunsReportShowsOnlyIfTheLatestGaveNoResult(t *testing.T) {
+	t.Parallel()
+	const study = 100
+	c, path := newCrowd(t, 0, 0, 1), "/jobs/"+ledger.JobName(study)
+	c.openStudy(study)
+	c.addTo(study)
+	if status := c.send(t.Context(), "analyst", http.MethodPut, path+"/report", "<title>The river</title>"); status != http.StatusOK {
+		t.Fatalf("attaching the report gives %d", status)
+	}
+	c.openStudy(study)
+	whileRunning := fetch[client.Job](c, path).HasReport
+	c.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: study}})
+	if onceCancelled := fetch[client.Job](c, path).HasReport; whileRunning || !onceCancelled {
+		t.Errorf("the rerun had a report: %v; once cancelled: %v", whileRunning, onceCancelled)
+	}
+}

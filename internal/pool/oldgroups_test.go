@@ -1,0 +1,45 @@
+package pool
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func TestASourceThatHasLostItsGroupIsNotTakenForAPublicOne(t *testing.T) {
+	for _, poolHasGroups := range []bool{true, false} {
+		r := newSetRig(t)
+		if r.ledger.Pool().Rules = 4; poolHasGroups {
+			r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: testKernel[:], Owner: "it", Group: "insurer", MaxUses: 1}}})
+		}
+		source := r.mustComplete(r.add("", "source", 1), "root")
+		r.does(r.remove(source))
+		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		reader := &schema.Order{RestsOn: []uint64{source}}
+		if unknown := r.ledger.SourceOfUnknownGroup(reader) != nil; unknown != poolHasGroups {
+			t.Errorf("the pool has groups: %v, and the source's is unknown: %v", poolHasGroups, unknown)
+		}
+		if r.mustComplete(r.add("", "source", 1), "root"); r.ledger.SourceOfUnknownGroup(reader) != nil {
+			t.Error("a public job with the same result does not stand for it")
+		}
+	}
+}
+
+func TestAStudyFromBeforeSetsKeepsToTheGroupThatItMovedInto(t *testing.T) {
+	r := newSetRig(t)
+	r.ledger.Pool().Rules = 4
+	run := func(name, seed, group string) uint64 {
+		named := func(s *schema.Submit) { s.Settings = &schema.Settings{Name: name, Labels: []string{"flood"}} }
+		return r.mustComplete(r.add("", seed, 1, named, inGroup(group)), "")
+	}
+	want := map[uint64]string{run("river: flows", "a", ""): "insurer", run("draft: years", "b", ""): "insurer", run("coast: flows", "c", ""): ""}
+	run("river: years", "b", "insurer")
+	want[run("river: flows", "public again", "")] = ""
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	r.reload()
+	for id, group := range want {
+		if j := r.ledger.Job(id); r.ledger.GroupOf(j) != group {
+			t.Errorf("%s may run in %q, want %q", j.Settings().Name, r.ledger.GroupOf(j), group)
+		}
+	}
+}
