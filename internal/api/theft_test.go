@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
@@ -68,7 +69,12 @@ func TestANewEpochEndsEverySessionThatTheOldSecretMade(t *testing.T) {
 	}
 	before := ask()
 	p.operator.run("pool", "new-epoch")
-	if after := ask(); before != http.StatusOK || after != http.StatusUnauthorized {
+	var after int
+	pooltest.Eventually(t, "the gateway has a link again", func() bool { // a new epoch ends them all
+		after = ask()
+		return after != http.StatusBadGateway && after != http.StatusServiceUnavailable
+	})
+	if before != http.StatusOK || after != http.StatusUnauthorized {
 		t.Errorf("the cookie got %d, and then %d", before, after)
 	}
 }
