@@ -53,9 +53,12 @@ func (s *server) propose(c *call, command *schema.Command) (ledger.Outcome, erro
 // beginEdit holds off other edits from reading a record to storing its changed copy, so that none undoes another.
 // Only its own analyst changes a job, while any operator changes any account.
 func (s *server) beginEdit(c *call) (end func(), err error) {
-	records := c.account.Name
 	if c.account.Role == schema.Role_ROLE_OPERATOR {
-		records = ""
+		return s.beginEditOfAccounts(c.Context())
 	}
-	return s.editing.take(c.Context(), records, 1, 1)
+	return s.editing.take(c.Context(), c.account.Name, 1, 1)
+}
+
+func (s *server) beginEditOfAccounts(ctx context.Context) (end func(), err error) {
+	return s.editing.take(ctx, "", 1, 1) // which is no analyst's name
 }

@@ -119,8 +119,11 @@ func (s *server) heedRevocations(ctx context.Context, list revocationList) (cove
 	if lacks, err := s.lacksAuditEntry(list.Change); err != nil || !lacks || !line.Supersedes(list.Epoch) {
 		return !lacks, err
 	}
-	s.editing.Lock()
-	defer s.editing.Unlock()
+	end, err := s.beginEditOfAccounts(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer end()
 	defer s.changes.ring()
 	defer s.endRevoked(nil)
 	commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) { return l.CommandsToRepeat(list.Revocations), nil })
