@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
@@ -34,32 +35,32 @@ func partsOf(folder string, input contract.Input, index *inputs.Index) []Part {
 
 // inputs writes each input's index, if it has one, and its files.
 func (w *writer) inputs(folder string, of Source) {
-	c := of.Contract
-	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
-		blob, err := of.Blob(input.Hash)
-		if err != nil {
-			return nil, err
-		}
-		defer blob.Close()
-		return io.ReadAll(io.LimitReader(blob, inputs.MaxIndexBytes+1))
-	})
-	if err != nil && w.err == nil {
-		w.err = fmt.Errorf("exporting the inputs: %w", err)
-	}
-	for i, index := range indexes {
-		input := c.Inputs[i]
-		if input.Kind == contract.Whole {
+	for i, input := range of.Contract.Inputs {
+		holder, isShared := w.holders[input]
+		switch {
+		case w.err != nil, isShared && holder != folder:
+		case input.Kind == contract.Whole:
 			w.blob(folder+inputsFolder+input.Name, of, input.Hash)
-			continue
-		} else if input.Kind == contract.Kept {
+		case input.Kind == contract.Kept:
 			w.kept(folder, of, i)
-			continue
+		default:
+			w.indexed(folder, of, i)
 		}
-		w.bytes(folder+indexesFolder+input.Name, index.Encode())
-		joined := &chunkReader{source: of, input: i, chunks: index.Chunks}
-		for _, part := range partsOf(folder, input, index) {
-			w.part(part.Name, func(body io.Writer) error { return joined.copyTo(body, part.Size) })
-		}
+	}
+}
+
+func (w *writer) indexed(folder string, of Source, i int) {
+	input := of.Contract.Inputs[i]
+	indexes, err := inputs.LoadIndexes([]contract.Input{input}, of.index)
+	if err != nil {
+		w.err = fmt.Errorf("exporting the inputs: %w", err)
+		return
+	}
+	w.bytes(folder+indexesFolder+input.Name, indexes[0].Encode())
+	joined := chunkReader{source: of, input: i, chunks: indexes[0].Chunks}
+	ahead := joined
+	for _, part := range partsOf(folder, input, indexes[0]) {
+		w.file(part.Name, func(body io.Writer) error { return ahead.copyTo(body, part.Size) }, func(body io.Writer) error { return joined.copyTo(body, part.Size) })
 	}
 }
 
@@ -93,7 +94,11 @@ func (r *chunkReader) copyTo(w io.Writer, size uint64) (err error) {
 
 // checkInputs checks every index and input, and adds their parts to known.
 func (r *Recipe) checkInputs(known map[string]bool) (err error) {
-	r.indexes, err = inputs.LoadIndexes(r.Contract.Inputs, func(input contract.Input) ([]byte, error) {
+	own := slices.Clone(r.Contract.Inputs)
+	for i := range r.borrowed {
+		own[i].Kind = contract.Kept // which has no index to load
+	}
+	r.indexes, err = inputs.LoadIndexes(own, func(input contract.Input) ([]byte, error) {
 		known[r.Folder+indexesFolder+input.Name] = true
 		return r.archive.load(r.Folder+indexesFolder+input.Name, inputs.MaxIndexBytes, input.Hash)
 	})
@@ -104,6 +109,10 @@ func (r *Recipe) checkInputs(known map[string]bool) (err error) {
 	}
 	buffer := make([]byte, copyBytes)
 	for i, input := range r.Contract.Inputs {
+		if held := r.borrowed[i]; held != nil {
+			r.indexes[i] = held.by.indexes[held.input]
+			continue
+		}
 		checker := &chunkChecker{chunks: r.indexes[i].Chunks, hasher: sha256.New()}
 		for _, part := range partsOf(r.Folder, input, r.indexes[i]) {
 			known[part.Name] = true
@@ -165,41 +174,54 @@ func (r *Recipe) RemadeInputs(remake RemakeFunc) (*inputs.Local, error) {
 	local := &inputs.Local{Inputs: r.Contract.Inputs, Indexes: r.indexes}
 	room := uint64(maxInflatedBytes)
 	for i, input := range r.Contract.Inputs {
-		if input.Kind == contract.Kept {
-			content, err := r.keptContent(i, remake)
-			if err != nil {
-				return nil, err
-			}
-			local.Contents = append(local.Contents, content)
-			continue
+		var content *inputs.Content
+		var err error
+		switch held := r.borrowed[i]; {
+		case input.Kind == contract.Kept:
+			content, err = r.keptContent(i, remake)
+		case held == nil:
+			content, err = r.content(i, &room)
+		case held.content == nil:
+			held.content, err = held.by.content(held.input, &room)
+			fallthrough
+		default:
+			content = held.content
 		}
-		var files []io.ReaderAt
-		for _, part := range partsOf(r.Folder, input, r.indexes[i]) {
-			if r.archive.byName[part.Name].Method != zip.Store {
-				if part.Size > room {
-					return nil, fmt.Errorf("over %d GiB of the inputs are compressed: pack the archive again with no compression, as by zip -0", maxInflatedBytes>>30)
-				}
-				room -= part.Size
-			}
-			file, err := r.archive.readerAt(part.Name)
-			if err != nil {
-				return nil, err
-			}
-			files = append(files, file)
-		}
-		read := func(file int, p []byte, offset int64) error {
-			if n, err := files[file].ReadAt(p, offset); n < len(p) {
-				return err
-			}
-			return nil
-		}
-		content := inputs.NewFile(input.Size, read)
-		if input.Kind == contract.Folder {
-			content = inputs.NewFolder(r.indexes[i].Files, read)
+		if err != nil {
+			return nil, err
 		}
 		local.Contents = append(local.Contents, content)
 	}
 	return local, nil
+}
+
+// content returns an input that the job holds. What must be unpacked into memory is taken from room.
+func (r *Recipe) content(i int, room *uint64) (*inputs.Content, error) {
+	input := r.Contract.Inputs[i]
+	var files []io.ReaderAt
+	for _, part := range partsOf(r.Folder, input, r.indexes[i]) {
+		if r.archive.byName[part.Name].Method != zip.Store {
+			if part.Size > *room {
+				return nil, fmt.Errorf("over %d GiB of the inputs are compressed: pack the archive again with no compression, as by zip -0", maxInflatedBytes>>30)
+			}
+			*room -= part.Size
+		}
+		file, err := r.archive.readerAt(part.Name)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	read := func(file int, p []byte, offset int64) error {
+		if n, err := files[file].ReadAt(p, offset); n < len(p) {
+			return err
+		}
+		return nil
+	}
+	if input.Kind == contract.Folder {
+		return inputs.NewFolder(r.indexes[i].Files, read), nil
+	}
+	return inputs.NewFile(input.Size, read), nil
 }
 
 // Inputs returns every input by name, in memory. It refuses a folder.

@@ -26,6 +26,7 @@ type Export struct {
 	Root *reduce.Value
 
 	sources map[contract.Hash]*Recipe
+	folders map[contract.Input]*heldFolder
 	file    *os.File // nil unless opened by path
 }
 
@@ -63,13 +64,13 @@ func Read(r io.ReaderAt, size int64, pinned PublicKey) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Export{Recipe: Recipe{archive: archive}, sources: map[contract.Hash]*Recipe{}}
+	e := &Export{Recipe: Recipe{archive: archive}, sources: map[contract.Hash]*Recipe{}, folders: map[contract.Input]*heldFolder{}}
 	if err := e.readSeal(pinned); err != nil {
 		return nil, err
 	}
 	e.submitted = e.Seal.Submitted
 	readContract := func() error { return e.readContract(e.Seal.Contract) }
-	steps := []func() error{readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs, archive.checkContainer}
+	steps := []func() error{readContract, e.checkFiles, e.checkBorrowing, e.checkSealedSources, e.hashSubtrees, e.foldSubtrees, e.checkOutputs, archive.checkContainer}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
@@ -153,6 +154,7 @@ func (e *Export) checkRecipe(r *Recipe, known map[string]bool) error {
 		r.archive.check(r.Folder+submittedPart, contract.MaxKernelBytes, r.submitted),
 	)
 	if err == nil {
+		e.borrowFolders(r)
 		err = r.checkInputs(known)
 	}
 	r.Origins, r.trees, r.digests = map[int]*Recipe{}, map[int]*inputs.Tree{}, map[int]io.ReaderAt{}

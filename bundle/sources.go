@@ -28,12 +28,46 @@ type Recipe struct {
 
 	submitted contract.Hash
 	indexes   []*inputs.Index
+	borrowed  map[int]*heldFolder
 	trees     map[int]*inputs.Tree
 	digests   map[int]io.ReaderAt
 	archive   *archive
 }
 
 func folderOf(source contract.Hash) string { return sourcesFolder + source.String() + "/" }
+
+// A placedJob is a job with the folder of its parts.
+type placedJob struct {
+	Source
+	folder string
+}
+
+// jobs returns the job and then its sources, in the order in which writers and readers meet them.
+func (s Source) jobs() (all []placedJob, _ error) {
+	met := map[contract.Hash]bool{}
+	var visit func(placedJob) error
+	visit = func(job placedJob) error {
+		all = append(all, job)
+		for i, input := range job.Contract.Inputs {
+			if input.Kind != contract.Kept || met[input.Source.Contract] {
+				continue
+			} else if len(met) == contract.MaxSources {
+				return errTooManySources
+			}
+			met[input.Source.Contract] = true
+			origin, err := job.Origin(i)
+			if err == nil {
+				err = visit(placedJob{origin, folderOf(input.Source.Contract)})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := visit(placedJob{Source: s})
+	return all, err
+}
 
 // kept writes a kept input's digests, and then its source unless that is there.
 func (w *writer) kept(folder string, of Source, i int) {
@@ -56,9 +90,6 @@ func (w *writer) kept(folder string, of Source, i int) {
 	w.sources[hash] = true
 	var origin Source
 	w.part(folderOf(hash)+contractPart, func(body io.Writer) (err error) {
-		if len(w.sources) > contract.MaxSources {
-			return errTooManySources
-		}
 		if origin, err = of.Origin(i); err != nil {
 			return err
 		}
@@ -137,7 +168,7 @@ func (e *Export) readSource(hash contract.Hash, known map[string]bool) (*Recipe,
 	if err := r.readContract(hash); err != nil {
 		return nil, err
 	}
-	// No seal names it. It is bound by being admitted to the contract's kernel.
+	// The seal names all sources' submitted kernels at once, unless it is from before release 0.7.0.
 	err := r.archive.use(r.Folder+submittedPart, contract.MaxKernelBytes, func(body io.Reader, _ uint64) (err error) {
 		r.submitted, err = contract.CopyHashed(io.Discard, body)
 		return err

@@ -3,6 +3,7 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/ziplayout"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -29,6 +31,9 @@ type Source struct {
 	Submitted contract.Hash
 	// Subtree returns the encoded value of reduce.Kept(Contract)[index]. It is called once for each, in order.
 	Subtree func(index int, block reduce.Block) ([]byte, error)
+	// ReadsTwice has each kernel and input looked at before it is written, so that one with ZIP records that readers would
+	// refuse is wrapped in Deflate. A pool cannot set it: its jobs keep their bytes, and its downloads must not stand still.
+	ReadsTwice bool
 }
 
 // Write streams an export to w, and checks each part against the seal as it
@@ -42,6 +47,10 @@ func Write(w io.Writer, source Source) error {
 	}
 	c := source.Contract
 	out := &writer{archive: newChecksummedZIP(w), source: source, seal: seal, sources: map[contract.Hash]bool{}}
+	out.archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
+	if out.holders, err = chooseHolders(source, seal.PoolKey != nil); err != nil {
+		return fmt.Errorf("exporting the inputs: %w", err)
+	}
 	out.bytes(readmePart, readme)
 	out.bytes(sealPart, text)
 	if seal.PoolKey != nil {
@@ -67,8 +76,7 @@ type writer struct {
 	err     error
 
 	sources map[contract.Hash]bool
-	// directoryBytes is about what the parts so far take in the archive's directory.
-	directoryBytes int
+	holders map[contract.Input]string
 }
 
 // recipe writes a job's kernels and inputs.
@@ -78,15 +86,27 @@ func (w *writer) recipe(folder string, of Source) {
 	w.inputs(folder, of)
 }
 
-func (w *writer) part(name string, fill func(io.Writer) error) {
+func (w *writer) part(name string, fill func(io.Writer) error) { w.partWith(zip.Store, name, fill) }
+
+// file writes a part whose bytes an analyst chose. preview writes the same as fill.
+func (w *writer) file(name string, preview, fill func(io.Writer) error) {
+	var end ziplayout.EndFinder
+	if w.source.ReadsTwice && w.err == nil {
+		_ = preview(&end) // fill meets any error too
+	}
+	if end.Found {
+		w.partWith(zip.Deflate, name, fill)
+	} else {
+		w.part(name, fill)
+	}
+}
+
+func (w *writer) partWith(method uint16, name string, fill func(io.Writer) error) {
 	if w.err != nil {
 		return
 	}
-	body, err := w.archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: w.seal.SealedAt})
-	const headerBytes = 96
-	if w.directoryBytes += headerBytes + len(name); w.directoryBytes > maxDirectoryBytes-freeDirectoryBytes {
-		err = errors.New("the job and its sources have more input files than an export can list")
-	} else if err == nil {
+	body, err := w.archive.CreateHeader(&zip.FileHeader{Name: name, Method: method, Modified: w.seal.SealedAt})
+	if err == nil {
 		err = fill(body)
 	}
 	if err != nil {
@@ -102,14 +122,15 @@ func (w *writer) bytes(name string, data []byte) {
 }
 
 func (w *writer) blob(name string, of Source, hash contract.Hash) {
-	w.part(name, func(body io.Writer) error {
+	fill := func(body io.Writer) error {
 		blob, err := of.Blob(hash)
 		if err != nil {
 			return err
 		}
 		defer blob.Close()
 		return copyChecked(body, blob, hash)
-	})
+	}
+	w.file(name, fill, fill)
 }
 
 // subtrees writes each kept value after its size, which is 8 big-endian bytes.

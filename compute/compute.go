@@ -40,24 +40,24 @@ func (t *Timeout) Unwrap() error { return sandbox.ErrTimeout }
 
 // Shard runs one shard and returns its leaf. A timeout of zero is no limit.
 // The error is a [*Failure], a [*Timeout], [sandbox.ErrHost] or the context's.
-func Shard(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, error) {
+func Shard(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, error) {
 	leaf, _, err := ShardWithLog(ctx, p, c, shard, timeout)
 	return leaf, err
 }
 
 // ShardWithLog is [Shard], and also returns the log, however the shard ended.
-func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, []byte, error) {
+func ShardWithLog(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, []byte, error) {
 	return ShardWithOptions(ctx, p, c, shard, sandbox.RunOptions{Timeout: timeout})
 }
 
 // ShardWithOptions is [ShardWithLog] for a caller that wants more of the sandbox, such as the shard's files.
-func ShardWithOptions(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, []byte, error) {
+func ShardWithOptions(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, []byte, error) {
 	leaf, result, err := checkedRun(ctx, p, c, shard, opts)
 	return leaf, result.Log, err
 }
 
 // ShardFiles is [Shard], but returns the file of each output that keeps one, and nil for the others.
-func ShardFiles(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) ([][]byte, error) {
+func ShardFiles(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, timeout time.Duration) ([][]byte, error) {
 	_, result, err := checkedRun(ctx, p, c, shard, sandbox.RunOptions{Timeout: timeout})
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func ShardFiles(ctx context.Context, p *sandbox.Program, c *contract.Contract, s
 	return result.Outputs, nil
 }
 
-func checkedRun(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, sandbox.Result, error) {
+func checkedRun(ctx context.Context, p sandbox.Runner, c *contract.Contract, shard uint64, opts sandbox.RunOptions) (*reduce.Value, sandbox.Result, error) {
 	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
 		return nil, sandbox.Result{}, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
 	}
@@ -85,7 +85,7 @@ func checkedRun(ctx context.Context, p *sandbox.Program, c *contract.Contract, s
 	return leaf, result, nil
 }
 
-func run(ctx context.Context, p *sandbox.Program, shard uint64, opts sandbox.RunOptions) (sandbox.Result, error) {
+func run(ctx context.Context, p sandbox.Runner, shard uint64, opts sandbox.RunOptions) (sandbox.Result, error) {
 	result, err := p.Run(ctx, shard, opts)
 	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
 		return sandbox.Result{Log: failure.Log}, &Failure{shard, failure.Reason, failure.Log}

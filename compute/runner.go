@@ -22,7 +22,7 @@ const ballastBytesPerCore = 2 << 20
 
 // Runner runs a job's shards on many cores.
 type Runner struct {
-	Program  *sandbox.Program
+	Program  sandbox.Runner
 	Contract *contract.Contract
 	// Timeout limits each shard's running time. Zero is no limit.
 	Timeout time.Duration
@@ -39,17 +39,39 @@ type Runner struct {
 	sameness sameness
 }
 
-// Budget bounds compiling, in child processes, if a program sets it before any [Load]. Those are
-// copies of the program, so a library must not choose that for it. The command tidepool does.
-var Budget *sandbox.Budget
+// Children says how kernels are compiled and run in confined child processes.
+type Children struct {
+	Budget *sandbox.Budget
+	// Unconfined is told why, if this system cannot start or confine them.
+	Unconfined func(why error)
+}
+
+// Confinement holds for every [Load], if a program sets it first. The children are copies
+// of the program, so a library must not choose that for it. The command tidepool does.
+var Confinement *Children
 
 // Load compiles an admitted kernel, unless this user's cache has its code. The caller closes the runner.
 func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set *inputs.Set) (*Runner, error) {
-	program, err := sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache(), Budget: Budget}.Load(context.Background(), c, sandbox.Fetched(admitted), set)
+	return LoadWith(sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache()}, c, sandbox.Fetched(admitted), set)
+}
+
+// LoadWith is [Load] for a caller with a cache of its own.
+func LoadWith(loader sandbox.Loader, c *contract.Contract, admitted sandbox.Fetch, set *inputs.Set) (_ *Runner, err error) {
+	r := &Runner{Contract: c}
+	var unconfined error
+	if Confinement == nil {
+		r.Program, err = loader.Load(context.Background(), c, admitted, set)
+	} else {
+		loader.Budget = Confinement.Budget
+		r.Program, unconfined, err = loader.IsolateIfAble(context.Background(), c, admitted, set)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{Program: program, Contract: c}, nil
+	if unconfined != nil {
+		Confinement.Unconfined(unconfined)
+	}
+	return r, nil
 }
 
 // Close frees the compiled kernel.
@@ -103,16 +125,16 @@ func (r *Runner) Blocks(ctx context.Context, blocks []reduce.Block, done func(in
 	return s.run(ctx, blocks, done)
 }
 
-// addShard runs the folder's next shard and adds it, with next to no allocation.
+// addShard runs the folder's next shard and adds it, with next to no allocation. Those up to end will follow.
 // It has the errors of [Shard], and [reduce.ErrOverflow].
-func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder) error {
+func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder, end uint64) error {
 	last, ok := r.spent.Get().(*sandbox.Result)
 	if !ok {
 		last = new(sandbox.Result)
 	}
 	defer r.spent.Put(last)
 	shard := folder.Next()
-	result, err := run(ctx, r.Program, shard, sandbox.RunOptions{Timeout: r.Timeout, Reuse: last.Outputs})
+	result, err := run(ctx, r.Program, shard, sandbox.RunOptions{Timeout: r.Timeout, Reuse: last.Outputs, WantedUpTo: end})
 	if *last = result; err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ type schedule struct {
 	c        *contract.Contract
 	cores    int
 	progress func(shards uint64)
-	addShard func(context.Context, *reduce.Folder) error
+	addShard func(ctx context.Context, folder *reduce.Folder, pieceEnd uint64) error
 
 	mu           sync.Mutex
 	changed      sync.Cond
@@ -120,7 +120,7 @@ func nextLevel(asked uint8, last *piece, took time.Duration) uint8 {
 
 func (s *schedule) runPiece(ctx context.Context, folder *reduce.Folder, block reduce.Block) (*reduce.Value, error) {
 	for folder.Reset(block.Start); folder.Next() < block.End(); {
-		if err := s.addShard(ctx, folder); err != nil {
+		if err := s.addShard(ctx, folder, block.End()); err != nil {
 			return nil, err
 		}
 	}

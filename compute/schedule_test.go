@@ -42,7 +42,7 @@ func TestCoresAndTimingChangeNoValue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var ran uint64
 			s := schedule{c: c, cores: 1 + int(seed*seed), progress: func(shards uint64) { ran = shards }}
-			s.addShard = func(_ context.Context, folder *reduce.Folder) error {
+			s.addShard = func(_ context.Context, folder *reduce.Folder, _ uint64) error {
 				dawdle(seed, folder.Next())
 				return addFloat(folder)
 			}
@@ -68,7 +68,7 @@ func TestCoresAndTimingChangeNoValue(t *testing.T) {
 func TestTheLowestFailureWinsEvenIfItIsSlowest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := schedule{c: floatSum(1024, 1), cores: 8}
-		s.addShard = func(ctx context.Context, folder *reduce.Folder) error {
+		s.addShard = func(ctx context.Context, folder *reduce.Folder, _ uint64) error {
 			switch shard := folder.Next(); {
 			case shard == 300:
 				time.Sleep(time.Hour)
@@ -94,7 +94,7 @@ func TestASlowShardDoesNotLetValuesPileUp(t *testing.T) {
 		var started atomic.Int64
 		row := [][]byte{make([]byte, length*contract.ValueBytes)}
 		s := schedule{c: floatSum(256, length), cores: cores}
-		s.addShard = func(_ context.Context, folder *reduce.Folder) error {
+		s.addShard = func(_ context.Context, folder *reduce.Folder, _ uint64) error {
 			started.Add(1)
 			time.Sleep(pieceTime)
 			if folder.Next() == 0 {
@@ -125,7 +125,7 @@ func TestPiecesOfAConcatStaySmall(t *testing.T) {
 			before = ran
 		}
 		rows := [][]byte{make([]byte, shardBytes)}
-		s.addShard = func(_ context.Context, folder *reduce.Folder) error { return folder.AddShard(rows) }
+		s.addShard = func(_ context.Context, folder *reduce.Folder, _ uint64) error { return folder.AddShard(rows) }
 		if err := s.run(t.Context(), []reduce.Block{{Level: 20}}, ignore); !errors.Is(err, reduce.ErrOverflow) {
 			t.Errorf("got %v", err)
 		}
@@ -135,7 +135,7 @@ func TestPiecesOfAConcatStaySmall(t *testing.T) {
 func TestCancellingStopsEveryCore(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	s := schedule{c: floatSum(contract.MaxShards, 1), cores: runtime.GOMAXPROCS(0), progress: func(uint64) { cancel() }}
-	s.addShard = func(ctx context.Context, folder *reduce.Folder) error {
+	s.addShard = func(ctx context.Context, folder *reduce.Folder, _ uint64) error {
 		return errors.Join(ctx.Err(), addFloat(folder))
 	}
 	if err := s.run(ctx, []reduce.Block{{Level: 30}}, ignore); !errors.Is(err, context.Canceled) {

@@ -55,14 +55,21 @@ func (s *Set) keptChunk(ctx context.Context, input int, file uint64) (Chunk, *at
 // OpenKept returns where one of a kept input's files lies, for [Reader.ReadAt]. The input must have that file.
 func (r *Reader) OpenKept(ctx context.Context, input int, file uint64) (Chunk, error) {
 	chunk, _, err := r.set.keptChunk(ctx, input, file)
-	if local, ok := r.set.Source.(*Local); ok && err == nil && local.Contents[input].kept.Prove != nil {
-		err = local.Contents[input].kept.Prove(ctx, file, contract.Digest{Hash: chunk.Hash, Size: chunk.Size})
+	if err != nil || r.set.Prove == nil {
+		return chunk, r.set.ErrorAt(input, file*keptStride, err)
 	}
-	if err != nil {
-		return Chunk{}, fmt.Errorf("input %q, file %d: %w", r.set.Inputs[input].Name, file, err)
-	}
-	return chunk, nil
+	return chunk, r.set.Prove(ctx, input, file)
 }
+
+func (l *Local) prove(ctx context.Context, s *Set, input int, file uint64) error {
+	chunk, _, err := s.keptChunk(ctx, input, file)
+	if content := l.Contents[input]; err == nil && content.needsProof() {
+		err = content.kept.Prove(ctx, file, contract.Digest{Hash: chunk.Hash, Size: chunk.Size})
+	}
+	return s.ErrorAt(input, file*keptStride, err)
+}
+
+func (c *Content) needsProof() bool { return c.kept != nil && c.kept.Prove != nil }
 
 // ChunkAt returns the chunk that holds one of an input's bytes, or an error if there is no such byte.
 func (s *Set) ChunkAt(ctx context.Context, input int, offset uint64) (chunk Chunk, err error) {
@@ -84,6 +91,8 @@ type Kept struct {
 	Read    KeptReadFunc
 	// Prove, if set, must pass each file that a shard opens, before the shard learns even its size.
 	Prove func(ctx context.Context, file uint64, want contract.Digest) error
+	// Discard, if set, hears that what Read gave of a file was wrong.
+	Discard func(file uint64)
 }
 
 // A KeptReadFunc fills p from a place within one kept file.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -109,7 +110,13 @@ func (c *Content) index(input contract.Input, left *room) (encoded []byte, err e
 }
 
 // Set returns the inputs as shards read them.
-func (l *Local) Set() *Set { return NewSet(l.Inputs, l.Indexes, l) }
+func (l *Local) Set() *Set {
+	s := NewSet(l.Inputs, l.Indexes, l)
+	if slices.ContainsFunc(l.Contents, (*Content).needsProof) {
+		s.Prove = func(ctx context.Context, input int, file uint64) error { return l.prove(ctx, s, input, file) }
+	}
+	return s
+}
 
 // Memory returns the set of c's inputs, given each one's bytes. The caller has checked their
 // hashes, and leaves them unchanged. Reading one that is missing, or is a folder, fails.
@@ -163,5 +170,9 @@ func (l *Local) ReadChunk(ctx context.Context, input int, chunk Chunk, p []byte,
 // Expect implements [Source]. The operating system reads ahead by itself.
 func (*Local) Expect(context.Context, int, []Chunk) {}
 
-// Discard implements [Source]. There is no other copy to try.
-func (*Local) Discard(context.Context, int, Chunk) {}
+// Discard implements [Source]. Only a kept file can be made again.
+func (l *Local) Discard(_ context.Context, input int, chunk Chunk) {
+	if kept := l.Contents[input].kept; kept != nil && kept.Discard != nil {
+		kept.Discard(chunk.KeptFile())
+	}
+}

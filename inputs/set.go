@@ -49,6 +49,8 @@ type Set struct {
 	Inputs  []contract.Input
 	Indexes []*Index
 	Source  Source
+	// Prove, if set, must pass each kept file that a shard opens, before the shard learns even its size.
+	Prove func(ctx context.Context, input int, file uint64) error
 
 	seed     maphash.Seed
 	checked  [][]atomic.Pointer[checked] // for each chunk of each input
@@ -112,16 +114,25 @@ func (r *Reader) ReadAt(ctx context.Context, input int, p []byte, offset uint64)
 			w.input = input
 			if err := r.move(ctx, w, offset); err != nil {
 				w.data = nil
-				if of := r.set.Inputs[input]; of.Kind == contract.Kept {
-					return fmt.Errorf("input %q, file %d: %w", of.Name, offset/keptStride, err)
-				}
-				return fmt.Errorf("input %q, at byte %d: %w", r.set.Inputs[input].Name, offset, err)
+				return r.set.ErrorAt(input, offset, err)
 			}
 		}
 		n := copy(p, w.data[offset-w.start:])
 		p, offset = p[n:], offset+uint64(n)
 	}
 	return nil
+}
+
+// ErrorAt adds the place of a read to its error, unless that is nil.
+func (s *Set) ErrorAt(input int, offset uint64, err error) error {
+	switch of := s.Inputs[input]; {
+	case err == nil:
+		return nil
+	case of.Kind == contract.Kept:
+		return fmt.Errorf("input %q, file %d: %w", of.Name, offset/keptStride, err)
+	default:
+		return fmt.Errorf("input %q, at byte %d: %w", of.Name, offset, err)
+	}
 }
 
 func (r *Reader) move(ctx context.Context, w *window, offset uint64) error {

@@ -21,6 +21,7 @@ import (
 // A sheet is a table as a spreadsheet saves it. Its first row that is not blank is the header.
 type sheet struct {
 	*csv.Reader
+	text   []byte
 	header []string
 	// commaRow is one with a decimal comma, and pointRow one with a number such as 1.250.
 	commaRow, pointRow int
@@ -82,7 +83,7 @@ func isNumberWithComma(cell string) bool {
 }
 
 func splitSheet(text []byte, separator rune) (s *sheet, err error) {
-	s = &sheet{Reader: csv.NewReader(bytes.NewReader(text))}
+	s = &sheet{Reader: csv.NewReader(bytes.NewReader(text)), text: text}
 	s.Comma, s.FieldsPerRecord, s.TrimLeadingSpace = separator, -1, separator != '\t'
 	if s.header, err = s.next(); errors.Is(err, io.EOF) {
 		err = errors.New("it is empty")
@@ -100,13 +101,14 @@ func splitSheet(text []byte, separator rune) (s *sheet, err error) {
 // next returns the next row that is not blank.
 func (s *sheet) next() ([]string, error) {
 	for {
+		start := s.InputOffset()
 		row, err := s.Read()
 		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("row %d: %w", broken.StartLine, broken.Err)
 		} else if err != nil {
 			return nil, err
 		}
-		if err := csvrow.CheckQuotes(row, cmp.Or(len(s.header), len(row)), s.Comma); err != nil {
+		if err := csvrow.CheckQuotes(row, s.text[start:s.InputOffset()], cmp.Or(len(s.header), len(row)), s.Comma); err != nil {
 			return nil, fmt.Errorf("row %d: %w", s.line(), err)
 		}
 		for i := range row {

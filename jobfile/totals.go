@@ -14,11 +14,11 @@ import (
 var (
 	totalLabel = regexp.MustCompile(`(?i)^(grand )?totals?:?$`)
 	// totalWord may be part of a case's name, so it counts only beside a sum.
-	totalWord = regexp.MustCompile(`(?i)tota+l|s[uo]m+[ae]?\b|gesamt|ergebnis|\ball\b|overall|razem|celkem|i alt|yhteensä|összesen|toplam|итог|всего|合計|合计|总计|합계`)
+	totalWord = regexp.MustCompile(`(?i)tota+l|s[uo]m+[ae]?\b|gesamt|ergebnis|\b(all|whole|entire)\b|overall|aggregate|razem|celkem|i alt|yhteensä|összesen|toplam|итог|всего|合計|合计|总计|합계`)
 )
 
 // A totals finds a row that adds up the cases above it. A sum alone proves little, as in 1, 2, 3 and 6 hours.
-// So the row must also be labelled as one. Or it is the last, and starts unlike the others or is no next step of a series.
+// So the row must also be labelled as one. Or it is the last, and starts unlike the others or is too exact a sum for chance.
 type totals struct {
 	sums []runningSum // for each column that the job uses
 	// latest and before are the last two rows, and the rest describes the latest.
@@ -34,12 +34,16 @@ type runningSum struct {
 	sum, largest float64
 	addends      int // those that are not zero
 	hasFallen    bool
+	// grain is the largest number of millionths of which each addend is a multiple.
+	grain float64
 }
 
 const (
 	fewestAddends = 2
 	// manyAddends are too many to add up to the next case by chance, unless they rise in steps, as 1, 2, 3, 6 and 12 do.
 	manyAddends = 5
+	// Fewer addends are enough if their sum has manyGrains, as that of 41.3, 92.7 and 50.2 does, and that of 24, 48 and 72 does not.
+	manyGrains = 100
 	// longestStep bounds a step of such a series, as a factor.
 	longestStep = 4
 )
@@ -66,10 +70,21 @@ func (t *totals) addValue(above *runningSum, value float64) {
 		t.isNear = t.isNear || gap < 0.01
 		if gap < 1e-9 && size > above.largest {
 			isStep := !above.hasFallen && size <= longestStep*above.largest
-			t.isSum, t.isNoChance = true, t.isNoChance || above.addends >= manyAddends && !isStep
+			isExact := above.addends > fewestAddends && above.grain > 0 && millionths(size) >= manyGrains*above.grain
+			t.isSum, t.isNoChance = true, t.isNoChance || isExact || above.addends >= manyAddends && !isStep
 		}
 	}
-	*above = runningSum{above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest}
+	*above = runningSum{above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest, commonGrain(above.grain, millionths(size))}
+}
+
+// millionths stays finite, so that [commonGrain] ends.
+func millionths(size float64) float64 { return math.Round(min(size, 1e300) * 1e6) }
+
+func commonGrain(a, b float64) float64 {
+	for b > 0 {
+		a, b = b, math.Mod(a, b)
+	}
+	return a
 }
 
 // checkLast judges the latest row, once that is known to be the last.

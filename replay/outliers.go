@@ -15,7 +15,7 @@ const (
 	spreadQuantile = 0.9
 	// outlierSpreads is five standard deviations, were the measure normal.
 	outlierSpreads = 3
-	// A loner lies more than so many times as far from the median as every other peer.
+	// Loners lie more than so many times as far from the median as all other peers.
 	lonerRatio = 4
 )
 
@@ -25,7 +25,7 @@ func countPeers(export *bundle.Export) int {
 }
 
 // outliers returns the farthest outlier by each output's total, and then others, up to limit in all.
-// It adds every loner, since a forgery must not be able to hide behind honest ones.
+// It adds each measure's farthest loner, since a forgery must not be able to hide behind honest ones.
 //
 // Losses have heavy tails, so an honest job has many outliers. One ranking would
 // fill up with those of its wildest measure. Instead the measures take turns.
@@ -57,24 +57,27 @@ func outliers(export *bundle.Export, limit int) ([]int, error) {
 	return slices.Compact(picked), nil
 }
 
-// loners returns each peer that lies far beyond all others by some measure.
+// loners returns the farthest peer by each measure in which a few lie far beyond all others.
+// One is enough: if those few are forged, so is the farthest.
 func loners(peers measures) (found []int) {
 	sorted := make([]float64, len(peers))
+	few := max(2, int((1-spreadQuantile)*float64(len(peers))))
 	for m := range peers[0] {
 		for i, peer := range peers {
 			sorted[i] = peer[m]
 		}
 		slices.Sort(sorted)
-		median, loner := sorted[len(sorted)/2], 0
-		var farthest, next float64
+		median := sorted[len(sorted)/2]
 		for i, peer := range peers {
-			distance := math.Abs(peer[m] - median)
-			if next = max(next, min(distance, farthest)); distance > farthest {
-				farthest, loner = distance, i
-			}
+			sorted[i] = math.Abs(peer[m] - median)
 		}
-		if farthest/lonerRatio > next {
-			found = append(found, loner)
+		farthest := slices.Index(sorted, slices.MaxFunc(sorted, cmp.Compare))
+		slices.Sort(sorted)
+		for i := len(sorted) - few; i < len(sorted); i++ {
+			if sorted[i]/lonerRatio > sorted[i-1] {
+				found = append(found, farthest)
+				break
+			}
 		}
 	}
 	return found

@@ -4,37 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
-	"github.com/tidepool-compute/tidepool/internal/memo"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
-
-// The latest shards' files stay in memory. A file that had to be made twice is then kept in a temporary folder,
-// so a job that reads each file once uses no disk, and one that reads them over and over does not run them over and over.
-const recentBytes, spillBytes = 256 << 20, 8 << 30
 
 // ErrWrongFile says that a source does not make the file that its reader's contract names.
 var ErrWrongFile = errors.New("its source does not make that file")
 
 // A workshop makes an export's kept files again, as shards open them. So a part or a sample of a replay runs only the shards of the sources that it needs.
+//
+// A shard that waits for a file holds its memory and a thread, so the steps of a chain must not all wait for each other.
+// Instead a source's shard that opens a missing file is ended, and starts again once that file is made. One that opens
+// thousands cannot start again for each. So it waits after all, once it has started again 2^n times, where n shards
+// already wait for it. The number that wait thus grows only with the logarithm of the files that one shard opens.
 type workshop struct {
-	engine sandbox.Engine
-	reader *compute.Runner // whose timeout holds for all
-	recent *memo.Cache[sourceShard, madeShard]
+	reader  *compute.Runner // whose timeout holds for all
+	runners *runners
+	files   *fileStore
 
-	mu      sync.Mutex
-	runners map[*bundle.Recipe]func() (*compute.Runner, error)
-	loaded  []*compute.Runner
-	made    bitSet
-	folder  string
-	spilled uint64
+	mu     sync.Mutex
+	making map[sourceShard]chan struct{} // each is closed at the end of the try
 }
 
 type sourceShard struct {
@@ -42,73 +37,34 @@ type sourceShard struct {
 	shard  uint64
 }
 
-// A madeShard has a file and a digest for each output that is kept.
-type madeShard struct {
-	files   [][]byte
-	digests []contract.Digest
+// A try is one start of a source's shard, which its context holds. The export's own shards have none, and always wait.
+type try struct {
+	waiters  int
+	mustQuit bool
 }
 
-func (m madeShard) size() (bytes int) {
-	for _, file := range m.files {
-		bytes += cap(file) + 2*contract.DigestBytes
-	}
-	return bytes
-}
+type tryKey struct{}
 
-// A bitSet holds shards, at a bit each if they are neighbours.
-type bitSet map[sourceShard]uint64
+// A missingFile ends a shard that must not wait for it.
+type missingFile struct{ sourceShard }
 
-func (b bitSet) has(s sourceShard) bool {
-	return b[sourceShard{s.source, s.shard / 64}]>>(s.shard%64)&1 != 0
-}
-func (b bitSet) add(s sourceShard) { b[sourceShard{s.source, s.shard / 64}] |= 1 << (s.shard % 64) }
+func (missingFile) Error() string { return "it is not made yet" }
 
 func newWorkshop(engine sandbox.Engine) *workshop {
-	return &workshop{
-		engine: engine, recent: memo.New[sourceShard](recentBytes, madeShard.size),
-		runners: map[*bundle.Recipe]func() (*compute.Runner, error){}, made: bitSet{},
-	}
+	w := &workshop{files: newFileStore(), making: map[sourceShard]chan struct{}{}}
+	w.runners = newRunners(engine, w.remake)
+	return w
 }
 
-func (w *workshop) load(r *bundle.Recipe) (*compute.Runner, error) {
-	w.mu.Lock() // an export is not safe for concurrent use
-	kernel, noKernel := r.Kernel()
-	local, err := r.RemadeInputs(w.remake)
-	w.mu.Unlock()
-	if err = errors.Join(noKernel, err); err != nil {
-		return nil, err
-	}
-	return compute.Load(w.engine, r.Contract, kernel, local.Set())
-}
-
-func (w *workshop) runner(source *bundle.Recipe) (*compute.Runner, error) {
-	w.mu.Lock()
-	get := w.runners[source]
-	if get == nil {
-		get = sync.OnceValues(func() (*compute.Runner, error) {
-			runner, err := w.load(source)
-			if err == nil {
-				w.locked(func() { w.loaded = append(w.loaded, runner) })
-			}
-			return runner, err
-		})
-		w.runners[source] = get
-	}
-	w.mu.Unlock()
-	return get()
+func (w *workshop) close() {
+	w.runners.close()
+	w.files.close()
 }
 
 func (w *workshop) locked(do func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	do()
-}
-
-func (w *workshop) close() {
-	for _, runner := range w.loaded {
-		runner.Close()
-	}
-	_ = os.RemoveAll(w.folder)
 }
 
 // remake is a [bundle.RemakeFunc].
@@ -120,7 +76,7 @@ func (w *workshop) remake(input contract.Input, source *bundle.Recipe) inputs.Ke
 			if w.locked(func() { done = proved.has(s) }); done {
 				return nil
 			}
-			made, err := w.shard(ctx, s)
+			made, err := w.open(ctx, s)
 			if err != nil {
 				return err
 			} else if got := made.digests[output]; got != want {
@@ -130,92 +86,127 @@ func (w *workshop) remake(input contract.Input, source *bundle.Recipe) inputs.Ke
 			return nil
 		},
 		Read: func(ctx context.Context, file uint64, p []byte, within uint64) error {
-			made, err := w.shard(ctx, sourceShard{source, file})
-			if err == nil {
-				copy(p, made.files[output][min(within, made.digests[output].Size):])
-			}
-			return err
+			return w.read(ctx, sourceShard{source, file}, output, p, within)
 		},
+		Discard: func(file uint64) { w.files.forget(sourceShard{source, file}) },
 	}
 }
 
-func (w *workshop) shard(ctx context.Context, s sourceShard) (madeShard, error) {
+// read tries more than once, since a file on disk may be damaged, or dropped at any time.
+func (w *workshop) read(ctx context.Context, s sourceShard, output int, p []byte, within uint64) error {
+	for triesLeft := 2; ; triesLeft-- {
+		made, err := w.open(ctx, s)
+		if err != nil {
+			return err
+		}
+		if err = made.readAt(output, p, within); err == nil || triesLeft == 0 {
+			return err
+		}
+		w.files.forget(s)
+	}
+}
+
+// open returns a shard's files to the running shard whose context it is given.
+func (w *workshop) open(ctx context.Context, s sourceShard) (made *madeShard, err error) {
+	reader, _ := ctx.Value(tryKey{}).(try)
+	if made = w.files.get(s); made != nil {
+		return made, nil
+	} else if reader.mustQuit {
+		return nil, missingFile{s}
+	}
 	inputs.SetWaiting(ctx, true)
 	defer inputs.SetWaiting(ctx, false)
-	return w.recent.Get(ctx, s, func() (made madeShard, err error) {
-		again, folder := false, ""
-		w.locked(func() { again, folder = w.made.has(s), w.folder })
-		if again && folder != "" {
-			made.files = unspill(spillPath(folder, s), len(s.source.Contract.Outputs))
+	// Under ctx itself, the end of each wait of the source's would start the reader's clock again.
+	detached, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	// The caller may be inside an engine, whose thread's stack is its own.
+	var running sync.WaitGroup
+	running.Go(func() { made, err = w.obtain(detached, s, reader.waiters+1) })
+	running.Wait()
+	return made, err
+}
+
+// obtain returns a shard's files, which one caller at a time tries to make.
+func (w *workshop) obtain(ctx context.Context, s sourceShard, waiters int) (*madeShard, error) {
+	for taken := w.claim(s); taken != nil; taken = w.claim(s) {
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		if made.files == nil {
-			// The caller is inside an engine, whose thread's stack is its own.
-			var running sync.WaitGroup
-			running.Go(func() { made.files, err = w.run(ctx, s) })
-			if running.Wait(); err != nil {
-				return made, err
-			}
-			if w.locked(func() { w.made.add(s) }); again {
-				w.spill(s, made.files)
-			}
-		}
-		for _, file := range made.files {
-			made.digests = append(made.digests, contract.DigestOf(file))
-		}
+	}
+	defer w.release(s)
+	if made := w.files.get(s); made != nil {
 		return made, nil
+	}
+	endsChain := true // so a wait can lead to no other
+	for _, origin := range s.source.Origins {
+		endsChain = endsChain && len(origin.Origins) == 0
+	}
+	for restarts := 0; ; restarts++ {
+		made, err := w.run(ctx, s, try{waiters, !endsChain && restarts>>waiters == 0}, w.reader.Timeout)
+		missing, isMissing := errors.AsType[missingFile](err)
+		if err == nil {
+			w.runAhead(ctx, s)
+			return made, nil
+		} else if !isMissing {
+			return nil, err
+		}
+		if _, err := w.obtain(ctx, missing.sourceShard, waiters); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// claim returns nil if the shard is now the caller's to make, and otherwise the end of another's try.
+func (w *workshop) claim(s sourceShard) (taken <-chan struct{}) {
+	w.locked(func() {
+		if taken = w.making[s]; taken == nil {
+			w.making[s] = make(chan struct{})
+		}
+	})
+	return taken
+}
+
+func (w *workshop) release(s sourceShard) {
+	w.locked(func() {
+		close(w.making[s])
+		delete(w.making, s)
 	})
 }
 
+// runAhead runs the next shards for a moment, or each short shard of a long chain would load all its steps again.
+// Any error is left for a shard that opens the file to find.
+func (w *workshop) runAhead(ctx context.Context, s sourceShard) {
+	end := time.Now().Add(w.runners.timeAhead(s.source))
+	var err error
+	for s.shard++; err == nil && s.shard < s.source.Contract.Shards; s.shard++ {
+		left := time.Until(end)
+		if left <= 0 {
+			return
+		}
+		if !w.files.wasMade(s) && w.claim(s) == nil {
+			_, err = w.run(ctx, s, try{mustQuit: true}, left)
+			w.release(s)
+		}
+	}
+}
+
 // run does not wrap a shard's failure or timeout, which would pass for the reader's own.
-func (w *workshop) run(ctx context.Context, s sourceShard) ([][]byte, error) {
-	runner, err := w.runner(s.source)
+func (w *workshop) run(ctx context.Context, s sourceShard, t try, timeout time.Duration) (*madeShard, error) {
+	runner, done, err := w.runners.use(s.source)
+	defer done()
 	if err != nil {
 		return nil, err
 	}
-	files, err := compute.ShardFiles(ctx, runner.Program, runner.Contract, s.shard, w.reader.Timeout)
+	files, err := compute.ShardFiles(context.WithValue(ctx, tryKey{}, t), runner.Program, runner.Contract, s.shard, timeout)
 	if failure, failed := errors.AsType[*compute.Failure](err); failed {
 		return nil, fmt.Errorf("%w: its %s", ErrWrongFile, failure.Error())
 	} else if timeout, late := errors.AsType[*compute.Timeout](err); late {
 		return nil, errors.New("its source's " + timeout.Error())
+	} else if err != nil {
+		return nil, err
 	}
-	return files, err
-}
-
-func spillPath(folder string, s sourceShard) string {
-	return filepath.Join(folder, fmt.Sprint(filepath.Base(s.source.Folder), "-", s.shard))
-}
-
-// spill passes over a disk that is full: the shard is then run again.
-func (w *workshop) spill(s sourceShard, files [][]byte) {
-	var e contract.Encoder
-	for _, file := range files {
-		e.Text(string(file))
-	}
-	e.Hash(contract.HashOf(e))
-	const leastFileBytes = 4 << 10
-	folder := ""
-	w.locked(func() {
-		if w.folder == "" {
-			w.folder, _ = os.MkdirTemp("", "tidepool-replay-")
-		}
-		if w.spilled += uint64(len(e)) + leastFileBytes; w.spilled <= spillBytes {
-			folder = w.folder
-		}
-	})
-	if folder != "" && os.WriteFile(spillPath(folder, s), e, 0o600) != nil {
-		_ = os.Remove(spillPath(folder, s))
-	}
-}
-
-// unspill returns nil unless the files are as they were written.
-func unspill(path string, outputs int) (files [][]byte) {
-	data, _ := os.ReadFile(path)
-	d := contract.Decoder{Rest: data}
-	for range outputs {
-		files = append(files, []byte(d.Text()))
-	}
-	if written := data[:len(data)-len(d.Rest)]; d.Hash() != contract.HashOf(written) {
-		return nil
-	}
-	return files
+	return w.files.put(s, files)
 }

@@ -53,7 +53,7 @@ func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error)
 		return nil, err
 	}
 	w := newWorkshop(engine)
-	runner, err := w.load(&export.Recipe)
+	runner, err := w.runners.load(&export.Recipe)
 	if err == nil {
 		w.reader, runner.OnClose = runner, w.close
 	}

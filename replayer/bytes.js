@@ -97,3 +97,16 @@ export class Reader {
     demand(this.at === this.bytes.length, "it has bytes after its end");
   }
 }
+
+// Node has its own CRC-32 only from 20.15 on.
+const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
+  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? 0xedb88320 ^ (crc >>> 1) : crc >>> 1;
+  return crc;
+});
+
+/** @param {Buffer} bytes @param {number} before that of the bytes before them */
+export function crc32(bytes, before = 0) {
+  let crc = ~before;
+  for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ (crc >>> 8);
+  return ~crc >>> 0;
+}

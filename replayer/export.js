@@ -17,7 +17,9 @@ import { ARCHIVE, Archive } from "./zip.js";
  *   inputs: import("./inputs.js").Stored[]}} Recipe What it takes to run the export's own job, or a source.
  * @typedef {Recipe & {seal: Seal, subtrees: Subtree[], sources: Map<string, Recipe>}} Parts
  * @typedef {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} Part Reads and checks one.
- * @typedef {{archive: Archive, unread: Set<string>, part: Part, sources: Map<string, Recipe>, begun: Set<string>}} Reading
+ * @typedef {{archive: Archive, unread: Set<string>, part: Part, sources: Map<string, Recipe>, begun: Set<string>,
+ *   held: Map<string, Buffer>, folders: Map<string, import("./inputs.js").Stored>, leftOut: Map<string, number>}} Reading
+ *   `leftOut` has the name of the index of each folder that an earlier job holds, with its number of parts.
  * @typedef {Parts & {path: string}} Export
  */
 
@@ -57,7 +59,10 @@ function readParts(archive) {
   if (seal.poolKey !== "none") part("seal.sig", 64, (bytes) => checkSignature(seal.poolKey, statement, bytes));
   /** @type {Map<string, Recipe>} */
   const sources = new Map();
-  const recipe = readRecipe({ archive, unread, part, sources, begun: new Set() }, "", seal.contract);
+  /** @type {Reading} */
+  const reading = { archive, unread, part, sources, begun: new Set(), held: new Map(), folders: new Map(), leftOut: new Map() };
+  const recipe = readRecipe(reading, "", seal.contract);
+  checkSources(seal, reading);
   const { contract } = recipe;
   checking("kernel-submitted.wasm", () => hashing(seal.submittedKernel)(recipe.submitted));
   const { subtrees, root } = part("subtrees.bin", MAX_BUFFER_BYTES, (bytes) => readSubtrees(seal, contract, bytes));
@@ -75,10 +80,13 @@ function readRecipe(reading, folder, contractHash) {
   /** @type {Part} */
   const part = (name, maxBytes, check) => reading.part(folder + name, maxBytes, check);
   const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(contractHash)(bytes)));
-  const kernel = part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel));
-  const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, (bytes) => bytes);
+  /** Keeps one copy of what the steps of a chain share. @type {(hash: string, bytes: Buffer) => Buffer} */
+  const once = (hash, bytes) => reading.held.get(hash) ?? (reading.held.set(hash, bytes), bytes);
+  const kernel = once(contract.kernel, part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel)));
+  const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, (bytes) => once(hexHash(bytes), bytes));
   const room = { bytes: MAX_INDEX_BYTES, entries: MAX_ENTRIES };
-  const inputs = contract.inputs.map((input) => {
+  /** @param {import("./contract.js").Input} input @returns {import("./inputs.js").Stored} */
+  const readInput = (input) => {
     const { name, hash, size, kind, source } = input;
     if (source) {
       const { outputs, shards } = readSource(reading, source.contract).contract;
@@ -90,9 +98,15 @@ function readRecipe(reading, folder, contractHash) {
     if (!kind) {
       const bytes = part(`inputs/${name}`, size, (bytes) => {
         demand(bytes.length === size, "its size is not the contract's");
-        return hashing(hash)(bytes);
+        return once(hash, hashing(hash)(bytes));
       });
       return { files: [{ path: "", start: 0, size }], chunks: [], places: [bytes] };
+    }
+    const key = `${kind} ${hash} ${size} ${name}`;
+    const earlier = reading.folders.get(key);
+    if (earlier && !archive.entries.has(`${folder}indexes/${name}`)) {
+      reading.leftOut.set(`${folder}indexes/${name}`, 1 + earlier.files.length);
+      return earlier;
     }
     const index = part(`indexes/${name}`, MAX_INDEX_BYTES, (bytes) => decodeIndex(input, hashing(hash)(bytes), room));
     const places = index.files.map((file) => {
@@ -100,10 +114,23 @@ function readRecipe(reading, folder, contractHash) {
       unread.delete(path);
       return checking(path, () => archive.locate(path, file.size));
     });
-    checkChunks(archive.fd, folder, name, { ...index, places });
-    return { ...index, places };
-  });
-  return { folder, contract, kernel, submitted, inputs };
+    const stored = { ...index, places };
+    checkChunks(archive.fd, folder, name, stored);
+    if (kind === "folder" && !earlier) reading.folders.set(key, stored);
+    return stored;
+  };
+  const own = contract.inputs.map((input) => (input.source ? undefined : readInput(input))); // first, since a source may lack them
+  return { folder, contract, kernel, submitted, inputs: contract.inputs.map((input, i) => own[i] ?? readInput(input)) };
+}
+
+/** @param {Seal} seal @param {Reading} reading */
+function checkSources(seal, { archive, sources, leftOut }) {
+  const parts = [...leftOut.values()].reduce((sum, count) => sum + count, archive.entries.size);
+  for (const name of leftOut.keys()) checking(name, () => demand(parts > MAX_ENTRIES, "it is missing"));
+  const sealed = /; sources (.*)/s.exec(seal.assurance);
+  if (!sealed) return;
+  const kernels = [...sources].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, { submitted }]) => sha256(submitted));
+  checking("sources/*/kernel-submitted.wasm", () => demand(hexHash("tidepool/1/sources/", ...kernels) === sealed[1], "the seal names other kernels"));
 }
 
 /** @param {Reading} reading @param {string} hash its contract's */

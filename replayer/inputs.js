@@ -19,6 +19,8 @@ const [MAX_CHUNK_BYTES, MAX_PATH_BYTES] = [2 ** 20, 255];
 const MAGIC = Buffer.from("tidepool/2/index/");
 /** How many checked chunks a thread keeps. */
 const KEPT_CHUNKS = 128;
+/** Those chunks, of all jobs together. @type {Map<string, Uint8Array>} */
+const kept = new Map();
 
 /** @param {import("./contract.js").Input} input @param {Buffer} bytes @param {Room} room @returns {Index} */
 export function decodeIndex({ name, size, kind }, bytes, room) {
@@ -103,8 +105,6 @@ export function checkChunks(fd, folder, name, stored) {
  * @returns {(input: number, buffer: Buffer, at: number) => void}
  */
 export function openInputs(fd, inputs) {
-  /** @type {Map<string, Uint8Array>} */
-  const kept = new Map();
   /** @param {Stored} stored @param {Chunk} chunk */
   const load = (stored, chunk) => {
     const bytes = kept.get(chunk.hash) ?? readChunk(fd, stored, chunk);

@@ -1,13 +1,11 @@
 // spec.md: "Kept files", and their folder in spec-sandbox.md.
-import { Reader, demand, hexHash } from "./bytes.js";
+import { Reader, demand } from "./bytes.js";
 import { FILE, Node } from "./nodes.js";
-import { Failure, digestOf, fold } from "./tree.js";
+import { digestOf, fold } from "./tree.js";
 
 /** @typedef {import("./contract.js").Output} Output */
 
 export const DIGEST_BYTES = 40;
-/** How many bytes of the latest files a thread keeps, for each input. An entry counts as ENTRY_BYTES more. */
-const [RECENT_BYTES, ENTRY_BYTES] = [2 ** 27, 512];
 
 /** @param {Uint8Array} digests @param {number} file */
 function digestAt(digests, file) {
@@ -36,29 +34,16 @@ export function checkDigests(input, count, output, bytes) {
 
 /**
  * Gives a folder a node for each file, which is made only when a shard resolves its name.
- * @param {Node} folder @param {Uint8Array} digests @param {(shard: number) => Buffer} make runs the source
+ * @param {Node} folder @param {Uint8Array} digests
+ * @param {(shard: number, digest: {hash: string, size: number}) => Buffer} make
  */
 export function fillKeptFolder(folder, digests, make) {
   const count = digests.length / DIGEST_BYTES;
-  /** @type {Map<number, Node>} */
-  const recent = new Map();
-  let recentBytes = 0;
   folder.kept = true;
   folder.find = (name) => {
     const file = Number(name);
     if (!/^(0|[1-9]\d*)$/.test(name) || file >= count) return undefined;
-    const known = recent.get(file);
-    if (known) return known;
-    const bytes = remake(make, file);
-    const { hash, size } = digestAt(digests, file);
-    if (hexHash(bytes) !== hash || bytes.length !== size) throw new Failure(`its source does not make file ${file}`);
-    recentBytes += size + ENTRY_BYTES;
-    for (const [oldest, node] of recent) {
-      if (recentBytes <= RECENT_BYTES) break;
-      recentBytes -= node.size + ENTRY_BYTES;
-      recent.delete(oldest);
-    }
-    return recent.set(file, new Node(FILE, folder.inode + 1 + file, bytes)).get(file);
+    return new Node(FILE, folder.inode + 1 + file, make(file, digestAt(digests, file)));
   };
   folder.entries = function* (first) {
     for (let i = first; i < count; i++) {
@@ -66,15 +51,6 @@ export function fillKeptFolder(folder, digests, make) {
       yield [String(file), { type: FILE, inode: folder.inode + 1 + file }];
     }
   };
-}
-
-/** @param {(shard: number) => Buffer} make @param {number} shard */
-function remake(make, shard) {
-  try {
-    return make(shard);
-  } catch (error) {
-    throw error instanceof Failure ? new Failure(`shard ${shard} of its source fails: ${error.message}`) : error;
-  }
 }
 
 /** The i'th of the numbers below count, when they are sorted as text. @param {number} i @param {number} count */

@@ -4,6 +4,7 @@ import { Worker } from "node:worker_threads";
 import { admit } from "./admission.js";
 import { Refusal, hexHash } from "./bytes.js";
 import { RESOURCE_LIMITS, compile } from "./shard.js";
+import { withTemporaryFolder } from "./store.js";
 import { SUBMITTED, compileSubmitted } from "./submitted.js";
 
 /**
@@ -19,8 +20,11 @@ import { SUBMITTED, compileSubmitted } from "./submitted.js";
  * @returns {Promise<Mismatch | undefined>}
  */
 export async function findMismatch(claimed, threads, onProgress) {
+  /** The steps of a chain mostly share their kernel. @type {Map<Buffer, Buffer | undefined>} */
+  const admitted = new Map();
   for (const { folder, submitted, kernel } of [...claimed.sources.values(), claimed]) {
-    if (!admit(submitted)?.equals(kernel)) throw new Refusal(folder + SUBMITTED, "admitting it does not give kernel.wasm");
+    if (!admitted.has(submitted)) admitted.set(submitted, admit(submitted));
+    if (!admitted.get(submitted)?.equals(kernel)) throw new Refusal(folder + SUBMITTED, "admitting it does not give kernel.wasm");
   }
   const mismatch = await recompute(claimed, ({ kernel }) => compile(kernel), threads, onProgress);
   if (mismatch) return mismatch;
@@ -36,14 +40,24 @@ export async function findMismatch(claimed, threads, onProgress) {
  * @param {(shards: number) => void} [onProgress]
  * @returns {Promise<Mismatch | undefined>}
  */
-async function recompute(claimed, moduleOf, threads, onProgress) {
+function recompute(claimed, moduleOf, threads, onProgress) {
+  const inFolder = (/** @type {string | undefined} */ folder) => recomputeIn(folder, claimed, moduleOf, Math.min(threads, claimed.subtrees.length), onProgress);
+  return claimed.sources.size > 0 ? withTemporaryFolder(inFolder) : inFolder(undefined);
+}
+
+/**
+ * @param {string | undefined} folder for the sources' files
+ * @param {import("./export.js").Export} claimed @param {Compile} moduleOf @param {number} threads
+ * @param {(shards: number) => void} [onProgress]
+ */
+async function recomputeIn(folder, claimed, moduleOf, threads, onProgress) {
   const { path, subtrees } = claimed;
   /** @param {import("./export.js").Recipe} recipe @returns {import("./worker.js").Job} */
   const jobOf = (recipe) => ({ contract: recipe.contract, inputs: recipe.inputs, module: moduleOf(recipe) });
   const sources = new Map([...claimed.sources].map(([hash, source]) => [hash, jobOf(source)]));
-  const options = { workerData: { job: jobOf(claimed), sources, path }, resourceLimits: RESOURCE_LIMITS };
+  const options = { workerData: { job: jobOf(claimed), sources, path, folder, threads }, resourceLimits: RESOURCE_LIMITS };
   const script = new URL("worker.js", import.meta.url);
-  const workers = Array.from({ length: Math.min(threads, subtrees.length) }, () => new Worker(script, options));
+  const workers = Array.from({ length: threads }, () => new Worker(script, options));
   /** @type {Mismatch[]} */
   const mismatches = [];
   let [next, matched] = [0, 0];

@@ -4,10 +4,12 @@ import { PAGE_BYTES } from "./contract.js";
 
 export const SUBMITTED = "kernel-submitted.wasm";
 
-const [TABLE, MEMORY, GLOBAL, EXPORT, START, CODE] = [4, 5, 6, 7, 8, 10];
+const [TYPE, IMPORT, FUNCTION, TABLE, MEMORY, GLOBAL, EXPORT, START, CODE] = [1, 2, 3, 4, 5, 6, 7, 8, 10];
 /** The sections in the order that a module has them. Custom ones are dropped. */
-const SECTION_ORDER = [1, 2, 3, TABLE, MEMORY, GLOBAL, EXPORT, START, 9, 12, CODE, 11];
+const SECTION_ORDER = [TYPE, IMPORT, FUNCTION, TABLE, MEMORY, GLOBAL, EXPORT, START, 9, 12, CODE, 11];
 const MAX_TABLE_ENTRIES = 2 ** 20;
+/** V8 compiles no larger function. */
+const MAX_BODY_BYTES = 7_654_321;
 
 const NAN_32 = [0, 0, 0xc0, 0x7f];
 const NAN_64 = [0, 0, 0, 0, 0, 0, 0xf8, 0x7f];
@@ -29,13 +31,9 @@ export function compileSubmitted(submitted, memoryBytes) {
     const sections = readSections(submitted);
     const section = (/** @type {number} */ id) => new Reader(sections.get(id) ?? Buffer.of(0));
 
-    const globals = section(GLOBAL);
-    const scratch = readLEB(globals);
-    const added = FLOATS.flatMap(({ type, nan }) => [type, 1, ...nan, 0x0b]);
-    sections.set(GLOBAL, join(leb(scratch + FLOATS.length), globals.bytes.subarray(globals.at), added));
     sections.set(MEMORY, rewriteList(section(MEMORY), (r) => capped(r, memoryBytes / PAGE_BYTES)));
     sections.set(TABLE, rewriteList(section(TABLE), (r) => join(r.take(1), capped(r, MAX_TABLE_ENTRIES))));
-    sections.set(CODE, rewriteList(section(CODE), (r) => sized(checkNaNs(new Reader(r.take(readLEB(r))), scratch))));
+    addChecks(sections);
     sections.set(EXPORT, exportsOf(section(EXPORT), sections.get(START)));
     sections.delete(START);
 
@@ -86,17 +84,41 @@ function exportsOf(r, start) {
   return join(leb(kept.length), Buffer.concat(kept));
 }
 
-/** @param {Reader} r a function's body @param {number} scratch the first of the globals that the checks use */
-function checkNaNs(r, scratch) {
+/** Each check has a global. It is also a function, which is called where writing it out would make a body too large. @param {Map<number, Buffer>} sections */
+function addChecks(sections) {
+  const section = (/** @type {number} */ id) => new Reader(sections.get(id) ?? Buffer.of(0));
+  /** Returns the index of the first item. @param {number} id @param {(Buffer | number[])[]} items */
+  const append = (id, items) => {
+    const r = section(id);
+    const count = readLEB(r);
+    sections.set(id, join(leb(count + items.length), r.bytes.subarray(r.at), ...items));
+    return count;
+  };
+  const firstGlobal = append(GLOBAL, FLOATS.map(({ type, nan }) => [type, 1, ...nan, 0x0b]));
+  const firstType = append(TYPE, FLOATS.map(({ type }) => [0x60, 1, type, 1, type]));
+  const firstFunction = readLEB(section(IMPORT)) + append(FUNCTION, FLOATS.map((_, i) => leb(firstType + i)));
+  const calls = FLOATS.map((_, i) => join([0x10], leb(firstFunction + i)));
+  const checks = FLOATS.map(({ nan, equals, select }, i) => {
+    const [set, get] = [0x24, 0x23].map((opcode) => [opcode, ...leb(firstGlobal + i)]);
+    return join(set, get, nan, get, get, equals, select);
+  });
+  sections.set(CODE, rewriteList(section(CODE), (r) => {
+    const body = r.take(readLEB(r));
+    const checked = checkNaNs(new Reader(body), checks);
+    return sized(checked.length > MAX_BODY_BYTES ? checkNaNs(new Reader(body), calls) : checked);
+  }));
+  append(CODE, checks.map((check) => sized(join([0, 0x20, 0], check, [0x0b]))));
+}
+
+/** @param {Reader} r a function's body @param {Buffer[]} checks the code for each of FLOATS */
+function checkNaNs(r, checks) {
   for (let groups = readLEB(r); groups > 0; groups--) skipLEBs(r, 2);
   const pieces = [];
   let copied = 0;
   while (r.at < r.bytes.length) {
     const float = skipInstruction(r);
     if (!float) continue;
-    const index = leb(scratch + FLOATS.indexOf(float));
-    const [set, get] = [0x24, 0x23].map((opcode) => [opcode, ...index]);
-    pieces.push(r.bytes.subarray(copied, r.at), join(set, get, float.nan, get, get, float.equals, float.select));
+    pieces.push(r.bytes.subarray(copied, r.at), checks[FLOATS.indexOf(float)]);
     copied = r.at;
   }
   return Buffer.concat([...pieces, r.bytes.subarray(copied)]);

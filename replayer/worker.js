@@ -6,7 +6,9 @@ import { encodeValue } from "./encoding.js";
 import { openInputs } from "./inputs.js";
 import { fillKeptFolder } from "./kept.js";
 import { layOutInputs } from "./nodes.js";
+import { Workshop } from "./remake.js";
 import { runShard } from "./shard.js";
+import { FileStore } from "./store.js";
 import { Failure, Overflow, fold, leaf } from "./tree.js";
 
 /**
@@ -15,10 +17,13 @@ import { Failure, Overflow, fold, leaf } from "./tree.js";
  * @typedef {Omit<Program, "inputs"> & {inputs: import("./inputs.js").Stored[]}} Job
  */
 
+/** How many sources stay laid out, each with a node for every file of its inputs. */
+const KEPT_SOURCES = 16;
+
 const archive = openSync(workerData.path, "r");
-/** Each source comes after its own. @type {Map<string, Program>} */
+/** @type {Map<string, Program>} */
 const sources = new Map();
-for (const [hash, job] of workerData.sources) sources.set(hash, programOf(job));
+const workshop = new Workshop(new FileStore(workerData.folder, workerData.threads), runSource);
 const program = programOf(workerData.job);
 const { outputs } = program.contract;
 
@@ -26,15 +31,20 @@ const { outputs } = program.contract;
 function programOf({ contract, module, inputs: stored }) {
   const inputs = layOutInputs(contract.inputs, stored, openInputs(archive, stored));
   contract.inputs.forEach(({ name, source }, i) => {
-    const [folder, { digests }, maker] = [inputs.root.find(name), stored[i], sources.get(source?.contract ?? "")];
-    if (!folder || !digests || !maker) return;
-    fillKeptFolder(folder, digests, (shard) => {
-      const files = runShard(maker, shard);
-      leaf(maker.contract.outputs, files); // any of its outputs may fail the shard
-      return files[maker.contract.outputs.findIndex(({ name }) => name === source?.output)];
-    });
+    const [folder, { digests }] = [inputs.root.find(name), stored[i]];
+    if (!folder || !digests || !source) return;
+    fillKeptFolder(folder, digests, (shard, digest) => workshop.open({ source: source.contract, output: source.output, shard, ...digest }));
   });
   return { contract, module, inputs };
+}
+
+/** @type {import("./remake.js").Run} */
+function runSource(hash, shard) {
+  const source = sources.get(hash) ?? programOf(workerData.sources.get(hash));
+  if (sources.set(hash, source).size > KEPT_SOURCES) sources.delete([...sources.keys()][0]);
+  const files = runShard(source, shard);
+  leaf(source.contract.outputs, files); // any of its outputs may fail the shard
+  return new Map(source.contract.outputs.flatMap(({ name, reduce }, i) => (reduce === "files" ? [[name, files[i]]] : [])));
 }
 
 /** @param {import("./contract.js").Span} subtree @returns {Answer} */

@@ -2,8 +2,8 @@
 import { createHash } from "node:crypto";
 import { fstatSync, readSync } from "node:fs";
 import { inflateRawSync } from "node:zlib";
-import { CHUNK_BYTES, Invalid, Reader, checking, demand } from "./bytes.js";
-import { ASTRAY, LOCAL_BYTES, SEE_ZIP64, checkLayout, widen } from "./layout.js";
+import { CHUNK_BYTES, Invalid, Reader, checking, crc32, demand } from "./bytes.js";
+import { ASTRAY, DEFLATED, LOCAL_BYTES, SEE_ZIP64, STORED, checkLayout, widen } from "./layout.js";
 
 /**
  * @typedef {{name: string, mode: number, method: number, crc: number, size: number, packedSize: number,
@@ -12,7 +12,6 @@ import { ASTRAY, LOCAL_BYTES, SEE_ZIP64, checkLayout, widen } from "./layout.js"
 
 export const ARCHIVE = "the archive";
 
-const [STORED, DEFLATED] = [0, 8];
 const [MODE_FILE, MODE_FOLDER, MODE_MASK] = [0o100000, 0o040000, 0o170000];
 const [UNIX_SYSTEMS, DOS_FOLDER] = [[3, 19], 0x10];
 const [END_BYTES, END64_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 56, 20, 64];
@@ -72,17 +71,20 @@ export class Archive {
 
   /** The checks of the ZIP headers, which come last. */
   checkContainer() {
-    checkLayout(this.directory.entries, this.directory.at, (at, size) => this.#read(at, size));
+    checkLayout(this.directory.entries, this.directory.at, (at, size) => this.#read(at, size, ArrayBuffer));
     if (this.comment === "") return;
     const hash = createHash("sha256");
     for (const piece of this.#pieces(0, this.size - COMMENT_BYTES)) hash.update(piece);
     demand(hash.digest("hex") === this.comment, "its comment is not the hash of its bytes");
   }
 
-  /** @param {number} at @param {number} size */
-  #read(at, size) {
+  /**
+   * Shared memory is freed late, so it does not suit a pass over the whole archive.
+   * @param {number} at @param {number} size @param {new (size: number) => ArrayBufferLike} Memory
+   */
+  #read(at, size, Memory = SharedArrayBuffer) {
     demand(at >= 0 && at + size <= this.size, "it is cut short");
-    return this.#fill(Buffer.from(new SharedArrayBuffer(size)), at);
+    return this.#fill(Buffer.from(new Memory(size)), at);
   }
 
   /** @param {Buffer} bytes @param {number} at */
@@ -194,16 +196,3 @@ const signed = (bytes, signature) => bytes.toString("latin1", 0, 4) === signatur
 
 /** @param {Buffer} bytes @param {number} at */
 const u64At = (bytes, at) => Number(bytes.readBigUInt64LE(at));
-
-// Node has its own CRC-32 only from 20.15 on.
-const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
-  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? 0xedb88320 ^ (crc >>> 1) : crc >>> 1;
-  return crc;
-});
-
-/** @param {Buffer} bytes @param {number} before that of the bytes before them */
-export function crc32(bytes, before = 0) {
-  let crc = ~before;
-  for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ (crc >>> 8);
-  return ~crc >>> 0;
-}

@@ -86,6 +86,9 @@ func openCell(link *child.Link) (*Program, error) {
 		return nil, err
 	}
 	set := inputs.NewSet(job.Contract.Inputs, job.Indexes, parentSource{})
+	if job.Proves {
+		set.Prove = proveInParent
+	}
 	return newProgram(job.Contract, kernel, set, cellSlots, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
 }
 
@@ -93,6 +96,9 @@ func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ r
 	opts, began, size := RunOptions{Timeout: o.Timeout, Gate: &r.gate}, time.Now(), 0
 	opts.Room = func(outBytes uint64) error { return r.request(ctx, report{Kind: reportRoom, Length: outBytes}, nil) }
 	opts.RoomForRows = func(bytes uint64) error { return r.request(ctx, report{Kind: reportRoomForRows, Length: bytes}, nil) }
+	if o.Files {
+		opts.Files = func(name string, data []byte) { r.showFile(ctx, name, data) }
+	}
 	for i := range min(o.Count, child.MaxParts/uint64(2+len(program.contract.Outputs))) {
 		result, err := program.Run(ctx, o.Shard+i, opts)
 		if err != nil && i == 0 {
@@ -109,6 +115,16 @@ func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ r
 		opts.Timeout = earlyTimeout(o.Timeout)
 	}
 	return reportOutputs, parts
+}
+
+// showFile sends a file in pieces, since it may be larger than any report. The parent refuses only a run that is cancelled.
+func (r *servedRun) showFile(ctx context.Context, name string, data []byte) {
+	for at := 0; at == 0 || at < len(data); at += maxReadBytes {
+		piece := data[at:min(at+maxReadBytes, len(data))]
+		if _, err := r.fetch(ctx, report{Kind: reportFile, Length: uint64(len(data))}, nil, []byte(name), piece); err != nil {
+			return
+		}
+	}
 }
 
 func (r *servedRun) obey(kind orderKind, parts [][]byte) {
@@ -128,9 +144,9 @@ func (r *servedRun) request(ctx context.Context, asked report, into []byte) erro
 	return err
 }
 
-func (r *servedRun) fetch(ctx context.Context, asked report, into []byte) (filled int, _ error) {
+func (r *servedRun) fetch(ctx context.Context, asked report, into []byte, parts ...[]byte) (filled int, _ error) {
 	asked.Run = r.number
-	if err := r.link.Send(asked); err != nil {
+	if err := r.link.Send(asked, parts...); err != nil {
 		return 0, err
 	}
 	for {
@@ -151,6 +167,10 @@ func (r *servedRun) fetch(ctx context.Context, asked report, into []byte) (fille
 type parentSource struct{}
 
 func runOf(ctx context.Context) *servedRun { return ctx.Value(servedRunKey{}).(*servedRun) }
+
+func proveInParent(ctx context.Context, input int, file uint64) error {
+	return runOf(ctx).request(ctx, report{Kind: reportOpen, Input: input, Offset: file}, nil)
+}
 
 func (parentSource) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, p []byte, within uint64) error {
 	return runOf(ctx).request(ctx, report{Kind: reportRead, Input: input, Offset: chunk.Offset + within, Length: uint64(len(p))}, p)

@@ -17,6 +17,8 @@ type opening struct{ Engine Engine }
 type cellJob struct {
 	Contract *contract.Contract
 	Indexes  []*inputs.Index
+	// Proves says that the parent must pass each kept file that a shard opens.
+	Proves bool
 }
 
 type welcome struct {
@@ -43,17 +45,20 @@ type order struct {
 	Shard   uint64        `json:",omitzero"`
 	Count   uint64        `json:",omitzero"` // of a batch, at most
 	Timeout time.Duration `json:",omitzero"`
+	Files   bool          `json:",omitzero"` // asks for those left in /out
 }
 
 type reportKind int
 
-// All but the first six end the run. The parts of reportOutputs are, for each shard of
+// Those after reportRoom end the run. The parts of reportOutputs are, for each shard of
 // the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
 	reportRead reportKind = iota // these three are the calls of an [inputs.Source], for Length bytes at Offset
 	reportExpect
 	reportDiscard
 	reportListing // whose number is Offset
+	reportOpen    // of the kept file whose number is Offset
+	reportFile    // of Length bytes in /out. Its parts are the name, and the next piece.
 	reportRoomForRows
 	reportRoom // for Length bytes in /out
 	reportOutputs

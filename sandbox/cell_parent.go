@@ -40,7 +40,7 @@ type message struct {
 
 func startCell(ctx context.Context, e Engine, c *contract.Contract, code []byte, set *inputs.Set) (*cell, error) {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(cellJob{c, set.Indexes}); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(cellJob{c, set.Indexes, set.Prove != nil}); err != nil {
 		return nil, err
 	}
 	process, removeFolder, err := startChild(runRole, e, runtime.GOMAXPROCS(0))
@@ -91,12 +91,14 @@ func (c *cell) listen() {
 
 func (c *cell) isSound(m message) bool {
 	switch m.Kind {
-	case reportRead, reportExpect, reportDiscard, reportListing:
+	case reportRead, reportExpect, reportDiscard, reportListing, reportOpen:
 		if m.Input < 0 || m.Input >= len(c.contract.Inputs) {
 			return false
 		}
 		input := c.contract.Inputs[m.Input]
-		if m.Kind == reportListing {
+		if m.Kind == reportOpen {
+			return c.inputs.Prove != nil && m.Offset < input.Source.Shards
+		} else if m.Kind == reportListing {
 			return m.Offset < inputs.Listings(input.Source.Shards)
 		} else if input.Kind == contract.Kept { // whose offsets only its listings can check
 			return m.Kind == reportDiscard || m.Kind == reportRead && m.Length <= maxReadBytes
@@ -105,6 +107,8 @@ func (c *cell) isSound(m message) bool {
 		return 0 < m.Length && m.Length <= size && m.Offset <= size-m.Length && (m.Kind != reportRead || m.Length <= maxReadBytes)
 	case reportRoom, reportRoomForRows:
 		return m.Length <= c.contract.WritableBytes()
+	case reportFile:
+		return m.Length <= c.contract.WritableBytes() && len(m.parts) == 2
 	case reportOutputs:
 		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
 	}
@@ -135,7 +139,8 @@ type remoteRun struct {
 	number  uint64
 	reports chan message
 	buffer  []byte
-	refused error // why its last request was
+	file    []byte // the pieces so far
+	refused error  // why a request of its was
 }
 
 // send ignores errors, since listen finds that the child has died.
@@ -152,7 +157,7 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	c.runs.Store(r.number, r)
 	defer c.runs.Delete(r.number)
 
-	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout})
+	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout, Files: opts.Files != nil})
 	ended := make(chan struct{})
 	defer close(ended)
 	defer context.AfterFunc(ctx, func() { r.cancel(ended) })()
@@ -203,7 +208,7 @@ func (r *remoteRun) follow(opts RunOptions) (end message, alive bool) {
 			if m.Kind > reportRoom {
 				return m, true
 			}
-			r.answer(r.serve(m.report, opts))
+			r.answer(r.serve(m, opts))
 		case <-changed:
 		case <-r.dead:
 			return message{}, false
@@ -212,7 +217,8 @@ func (r *remoteRun) follow(opts RunOptions) (end message, alive bool) {
 }
 
 func (r *remoteRun) answer(data []byte, err error) {
-	if r.refused = err; err != nil {
+	if err != nil {
+		r.refused = err
 		r.send(orderNoData)
 	} else {
 		r.send(orderData, data)
@@ -220,7 +226,7 @@ func (r *remoteRun) answer(data []byte, err error) {
 }
 
 // serve passes a request on. The cell checks what it reads, and can name only its own job's chunks.
-func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
+func (r *remoteRun) serve(asked message, opts RunOptions) ([]byte, error) {
 	switch {
 	case r.ctx.Err() != nil:
 		return nil, r.ctx.Err()
@@ -230,8 +236,14 @@ func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
 		return nil, opts.Room(asked.Length)
 	case asked.Kind == reportRoomForRows:
 		return nil, opts.RoomForRows(asked.Length)
+	case asked.Kind == reportFile:
+		r.takePiece(asked, opts.Files)
+		return nil, nil
 	}
 	ctx := inputs.OnWait(r.ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
+	if asked.Kind == reportOpen {
+		return nil, r.inputs.Prove(ctx, asked.Input, asked.Offset)
+	}
 	if asked.Kind == reportListing {
 		return r.inputs.Source.ReadListing(ctx, asked.Input, asked.Offset)
 	}
@@ -244,5 +256,17 @@ func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
 		return nil, nil
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(asked.Length))[:asked.Length]
-	return r.buffer, r.inputs.Source.ReadChunk(ctx, asked.Input, chunk, r.buffer, asked.Offset-chunk.Offset)
+	err = r.inputs.Source.ReadChunk(ctx, asked.Input, chunk, r.buffer, asked.Offset-chunk.Offset)
+	return r.buffer, r.inputs.ErrorAt(asked.Input, asked.Offset, err)
+}
+
+func (r *remoteRun) takePiece(m message, show func(name string, data []byte)) {
+	if show == nil {
+		return
+	}
+	r.file = append(r.file, m.parts[1]...)
+	if uint64(len(r.file)) >= m.Length {
+		show(string(m.parts[0]), r.file)
+		r.file = r.file[:0]
+	}
 }

@@ -116,7 +116,7 @@ func TestOneFunctionMayNameVeryManyGlobalsOrSegments(t *testing.T) {
 			900 + 900 + 7 + 1,
 		},
 		"references beside the most element segments": {
-			numbered(99_999, "(elem declare func $seven)") + numbered(10_001, "(global funcref (ref.func $seven))") +
+			numbered(99_999, "(elem declare func $seven)") + numbered(70_000, "(global (mut funcref) (ref.func $seven))") +
 				"(elem declare func $seven) (table 1 funcref) (func $seven (result i64) (i64.const 7))",
 			fmt.Sprintf(callOf, "10000"),
 			7,

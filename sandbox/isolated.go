@@ -39,6 +39,37 @@ func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetc
 	return p, nil
 }
 
+// IsolateIfAble is [Loader.Isolate], or [Loader.Load] where this program cannot start itself: an export must replay wherever it runs.
+// The self-test decides that, so no kernel can bring it about. unconfined says why the system does not confine the kernel, if so.
+func (l Loader) IsolateIfAble(ctx context.Context, c *contract.Contract, admitted Fetch, set *inputs.Set) (_ Runner, unconfined, err error) {
+	isolated, err := l.Isolate(ctx, c, admitted, set)
+	if err == nil {
+		return isolated, isolated.unconfined(), nil
+	}
+	_, failed := l.SelfTest(ctx)
+	noChild, isUnable := errors.AsType[noChildError](failed)
+	if !isUnable {
+		return nil, nil, err
+	}
+	program, err := l.Load(ctx, c, admitted, set)
+	if err != nil {
+		return nil, nil, err
+	}
+	return program, withRights(noChild.Error()), nil
+}
+
+// unconfined is for a program that has run nothing yet.
+func (p *Isolated) unconfined() error {
+	if why := p.shared.value.unconfined; why != "" {
+		return withRights(why)
+	}
+	return nil
+}
+
+func withRights(why string) error {
+	return errors.New("kernels run in a process with this account's rights: " + why)
+}
+
 // Run is [Program.Run]. Its error may also be [ErrCrashed].
 func (p *Isolated) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
 	result, err := p.ahead.result(ctx, shard, opts)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/memo"
 )
 
 // Fetch returns a kernel's bytes. It is called only if they are needed, and maybe more than once.
@@ -23,11 +24,19 @@ type Loader struct {
 	Engine Engine
 	// Cache keeps compiled kernels.
 	Cache *CodeCache
+	// Recent keeps them in memory too, for a caller that loads a kernel again and again, and may have no disk for a cache.
+	Recent *RecentCode
 	// Budget bounds compiling. Without one, it happens in this process, and cannot be stopped.
 	Budget *Budget
 	// Gate holds back the budget's compiling while it is closed.
 	Gate *Gate
 }
+
+// RecentCode is the code that was loaded last.
+type RecentCode struct{ byName *memo.Cache[string, []byte] }
+
+// NewRecentCode returns room for about ten kernels in Go.
+func NewRecentCode() *RecentCode { return &RecentCode{memo.OfBytes[string](128 << 20)} }
 
 // Load compiles the admitted kernel of c in this process, with no limit, and keeps nothing.
 // set holds c's inputs, and may be nil if it has none. The caller keeps every argument unchanged until Close.
@@ -72,9 +81,27 @@ func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch)
 	return kernel, err
 }
 
-// useCode compiles the kernel, unless its code was kept and is of use. A folder may be
-// shared with a machine whose processor differs, and an engine refuses that one's code.
 func (l Loader) useCode(ctx context.Context, hash contract.Hash, admitted Fetch, use func(code []byte) error) error {
+	if l.Recent == nil {
+		return l.useKeptCode(ctx, hash, admitted, use)
+	}
+	var used []byte
+	code, err := l.Recent.byName.Get(ctx, codeName(l.Engine, hash), func() ([]byte, error) {
+		err := l.useKeptCode(ctx, hash, admitted, func(code []byte) error {
+			used = code
+			return use(code)
+		})
+		return used, err
+	})
+	if err != nil || used != nil {
+		return err
+	}
+	return use(code)
+}
+
+// useKeptCode compiles the kernel, unless its code was kept and is of use. A folder may be
+// shared with a machine whose processor differs, and an engine refuses that one's code.
+func (l Loader) useKeptCode(ctx context.Context, hash contract.Hash, admitted Fetch, use func(code []byte) error) error {
 	name := codeName(l.Engine, hash)
 	if kept := l.Cache.get(name); kept != nil && use(kept) == nil {
 		return nil

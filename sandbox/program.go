@@ -79,7 +79,7 @@ type RunOptions struct {
 	// next, with the same options. An [Isolated] then runs short ones in batches.
 	WantedUpTo uint64
 	// Files, if not nil, is shown each file that the shard has left in /out, however it ended. It must copy
-	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. Only a [Program] calls it.
+	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. It does not go with WantedUpTo.
 	Files func(name string, data []byte)
 }
 

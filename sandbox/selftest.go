@@ -26,8 +26,8 @@ func (l Loader) SelfTest(ctx context.Context) (unconfined, err error) {
 	l.Cache, l.Gate = nil, nil // the compiler is tested too, and now
 	err = selfTest(l.Engine, func(c *contract.Contract, admitted []byte) (Runner, error) {
 		p, err := l.Isolate(ctx, c, Fetched(admitted), nil)
-		if err == nil && p.shared.value.unconfined != "" {
-			unconfined = fmt.Errorf("kernels run in a process with this account's rights: %s", p.shared.value.unconfined)
+		if err == nil {
+			unconfined = p.unconfined()
 		}
 		return p, err
 	})

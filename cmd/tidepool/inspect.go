@@ -60,13 +60,13 @@ func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) e
 		Parts        []bundle.Part      `json:"parts"`
 		provenance
 	}{
-		seal.Job, seal.Name, seal.Assurance, seal.Contract, seal.Result, export.Contract, seal.Submitted,
+		seal.Job, seal.Name, seal.AssuranceName(), seal.Contract, seal.Result, export.Contract, seal.Submitted,
 		true, len(export.Subtrees), export.Parts(), signed,
 	}
 	return cli.Print(cmd, result, func(w io.Writer) {
 		writeField(w, "job", seal.Job)
 		writeField(w, "name", seal.Name)
-		writeField(w, "assurance", seal.Assurance)
+		writeField(w, "assurance", seal.AssuranceName())
 		writeField(w, "result hash", seal.Result.String())
 		writeContract(w, export.Contract)
 		fmt.Fprintln(w, "\nParts:")

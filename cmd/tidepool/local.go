@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,7 +29,13 @@ import (
 // compileLimits leave room above a pool's, so that whatever its agents could compile replays here.
 var compileLimits = sandbox.Limits{MemoryBytes: 1280 << 20, Processor: time.Hour}
 
-func init() { compute.Budget = sandbox.NewBudget(func() sandbox.Limits { return compileLimits }) }
+func init() {
+	var warned sync.Once
+	compute.Confinement = &compute.Children{
+		Budget:     sandbox.NewBudget(func() sandbox.Limits { return compileLimits }),
+		Unconfined: func(why error) { warned.Do(func() { fmt.Fprintln(os.Stderr, "warning:", why) }) },
+	}
+}
 
 // localFlags say how this machine runs shards. None of them changes an answer.
 type localFlags struct {

@@ -72,6 +72,9 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 	if err != nil {
 		return nil, err
 	}
+	if err := bundle.CheckListing(job.Source(sources)); err != nil {
+		return nil, err
+	}
 	values, root, err := runner.Kept(cmd.Context())
 	if err = cmp.Or(err, job.Local.CheckUnchanged()); err != nil {
 		return nil, err
@@ -89,6 +92,10 @@ func writeLocalExport(w io.Writer, job *jobfile.Job, sources map[string]*bundle.
 	}
 	seal.Job, seal.Name, seal.Assurance, seal.SealedAt = client.LocalID, job.Name, "none", time.Now()
 	source := job.Source(sources)
+	if err := seal.NameSources(source); err != nil {
+		return err
+	}
+	source.ReadsTwice = true
 	source.Signed, source.Subtree = bundle.Sign(nil, seal), func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil }
 	return bundle.Write(w, source)
 }

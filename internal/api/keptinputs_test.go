@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -76,6 +77,11 @@ func TestAChainOfJobsReadsKeptFilesThatOutliveTheirJobs(t *testing.T) {
 	u.refused("there is no job", "submit", secondFile)
 	longer := u.job("wait", u.job("job", "extend", third.ID, "--shards", "130").ID)
 	export := u.replays(longer)
+	for _, path := range []string{local, export} {
+		opened := must(bundle.Open(path, nil))
+		contains(t, opened.Seal.Assurance, "; sources ")
+		opened.Close()
+	}
 	if got, want := u.run("shard", longer.ID, "99"), u.run("shard", export, "99"); got != want {
 		t.Errorf("from the pool:\n%s\nfrom the export:\n%s", got, want)
 	}

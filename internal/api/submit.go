@@ -56,6 +56,9 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 		if err := s.findFiles(c, submission.Kernel, terms, order); err != nil {
 			return nil, err
 		}
+		if err := s.checkExportable(c, terms, order); err != nil {
+			return nil, err
+		}
 		return s.submit(c, terms, &schema.Submit{Order: order, Settings: settings, Afresh: submission.Afresh && order.Set != 0})
 	})
 }

@@ -3,10 +3,22 @@ package csvrow
 import (
 	"encoding/csv"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 )
+
+func read(text string, columns int) (rows [][]string, refused bool) {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.FieldsPerRecord, reader.TrimLeadingSpace = columns, true
+	for start := int64(0); start < int64(len(text)); start = reader.InputOffset() {
+		row, err := reader.Read()
+		if err != nil || CheckQuotes(row, []byte(text[start:reader.InputOffset()]), columns, ',') != nil {
+			return nil, true
+		}
+		rows = append(rows, row)
+	}
+	return rows, false
+}
 
 func TestNoQuoteMarkDropsATypedRow(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
@@ -16,14 +28,11 @@ func TestNoQuoteMarkDropsATypedRow(t *testing.T) {
 		for i := range lines {
 			cells := make([]string, columns)
 			for j := range cells {
-				cells[j] = []string{"a", "1", "2", "b", `"`, `"`, `"big`}[random.IntN(7)]
+				cells[j] = []string{"a", "1", "2", "b", `"`, `"`, `"big`, `12"`}[random.IntN(8)]
 			}
 			lines[i] = strings.Join(cells, separator)
 		}
-		reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
-		reader.FieldsPerRecord, reader.TrimLeadingSpace = columns, true
-		rows, err := reader.ReadAll()
-		refused := err != nil || slices.ContainsFunc(rows, func(row []string) bool { return CheckQuotes(row, columns, ',') != nil })
+		rows, refused := read(strings.Join(lines, "\n"), columns)
 		if !refused && len(rows) != len(lines) {
 			t.Fatalf("%q passed as %q", lines, rows)
 		}
@@ -31,8 +40,8 @@ func TestNoQuoteMarkDropsATypedRow(t *testing.T) {
 }
 
 func TestANoteMaySpanLines(t *testing.T) {
-	for _, note := range []string{"wet\nand cold", "ice jam\nestimated, poor, revised", "1 Main St\nMuncie, IN", "wet, cold, dark\nlong, slow, grey, sad\n"} {
-		if err := CheckQuotes([]string{"Ada", "40", note}, 3, ','); err != nil {
+	for _, note := range []string{"wet\nand cold", "ice jam\nestimated, poor, revised", "1 Main St\nMuncie, IN", "1 Main St\nMuncie, IN, 47305", "wet, cold, dark\nlong, slow, grey, sad\n"} {
+		if err := CheckQuotes([]string{"Ada", "40", note}, []byte(`Ada,40,"`+note+`"`), 3, ','); err != nil {
 			t.Errorf("%q: %v", note, err)
 		}
 	}

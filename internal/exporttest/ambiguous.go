@@ -49,18 +49,23 @@ func (e Entries) Ambiguous() map[string][]byte {
 	locator := le.AppendUint32(le.AppendUint64([]byte("PK\x06\x07\x00\x00\x00\x00"), second+uint64(len(directory))), 1)
 	commented.Comment = string(slices.Concat(directory, end64, locator))
 
+	// The last entry's sizes follow it, but with no mark by which a stream's reader could find them.
+	const sizesFollow, crcAt, nameSizeAt = 8, 14, 26
+	unmarked := slices.Concat(patched(6, sizesFollow), local[crcAt:nameSizeAt])
+
 	return map[string][]byte{
-		"":                                  pack(local, central),
-		"a Unicode path in the directory":   pack(local, renamed.central(at)),
-		"a Unicode path in a local header":  pack(renamed.local(), central),
-		"another name in a local header":    pack(other.local(), central),
-		"another size in a local header":    pack(longer.local(), central),
-		"another method in a local header":  pack(patched(8, byte(zip.Deflate)), central),
-		"encryption in a local header":      pack(patched(6, 1), central),
-		"an entry that is not listed":       pack(slices.Concat(local, longer.local()), central),
-		"a folder with a zero in its name":  pack(slices.Concat(local, cut.local()), central, cut.central(at+len(local))),
-		"a second directory, through ZIP64": pack(local, commented.central(at)),
-		"bytes before the first entry":      append([]byte("#!/bin/sh\n"), pack(local, central)...),
+		"an end that a stream does not show": pack(unmarked, central),
+		"":                                   pack(local, central),
+		"a Unicode path in the directory":    pack(local, renamed.central(at)),
+		"a Unicode path in a local header":   pack(renamed.local(), central),
+		"another name in a local header":     pack(other.local(), central),
+		"another size in a local header":     pack(longer.local(), central),
+		"another method in a local header":   pack(patched(8, byte(zip.Deflate)), central),
+		"encryption in a local header":       pack(patched(6, 1), central),
+		"an entry that is not listed":        pack(slices.Concat(local, longer.local()), central),
+		"a folder with a zero in its name":   pack(slices.Concat(local, cut.local()), central, cut.central(at+len(local))),
+		"a second directory, through ZIP64":  pack(local, commented.central(at)),
+		"bytes before the first entry":       append([]byte("#!/bin/sh\n"), pack(local, central)...),
 	}
 }
 
@@ -78,4 +83,11 @@ func (e Entry) local() []byte {
 func (e Entry) central(offset int) []byte {
 	rest := le.AppendUint32(append(le.AppendUint16(nil, uint16(len(e.Comment))), make([]byte, 8)...), uint32(offset))
 	return slices.Concat([]byte("PK\x01\x02\x14\x00"), e.shared(), rest, []byte(e.Name), e.Extra, []byte(e.Comment))
+}
+
+// EndingAt returns a file that a stream's reader would take to end after size bytes, if crcError is zero. Harmless marks come before that.
+func EndingAt(size int, crcError uint32) []byte {
+	before := make([]byte, size)
+	copy(before[size/2:], "PK\x07\x08PK\x07\x08")
+	return le.AppendUint32(slices.Concat(before, []byte("PK\x07\x08")), crc32.ChecksumIEEE(before)+crcError)
 }

@@ -33,6 +33,8 @@ type Job struct {
 	Kept map[string]Kept
 	// Values are the kept subtrees. They need not be true.
 	Values [][]byte
+	// NamesSources seals it as releases from 0.7.0 on do.
+	NamesSources bool
 }
 
 // Kept is the files that a job is said to have kept.
@@ -54,6 +56,9 @@ func (j Job) Seal(t testing.TB) bundle.Seal {
 	seal, err := bundle.SealOf(j.Contract, contract.HashOf(j.Submitted), j.Values)
 	check(t, err)
 	seal.Job, seal.Name, seal.Assurance, seal.SealedAt = "1", "test ≈ 水", "standard", time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
+	if j.NamesSources {
+		check(t, seal.NameSources(j.unsealed()))
+	}
 	return seal
 }
 

@@ -134,7 +134,11 @@ func checkLocal(file *io.SectionReader, entry *zip.File, at uint64) (body uint64
 		entry.CompressedSize64 > uint64(file.Size()) {
 		return 0, errOtherBody
 	}
-	return at + localBytes + uint64(len(rest)), nil
+	body = at + localBytes + uint64(len(rest))
+	if flags&sizesFollowFlag != 0 && entry.Method == zip.Store {
+		err = checkEnd(file, entry, body)
+	}
+	return body, err
 }
 
 // renames reports whether a field for a Unicode path holds another name.

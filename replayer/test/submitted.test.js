@@ -17,9 +17,18 @@ test("an export may be what declares a function for ref.func", { skip: await lac
   assert.ok(names.includes("_start") && !names.includes("start"));
 });
 
-test("a kernel past a limit of Node's is not refused", { skip: await lacking("wat2wasm") }, async (t) => {
-  const text = `(module (memory 1) (func (export "_start") v128.const i64x2 0 0 ${"f64x2.sqrt ".repeat(260_000)} drop))`;
+test("a function that its checks would take past Node's limit compiles", { skip: await lacking("wat2wasm") }, async (t) => {
+  const text = `(module (memory 1) (func (export "_start") i32.const 0 v128.const f64x2 -1 4 ${"f64x2.sqrt ".repeat(260_000)} v128.store))`;
   const cwd = scratch(t, { "k.wat": text });
+  await run("wat2wasm", ["k.wat"], { cwd });
+  const module = compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536);
+  const { _start, memory } = /** @type {import("../shard.js").Exports} */ (new WebAssembly.Instance(module).exports);
+  _start();
+  assert.deepEqual([...new BigUint64Array(memory.buffer, 0, 2)], [0x7ff8000000000000n, 0x3ff0000000000000n]);
+});
+
+test("a kernel past a limit of Node's is not refused", { skip: await lacking("wat2wasm") }, async (t) => {
+  const cwd = scratch(t, { "k.wat": `(module (memory 1) (func (export "_start") ${"v128.const i64x2 0 0 drop ".repeat(410_000)}))` });
   await run("wat2wasm", ["k.wat"], { cwd });
   const compileLarge = () => compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536);
   assert.throws(compileLarge, (error) => !(error instanceof Refusal) && /Node cannot compile.*size/.test(String(error)));

@@ -97,6 +97,7 @@ func (t *Table) tryHeader(text []byte, anyOf []string) bool {
 func (t *Table) readRows(text []byte, skipped int) error {
 	r := t.reader(text)
 	for {
+		start := r.InputOffset()
 		row, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -105,7 +106,7 @@ func (t *Table) readRows(text []byte, skipped int) error {
 			return fmt.Errorf("%s row %d: %w", t.name, skipped+broken.StartLine, broken.Err)
 		}
 		line, _ := r.FieldPos(0)
-		if err := csvrow.CheckQuotes(row, len(t.header), t.separator); err != nil && line > 1 {
+		if err := csvrow.CheckQuotes(row, text[start:r.InputOffset()], len(t.header), t.separator); err != nil && line > 1 {
 			return fmt.Errorf("%s row %d: %w", t.name, skipped+line, err)
 		}
 		for i := range row {

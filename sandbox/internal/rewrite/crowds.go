@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
@@ -33,7 +34,7 @@ func newAccessors(m *wasm.Module) *accessors {
 			a.slots[uint32(i)] = int32(len(a.slots))
 		}
 	}
-	if len(a.slots) <= maxKinds || len(m.Elements) == wasm.MaxSegments { // the table takes one more segment
+	if len(a.slots) <= maxKinds {
 		clear(a.slots)
 	}
 	return a
@@ -101,6 +102,18 @@ func (a *accessors) moveReferences() {
 	}
 	size := uint32(len(a.slots))
 	m.Tables = append(slices.Clip(m.Tables), wasm.Table{Type: wasm.FuncRef, Limits: wasm.Limits{Min: size, Max: size}})
-	m.Elements = append(m.Elements, declared)
+	declare(m, declared)
 	startWith(m, steps)
+}
+
+// declare makes a segment's functions valid targets of ref.func. If there is no room for it, exports do the same.
+func declare(m *wasm.Module, declared wasm.Element) {
+	if len(m.Elements) < wasm.MaxSegments {
+		m.Elements = append(m.Elements, declared)
+		return
+	}
+	slices.Sort(declared.Functions)
+	for _, function := range slices.Compact(declared.Functions) {
+		m.Exports = append(m.Exports, wasm.Export{Name: fmt.Sprint("tidepool_declared_", function), Kind: wasm.ExportFunction, Index: function})
+	}
 }
