@@ -23,15 +23,15 @@ const (
 // until what is in use fits: a job that reads each file once takes little disk, and no job runs its sources over and over.
 type fileStore struct {
 	mu            sync.Mutex
-	memory, disk  tier
+	memory, disk  level
 	folder        string
 	diskFault     error
 	made          bitSet
 	firsts, again int
 }
 
-// A tier holds shards' files in the order of their use.
-type tier struct {
+// A level holds shards' files in the order of their use.
+type level struct {
 	byUse               list.List // of *madeShard, oldest first
 	places              map[sourceShard]*list.Element
 	bytes, limit, extra uint64
@@ -57,8 +57,8 @@ func (b bitSet) add(s sourceShard) { b[sourceShard{s.source, s.shard / 64}] |= 1
 
 func newFileStore() *fileStore {
 	return &fileStore{
-		memory: tier{places: map[sourceShard]*list.Element{}, limit: memoryBytes, extra: shardBytesInMemory},
-		disk:   tier{places: map[sourceShard]*list.Element{}, limit: firstDiskBytes, extra: shardBytesOnDisk},
+		memory: level{places: map[sourceShard]*list.Element{}, limit: memoryBytes, extra: shardBytesInMemory},
+		disk:   level{places: map[sourceShard]*list.Element{}, limit: firstDiskBytes, extra: shardBytesOnDisk},
 		made:   bitSet{},
 	}
 }
@@ -75,9 +75,9 @@ func (f *fileStore) wasMade(s sourceShard) bool {
 func (f *fileStore) get(s sourceShard) *madeShard {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, t := range []*tier{&f.memory, &f.disk} {
-		if place := t.places[s]; place != nil {
-			t.byUse.MoveToBack(place)
+	for _, l := range []*level{&f.memory, &f.disk} {
+		if place := l.places[s]; place != nil {
+			l.byUse.MoveToBack(place)
 			return place.Value.(*madeShard)
 		}
 	}
@@ -156,23 +156,23 @@ func (f *fileStore) write(made *madeShard) (err error) {
 	return nil
 }
 
-func (t *tier) add(made *madeShard) {
-	if place := t.places[made.sourceShard]; place != nil {
-		t.take(place)
+func (l *level) add(made *madeShard) {
+	if place := l.places[made.sourceShard]; place != nil {
+		l.take(place)
 	}
-	t.places[made.sourceShard] = t.byUse.PushBack(made)
-	t.bytes += made.bytes + t.extra
+	l.places[made.sourceShard] = l.byUse.PushBack(made)
+	l.bytes += made.bytes + l.extra
 }
 
 // isOverfull never holds for the newest alone.
-func (t *tier) isOverfull() bool { return t.bytes > t.limit && t.byUse.Len() > 1 }
+func (l *level) isOverfull() bool { return l.bytes > l.limit && l.byUse.Len() > 1 }
 
-func (t *tier) takeOldest() *madeShard { return t.take(t.byUse.Front()) }
+func (l *level) takeOldest() *madeShard { return l.take(l.byUse.Front()) }
 
-func (t *tier) take(place *list.Element) *madeShard {
-	made := t.byUse.Remove(place).(*madeShard)
-	delete(t.places, made.sourceShard)
-	t.bytes -= made.bytes + t.extra
+func (l *level) take(place *list.Element) *madeShard {
+	made := l.byUse.Remove(place).(*madeShard)
+	delete(l.places, made.sourceShard)
+	l.bytes -= made.bytes + l.extra
 	return made
 }
 

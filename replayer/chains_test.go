@@ -55,7 +55,7 @@ func TestAFolderMayBeListedOnceOnlyInALongChain(t *testing.T) {
 func TestAnInputCannotEndItsOwnEntry(t *testing.T) {
 	tier.Long(t)
 	needNode(t)
-	for _, at := range []int{0, 1<<20 - 2, 1<<24 + 5} {
+	for _, at := range []int{0, 1<<24 - 2, 1<<24 + 5} {
 		job := exporttest.Chain(t, 1, 1, 0)
 		for crcError, want := range []string{"as a stream", "Match"} {
 			input := exporttest.EndingAt(at, uint32(crcError))

@@ -62,7 +62,7 @@ func (l Loader) spare() Loader {
 }
 
 func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch) (compiled, error) {
-	if l == (Loader{Engine: Wazero}) {
+	if l == (Loader{Engine: Wazero, Recent: l.Recent}) {
 		module, err := checked(hash, admitted)(ctx)
 		if err != nil {
 			return compiled{}, err

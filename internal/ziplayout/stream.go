@@ -46,7 +46,7 @@ func (f *EndFinder) Write(p []byte) (int, error) {
 func checkEnd(file *io.SectionReader, entry *zip.File, body uint64) error {
 	var end EndFinder
 	size := entry.CompressedSize64 + markAndCRC
-	_, _ = io.CopyBuffer(&end, io.NewSectionReader(file, int64(body), int64(size)), make([]byte, min(size, 256<<10)))
+	_, _ = io.CopyBuffer(&end, io.NewSectionReader(file, int64(body), int64(size)), make([]byte, min(size, 32<<10)))
 	if !end.Found || end.size != entry.CompressedSize64 {
 		return errOtherEnd
 	}
