@@ -4,7 +4,6 @@ package jobfile
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 )
 

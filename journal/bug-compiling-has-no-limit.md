@@ -6,7 +6,7 @@
 
 **Cause.** They compiled in their own process, where an engine cannot be stopped.
 
-**Fix.** The command compiles in the bounded child that agents use, with 1.25 GiB and an hour. That is above a pool's limits, so what a pool sealed replays, and `--compile-memory` raises it for anything else. A program that imports `compute` chooses for itself, by `compute.Budget`, since the child is a copy of that program.
+**Fix.** The command compiles in the bounded child that agents use, with 1.25 GiB and an hour. That is above a pool's limits, so what a pool sealed replays, and `--compile-memory` raises it for anything else. A program that imports `compute` chooses for itself, by `compute.Confinement`, since the child is a copy of that program.
 
 **Cost.** One short process for each kernel that is not in the cache.
 

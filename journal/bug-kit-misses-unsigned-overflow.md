@@ -8,6 +8,8 @@ This bug is open. [The checks of a signed `long`](bug-kit-passes-signed-overflow
 
 **Cause.** C defines that wrapping, and hashes depend on it, so the kit traps only signed overflow.
 
+**What was tried.** clang's `-fsanitize=unsigned-integer-overflow` reports `while (n--)`, and reported three additions in the usual string hash of one short name. Those have the same type, and operands as large, as a sum that is lost. So stopping at them would fail ordinary models.
+
 **A fix to try.** Have `submit` offer the comparison with a native run.
 
 **Test.** `TestKnownBug_kit_misses_unsigned_overflow`, in `kit`, is expected to fail.

@@ -4,8 +4,12 @@ This bug is open.
 
 **Found by** a model, in trying an earlier fix.
 
-**How it shows.** A row of totals runs as a case if the table is short or rises in steps, and its label is not a word for a total that Tidepool knows.
+**How it shows.** A row of totals runs as a case if it adds up only two cases, or round numbers that are few or rise in steps, and its label is not a word for a total that Tidepool knows.
 
 **Cause.** A sum alone proves little, since durations of 1, 2, 3 and 6 hours are ordinary. This is what [an earlier fix](bug-table-runs-its-row-of-totals.md) left.
+
+**What was tried.** A last row is now also refused if it is the exact sum of three or more numbers that are not round, such as 41.3, 92.7 and 50.2: the sum is at least 100 times their common divisor. `whole`, `entire` and `aggregate` now count as words for a total.
+
+**Why it is open.** `basin,180` below 40, 90 and 50 differs from `west,180` only in the meaning of a word. Any rule that refuses the first refuses that ordinary table too.
 
 **Test.** `TestKnownBug_unknown_total_runs_as_a_case`, in `jobfile`, is expected to fail.

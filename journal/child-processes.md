@@ -60,8 +60,8 @@ I had guessed 30 µs for the round trip. It is eight times that, most likely bec
 but would have made a job of near-empty shards fifty times slower, so the child runs short shards ahead, about 4 ms of them at a time.
 Bytes cost 1 to 2.5 ms a MB: 2 to 4% for a shard that reads 1 GB in a minute. Shared memory would remove that, at the price of code for each system.
 
-So agents use a child. Stand-in fleets do not, since one process holds thousands of them. Nor do `run` and `replay`: their user chose the
-kernel, an export must replay whatever it costs, and an emulated program cannot always start itself again.
+So agents use a child. Stand-in fleets do not, since one process holds thousands of them. `run` and `replay` did not at first,
+but [now do](bug-replay-runs-kernels-unconfined.md).
 
 ## Rights
 
