@@ -96,11 +96,12 @@ func (c *cell) isSound(m message) bool {
 			return false
 		}
 		input := c.contract.Inputs[m.Input]
-		if m.Kind == reportOpen {
+		switch {
+		case m.Kind == reportOpen:
 			return c.inputs.Prove != nil && m.Offset < input.Source.Shards
-		} else if m.Kind == reportListing {
+		case m.Kind == reportListing:
 			return m.Offset < inputs.Listings(input.Source.Shards)
-		} else if input.Kind == contract.Kept { // whose offsets only its listings can check
+		case input.Kind == contract.Kept: // whose offsets only its listings can check
 			return m.Kind == reportDiscard || m.Kind == reportRead && m.Length <= maxReadBytes
 		}
 		size := input.Size
