@@ -4,6 +4,8 @@ This is what [the fix for known faults](bug-faulty-engine-disputes-a-right-seal.
 
 **Cause.** `Trial.isOrdinary` holds no trial when an engine contradicts its own earlier votes, since that is how every lie looks too.
 
-**Not tried.** Every dispute could wait for two runs on the other compiler.
+**Fix** (`Trial.tryChallenge`). From version 6 of the rules, once two owners contradict a seal on one compiler, the other compiler is asked. If it gives the sealed answer, an ordinary trial follows.
 
-**Test.** `TestKnownBug_new_miscompile_disputes_a_right_seal`.
+**Cost.** A dispute takes two more runs on the other compiler.
+
+**Test.** The transcript `engine-contradicts-its-own-seal.txt`.

@@ -1,13 +1,13 @@
 # Noisy fleet starts no search
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](bug-two-faulty-machines-agree.md).
 
-**How it shows.** While many machines give wrong answers now and then, the pool does not look for others that share one machine's bug.
+**How it showed.** While many machines give wrong answers now and then, the pool does not look for others that share one machine's bug.
 
 **Cause.** On a noisy fleet a lone wrong answer counts as a slip, and only a catch starts a fault search.
 
-**A fix to try.** Start a search when two owners give the same wrong hash.
+**Fix** (`dispatch/slips.go`). A worker that has slipped runs the block again, and the same answer starts a search. To search after every slip would spend the funds on passing faults.
 
-**Test.** `TestKnownBug_noisy_fleet_starts_no_search`, in `internal/pool`, is expected to fail.
+**Cost.** One more run for each slip, which the seal waits for. The ledger keeps no slip's verdict, so a change of leader ends the searches that are under way for slips.
+
+**Test.** `TestASlipThatRepeatsStartsASearch`.

@@ -1,13 +1,14 @@
 # Sound engine is blamed
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](second-engine.md).
 
-**How it shows.** Three conspirators can get a sound engine distrusted for 30 days, so that a kernel's jobs run about four times slower or get no check on a second engine.
+**How it showed.** Three conspirators can get a sound engine distrusted for 30 days, so that a kernel's jobs run about four times slower or get no check on a second engine.
 
 **Cause.** A wrong answer that newly drawn owners repeat is put down to the engine, and no later run clears it.
 
-**A fix to try.** Ask for more repeats in a large pool, and let a vouched machine's run clear the blame.
+**Fix.** From version 6 of the rules, five newly drawn owners must contradict the interpreter on an engine before five agree with it. For colluders who are a share f of the fleet, each try wins with a chance of about 126 f⁵, where it was 3 f², and a lost try has them caught.
+In a pool that has shrunk, a sealed job's trial also waits for the owners who are away.
 
-**Test.** `TestKnownBug_sound_engine_is_blamed`, in `internal/pool`, is expected to fail.
+**Cost.** A true fault is found three runs later. In a pool that has shrunk to four owners or fewer, the job can stay in doubt for up to three days.
+
+**Test.** The transcript `engine-is-cleared.txt`.

@@ -1,13 +1,20 @@
 # Sound seal can still be disputed
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](bug-sound-seal-is-disputed.md).
 
-**How it shows.** Wrong machines can get a right seal disputed, above all in a small pool, and nothing lifts a dispute.
+**How it showed.** Wrong machines can get a right seal disputed, above all in a small pool, and nothing lifts a dispute.
 
 **Cause.** Once every owner has been asked, an ordinary quorum makes a dispute, and the ledger keeps it for good.
 
-**A fix to try.** Let vouched votes, or an operator's replay, lift a dispute.
+**Fix** (`ledger/vindication.go`). From version 6 of the rules, a job lists its contradicted blocks, and `doctor` names their dissenters. The dispute ends once those are all banned, and each block has a quorum for the sealed answer
+that is vouched for, or has overturned the block again. The jobs that rest on it are cleared with it, and the audit log says so.
 
-**Test.** `TestKnownBug_sound_seal_can_still_be_disputed`, in `internal/pool`, is expected to fail.
+| Option | Why not |
+|---|---|
+| Ask for more owners before a dispute | Two against two look the same whichever pair is wrong, so a small pool's wrong seal would stand. |
+| Lift it when the sealed answer has a quorum again | The liars behind a wrong seal could lift their own dispute. |
+| Lift it on a vouched vote alone | A faulty vouched machine may have sealed the job. |
+
+**Cost.** A dispute is no longer always for good. It still is once the job's votes are dropped, and a job that has failed for it stays failed.
+
+**Test.** The transcripts `dispute-is-lifted.txt` and `overturned-seal-is-restored.txt`.

@@ -53,6 +53,5 @@ Jobs of ten shards took 0.7 to 1.2 s, and 0.5 to 1.2 s. There 28,830 shards got 
 
 ## What is left
 
-- A pool that is never idle checks nothing. The count in `status` then stays up, which is the honest answer.
-- Jobs that release 0.5.0 had archived get no checks, since their archives do not say which votes confirmed which. Those that still had their votes are marked by a recount at the upgrade.
+- Release 0.7.0 mended three gaps: [a pool that is never idle](bug-busy-pool-checks-nothing.md), [a checker who is caught](bug-caught-checker-reopens-nothing.md), and [the archives of 0.5.0](bug-old-jobs-get-no-checks.md).
 - A new leader repeats the pages that were open. With three changes of leader, `TestChecksGoOnUnderNewLeaders` allows a quarter more runs.

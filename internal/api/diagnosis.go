@@ -130,7 +130,8 @@ func checkResults(l *ledger.Ledger, postponedRechecks int) client.Finding {
 	disputed := l.DisputedJobs()
 	if at := slices.IndexFunc(disputed, func(j *ledger.Job) bool { return !j.Deleted() }); at >= 0 {
 		j := disputed[at]
-		return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", ledger.JobName(j.ID()), j.Order().Analyst)
+		return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted%s",
+			ledger.JobName(j.ID()), j.Order().Analyst, describeDissenters(l, j))
 	}
 	if objections := describeObjections(l); objections != "" {
 		return finding(client.Problem, "results", "%s", objections)

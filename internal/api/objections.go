@@ -22,3 +22,17 @@ func describeObjections(l *ledger.Ledger) string {
 	}
 	return ""
 }
+
+// describeDissenters ends what is said of a disputed job, if bans could lift its dispute.
+func describeDissenters(l *ledger.Ledger, j *ledger.Job) string {
+	const most = 32
+	var numbers []string
+	ids := j.Dissenters()
+	for _, id := range ids[:min(len(ids), most)] {
+		numbers = append(numbers, fmt.Sprint(l.Worker(id).Number()))
+	}
+	if len(numbers) == 0 {
+		return ""
+	}
+	return ". If a replay gives its sealed hash, ban the workers who gave another answer instead: " + strings.Join(numbers, ", ")
+}

@@ -106,10 +106,13 @@ func FuzzChecks(f *testing.F) {
 		}
 		r.leadWithAll()
 		for range 300 {
+			lastCatch := r.ledger.Pool().LastVoid
+			wasRecounting := r.ledger.Recounting()
 			r.workBeside(follower, 1)
+			mayLoseCheckers := wasRecounting || r.ledger.Pool().LastVoid != lastCatch
 			for id, pair := range liars {
 				now := r.twoVoteShards(id)
-				if now > left[id] || pair == nil && r.ledger.Job(id).Unsettled() > 0 {
+				if now > left[id] && !mayLoseCheckers || pair == nil && r.ledger.Job(id).Unsettled() > 0 {
 					t.Fatalf("job %d went from %d to %d shards on two votes, and has %d in doubt", id, left[id], now, r.ledger.Job(id).Unsettled())
 				}
 				left[id] = now
@@ -261,5 +264,25 @@ func TestChecksStayInTheirJobsGroup(t *testing.T) {
 	r.leadWithAll()
 	if r.wait(time.Minute); len(r.issued) > 0 || r.twoVoteShards(j.ID()) != onTwo {
 		t.Errorf("it sent %v", r.sent)
+	}
+}
+
+func TestAPoolThatIsNeverIdleGivesThirdVotes(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 8)
+	sealed, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
+	if err := r.submit(1_000_000, "takes-a-minute"); err != nil {
+		t.Fatal(err)
+	}
+	r.leadWithAll()
+	for range 120 {
+		r.wait(time.Minute)
+		for _, w := range r.ledger.Workers() {
+			if leases := r.holds[w.ID()]; len(leases) > 0 {
+				r.answerLease(w.ID(), leases[0], "right", 1)
+			}
+		}
+	}
+	if r.twoVoteShards(sealed.ID()) > 0 {
+		t.Errorf("in two hours another job had %d runs, and some of %d shards got no third vote", r.ledger.Job(r.job).Runs(), onTwo)
 	}
 }

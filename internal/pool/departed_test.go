@@ -64,3 +64,13 @@ func TestTheOwnersOfForgottenMachinesStillCountForDays(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderKnowsHowLongOwnersHaveBeenAway(t *testing.T) {
+	const twoDays = "lead\nattach ann bob\nstart\nwork\nskip 48\nwork\n"
+	for meanwhile, wantWaiting := range map[string]bool{"": false, "attach cy dee eve\ndetach cy dee eve\nwait 1\n": true} {
+		s := scriptOf(t, "rule GambleLimit 0\ntrusted ann bob cy dee eve fay\nsubmit 1\n"+twoDays+meanwhile+twoDays+"work")
+		if waits := s.ledger.Job(1).Unsettled() > 0; waits != wantWaiting {
+			t.Errorf("after four days, with %q halfway, the job waits: %v", meanwhile, waits)
+		}
+	}
+}

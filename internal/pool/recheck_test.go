@@ -103,3 +103,17 @@ func TestAJobSaysThatItsSourcesRecheckRanOutOfTime(t *testing.T) {
 		t.Errorf("it says %q", why)
 	}
 }
+
+func TestARecheckThatNobodyWaitsForGetsMoreTime(t *testing.T) {
+	r, source := slowRecheck(t, 8)
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: r.job}})
+	for _, limit := range []time.Duration{time.Hour, 2 * time.Hour} {
+		if r.recheckFor(time.Minute, source, 3*time.Hour); r.dispatcher.TimeoutMs(source) != uint64(limit.Milliseconds()) || source.Unsettled() == 0 {
+			t.Fatalf("the limit is %d ms, and %d shards are in doubt", r.dispatcher.TimeoutMs(source), source.Unsettled())
+		}
+		r.now += limit
+	}
+	if r.recheckFor(time.Minute, source, 3*time.Hour); r.rechecking(source.ID()) > 0 {
+		t.Error("the recheck is still open")
+	}
+}

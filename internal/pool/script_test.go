@@ -33,7 +33,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|paired|screening|extends|rests-on|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [owners=N] [on=ENGINE'S NUMBER] [awaited] [no-value] [arbiter-at-hand]
-//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes, sample
+//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban|unban WORKER, leave WORKER…, vouch|unvouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes, sample, pairs, dissenters
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -156,6 +156,10 @@ func (s *script) step(verb string, args []string) {
 	case "sample":
 		confirmed, left := s.ledger.Job(s.job).SecondEngineShards()
 		s.say("a second engine has confirmed %d shards, and %d are left", confirmed, left)
+	case "dissenters":
+		s.say("workers %v", s.ledger.Job(s.job).Dissenters())
+	case "pairs":
+		s.say("%d shards rest on two votes", s.twoVoteShards(s.job))
 	case "show":
 		s.show(args)
 	default:

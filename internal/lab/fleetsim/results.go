@@ -100,6 +100,6 @@ func (s *Sim) FinishChecks(j *Job) bool {
 	return s.RunUntil(s.deadline(j)-j.Submitted, func() bool {
 		l := s.Ledger()
 		sealed := l.Job(j.ID)
-		return sealed.Dispute() != nil || sealed.Unsettled() == 0 && !l.Recounting() && !slices.ContainsFunc(ledger.CheckKinds, sealed.NeedsChecks)
+		return sealed.Dispute() != nil || sealed.Unsettled() == 0 && !l.Recounting() && !slices.ContainsFunc(ledger.CheckKinds[:], sealed.NeedsChecks)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
 
@@ -151,6 +152,9 @@ func (d *Dispatcher) fit(a *agent, hadPaused bool) {
 	if a.Offer().Slots == 0 {
 		d.stop(a)
 		return
+	}
+	if a.AwaySeconds() > 0 {
+		d.absences = append(d.absences, &schema.Absence{Worker: uint32(a.ID())})
 	}
 	d.resume(a, hadPaused)
 	d.startNext(a)

@@ -127,6 +127,7 @@ func (d *Dispatcher) take(l *lease) {
 	delete(l.task.work.rests, a.ID())
 	l.task.work.setbacks.count = 0
 	d.pace.answers++
+	d.fundChecks(l)
 	d.startNext(a)
 }
 

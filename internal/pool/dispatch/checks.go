@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 
@@ -13,6 +12,7 @@ import (
 
 // A check is one more run of a sealed block, which nobody waits for. It is no lease: every forecast and draw takes its agent
 // to be idle. That is true, since checks run only on an agent that has no lease, and the first lease cancels them all.
+// Only those that a busy pool makes firm do not: see checkshare.go.
 //
 // A check stays in the line of the agent that was drawn for it, however long that one is busy. If checks went
 // to whoever had time, a busy pool would leave them all to colluders.
@@ -32,22 +32,29 @@ const (
 type check struct {
 	ledger.OwedBlock
 	trust.Checker
-	round *round
-	agent *agent
-	// drawnAt is on the clock of [checking].
-	drawnAt    float64
-	checkers   int
-	dissenters []uint32
-	place      int // in its round's open checks
-	sent       bool
+	round   *round
+	agent   *agent
+	drawnAt checkTime
+	// behind is how long the longest of its agent's leases was then expected to take.
+	behind                   float64
+	checkers                 int
+	dissenters               []uint32
+	place                    int // in its round's open checks
+	sent, firm, awaitsCredit bool
 }
 
-// A checkLine has the checks that an agent was drawn for. Those that it has been sent come first.
+// A checkLine has the checks that an agent was drawn for.
 type checkLine struct {
 	checks []*check
-	// leasedAt is when it last had a lease, and checkedAt when it last answered a check, on the clock of [checking].
-	leasedAt, checkedAt float64
+	// leasedAt is when it last had a lease, and checkedAt when it last answered a check.
+	leasedAt  float64
+	checkedAt checkTime
 }
+
+// A checkTime is a moment by two clocks. An agent is timed for a firm check by the real one, and for any other by that of [checking].
+type checkTime struct{ real, idle float64 }
+
+func (d *Dispatcher) checkTime() checkTime { return checkTime{d.now, d.checking.clock} }
 
 // drawChecker finds a check its next agent, or gives it up for this round.
 func (d *Dispatcher) drawChecker(c *check) {
@@ -59,8 +66,11 @@ func (d *Dispatcher) drawChecker(c *check) {
 		r.skip(c)
 		return
 	}
-	c.agent, c.drawnAt, c.checkers = d.agentOf(c.Machine), d.checking.clock, c.checkers+1
-	c.agent.checks = append(c.agent.checks, c)
+	c.agent, c.checkers = d.agentOf(c.Machine), c.checkers+1
+	if c.firm {
+		d.checking.kinds[payerOf(r.kind)].credit -= c.work()
+	}
+	d.lineUp(c)
 	d.sendChecks(c.agent)
 }
 
@@ -78,9 +88,9 @@ func (a *agent) checkOf(job uint64, span reduce.Block) *check {
 	return nil
 }
 
-// sendChecks fills the slots of an agent that has nothing else to do, and gives it one more to start next.
+// sendChecks fills the slots of an agent that has nothing else to do, and gives it one more to start next. A busy one gets only firm checks.
 func (d *Dispatcher) sendChecks(a *agent) {
-	if len(a.checks) == 0 || len(a.held)+len(a.owed)+len(a.uncounted) > 0 || d.now < a.leasedAt+quietSeconds || !d.available(a) || !a.MayVote() {
+	if len(a.checks) == 0 || !d.available(a) || !a.MayVote() {
 		return
 	}
 	a.checks = slices.DeleteFunc(a.checks, func(c *check) bool {
@@ -89,9 +99,10 @@ func (d *Dispatcher) sendChecks(a *agent) {
 		}
 		return c.round.ended
 	})
-	booked := 0
+	booked, isQuiet := 0, len(a.held)+len(a.owed)+len(a.uncounted) == 0 && d.now >= a.leasedAt+quietSeconds && !d.checking.paused
 	for _, c := range a.checks {
-		if !c.sent && (booked > a.Slots() || d.checking.paused) {
+		fits := isQuiet && booked <= a.Slots() || c.firm && booked < firmPerSlot*a.Slots()
+		if !c.sent && !fits {
 			return
 		}
 		if booked += a.widthOf(c.Span); !c.sent {
@@ -101,10 +112,12 @@ func (d *Dispatcher) sendChecks(a *agent) {
 	}
 }
 
-// suspendChecks frees all of an agent's slots. Its checks stay in its line.
+// suspendChecks frees an agent's slots of all but firm checks. Its checks stay in its line.
 func (d *Dispatcher) suspendChecks(a *agent) {
-	for i := 0; i < len(a.checks) && a.checks[i].sent; i++ {
-		d.cancelCheck(a.checks[i])
+	for i := 0; i < len(a.checks) && (a.checks[i].sent || a.checks[i].firm); i++ {
+		if c := a.checks[i]; !c.firm || c.round.ended {
+			d.cancelCheck(c)
+		}
 	}
 }
 
@@ -143,9 +156,9 @@ func (d *Dispatcher) hearCheck(a *agent, answer Answer, proof trust.Proof) (take
 	case answer.Abstains || !a.MayVote():
 		d.passOn(c)
 	case c.IsUpheldBy(v.Hash):
-		a.checkedAt = d.checking.clock
+		a.checkedAt = d.checkTime()
 		c.leaveAgent()
-		r.uphold(c)
+		r.uphold(c, d.ledger.Pool().Applied)
 	default:
 		// The check goes on, since this dissent is void if its agent is caught on another block.
 		v.Failure = v.Failure.CloneVT()
@@ -171,12 +184,23 @@ func (d *Dispatcher) releaseCheck(a *agent, job uint64, span reduce.Block) {
 // visitCheck starts a check whose agent has come to be quiet, or draws another agent for one that is overdue.
 func (d *Dispatcher) visitCheck(c *check) {
 	a := c.agent
-	if a.MayVote() && !a.Left() && d.checking.clock < max(c.drawnAt, a.checkedAt)+c.patience() {
-		d.sendChecks(a)
+	if !a.MayVote() || a.Left() || d.isOverdue(c) {
+		d.cancelCheck(c)
+		d.passOn(c)
 		return
 	}
-	d.cancelCheck(c)
-	d.passOn(c)
+	d.sendChecks(a)
+	if k := &d.checking.kinds[payerOf(c.round.kind)]; !c.sent && !c.awaitsCredit && d.checksAreOverdue() {
+		c.awaitsCredit, k.unfunded = true, append(k.unfunded, c)
+	}
+}
+
+func (d *Dispatcher) isOverdue(c *check) bool {
+	if c.firm {
+		return d.now >= c.agent.stoppedAt+max(leastCheckPatience, c.work()) ||
+			d.now >= max(c.drawnAt.real, c.agent.checkedAt.real)+c.patience()+checkPatience*c.behind
+	}
+	return d.checking.clock >= max(c.drawnAt.idle, c.agent.checkedAt.idle)+c.patience()
 }
 
 func (c *check) patience() float64 {
@@ -184,6 +208,5 @@ func (c *check) patience() float64 {
 	if c.round.heavy {
 		least = heavyCheckPatience
 	}
-	shardSeconds := cmp.Or(c.round.job.ShardSeconds(), 1) * c.Engine.SlowerThan(c.round.job.UsualEngine()) / c.agent.timedSpeed
-	return max(least, checkPatience*shardSeconds*float64(c.Span.Size())/float64(c.agent.widthOf(c.Span))) * math.Exp2(float64(c.checkers-1))
+	return max(least, checkPatience*c.work()/c.agent.timedSpeed/float64(c.agent.widthOf(c.Span))) * math.Exp2(float64(c.checkers-1))
 }

@@ -1,6 +1,10 @@
 package dispatch
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
+)
 
 const (
 	// An agent is forgotten once it has been away for forgetAfter seconds. If it comes back, it is met as a new leader would meet it.
@@ -18,6 +22,12 @@ type departure struct {
 func (d *Dispatcher) noteDeparture(a *agent) {
 	if !a.isListedAsGone {
 		a.isListedAsGone, d.departures = true, append(d.departures, departure{a, d.now})
+	}
+}
+
+func (d *Dispatcher) noteAbsences() {
+	if d.now >= max(d.absencesNotedAt, d.ledSince)+trust.AbsencePeriod && d.ledger.RulesVersion() >= 6 {
+		d.absences, d.absencesNotedAt = append(d.absences, d.referee.Absences()...), d.now
 	}
 }
 

@@ -67,8 +67,9 @@ type Dispatcher struct {
 	everyone *roster
 	expected []*trust.Machine // room for a draw's
 	// unswept are the agents that may still have leases of a job that has been retired.
-	unswept    []*agent
-	departures []departure
+	unswept         []*agent
+	departures      []departure
+	absencesNotedAt float64
 
 	// workByID has the jobs that have begun, and work those of them that are not dormant.
 	workByID map[uint64]*work
@@ -88,8 +89,9 @@ type Dispatcher struct {
 	rechecking   rechecking
 	adoption     adoption
 	recountAsked bool
-	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
-	searchFunds  float64  // seconds of work
+	droppedBy    []uint32          // for the log: the workers who have given a lease back since the last tick
+	absences     []*schema.Absence // likewise
+	searchFunds  float64           // seconds of work
 	hasSavings   bool
 
 	expiredShards, lateAnswers uint64
@@ -176,6 +178,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 			d.referee.NoteFault()
 		}
 	}
+	for _, slip := range outcome.Slipped {
+		d.followSlip(slip)
+	}
 	for _, a := range prefetch.Ahead(freed, d.prefetchAgents) {
 		d.fill(a)
 	}
@@ -198,6 +203,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.fundSearches(elapsed)
 	d.sweep()
 	d.forgetDeparted()
+	d.noteAbsences()
 	d.moveUpRechecks()
 	d.moveUpStirred()
 	d.weighAnalysts()
@@ -205,8 +211,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.lastTick = d.now
 	d.feedInTurn(elapsed)
 	d.advanceChecks(elapsed)
-	if len(d.droppedBy) > 0 {
-		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
-		d.droppedBy = nil
+	if len(d.droppedBy)+len(d.absences) > 0 {
+		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy, Absences: d.absences}}})
+		d.droppedBy, d.absences = nil, nil
 	}
 }

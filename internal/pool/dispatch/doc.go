@@ -34,7 +34,7 @@
 //   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none. reopening.go bounds their share.
 //   - Several cells, each with a dispatcher: cell.go picks out this one's part, and referral.go passes work on.
 //   - Wrong answers: faultsearch.go, probation.go, recall.go and recount.go. Shards that nobody can finish: trouble.go.
-//   - Idle machines: checks.go has them run sealed blocks once more, and rounds.go says which.
+//   - Sealed jobs: checks.go has blocks run once more, rounds.go says which, and checkshare.go finds them time on a busy pool.
 //   - Few owners: closing.go and pairing.go.
 //   - Large inputs: crew.go and loading.go.
 //   - A leader that is short of CPU: pace.go and prefetch.go.

@@ -23,6 +23,8 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
+	// mayBePassing says that it is for a slip, which its worker has yet to repeat.
+	mayBePassing bool
 	// announced says that the other cells know of it as it stands.
 	announced bool
 
@@ -38,6 +40,8 @@ type faultSearch struct {
 	asked         map[*agent]bool
 	heard         int
 	suspects      []*agent // have repeated the lie, and await their lease of the block
+	// So many of those have since given the block's right answer, and so many another.
+	cleared, wrong int
 
 	awaited  []*task // for parts, and for suspects
 	deadline float64
@@ -50,6 +54,8 @@ const (
 	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
 	// the liar and to partWitnesses others, in case one has gone.
 	narrowLevels, partWitnesses = 4, 2
+	// The block goes to firstSuspects at a time, and to one more for each that gets it wrong.
+	firstSuspects = 32
 	// One in sampleOneIn workers gets the range, but at least leastSample of them: that
 	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
 	sampleOneIn, leastSample = 40, 1000
@@ -136,19 +142,18 @@ func (d *Dispatcher) joinSearch(news *schema.Widening) {
 	if w == nil {
 		return
 	}
-	for _, c := range d.ledger.CatchesIn(w.job) {
-		if uint32(c.Worker.ID()) != news.Worker || c.Verdict.Index != news.Verdict {
-			continue
-		}
-		switch s, isNew := d.searchFor(w, c); {
-		case isNew:
-			s.span, s.lie = reduce.Block{Start: news.Span.GetStart(), Level: uint8(news.Span.GetLevel())}, bytes.Clone(news.Lie)
-			s.repeated, s.announced = news.Repeated, true
-			d.beginSearch(s)
-		case s != nil && news.Repeated && !s.repeated:
-			s.repeated, s.announced = true, true
-			d.widen(s)
-		}
+	c, found := d.catchBehind(w.job, news)
+	if !found {
+		return
+	}
+	switch s, isNew := d.searchFor(w, c); {
+	case isNew:
+		s.span, s.lie = reduce.Block{Start: news.Span.GetStart(), Level: uint8(news.Span.GetLevel())}, bytes.Clone(news.Lie)
+		s.repeated, s.announced = news.Repeated, true
+		d.beginSearch(s)
+	case s != nil && news.Repeated && !s.repeated:
+		s.repeated, s.announced = true, true
+		d.widen(s)
 	}
 }
 
@@ -156,12 +161,16 @@ func (d *Dispatcher) beginSearch(s *faultSearch) {
 	if !d.started {
 		return
 	}
-	if !d.hasSavings { // a new leader gets what one leader would have saved since the first worker joined
+	if !d.hasSavings && s.catch.Verdict.Time != 0 { // a new leader gets what one leader would have saved since the first worker joined
 		d.hasSavings = true
 		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Worker(1).Joined())-(d.now-d.ledSince), 0))
 	}
 	s.begun = true
-	d.narrow(s)
+	if s.mayBePassing {
+		d.repeatSlip(s)
+	} else {
+		d.narrow(s)
+	}
 }
 
 // narrow has the liar and others run each part of the search's range.
@@ -219,7 +228,7 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 	if a == nil || !d.available(a) || !d.mayTake(a, s.work) || a.hasLease(s.work.id, span) {
 		return false
 	}
-	t := s.work.list(&task{span: span, side: true, search: s, pressing: s.parts != nil || !isProbe})
+	t := s.work.list(&task{span: span, side: true, search: s, pressing: s.parts != nil || s.mayBePassing || !isProbe})
 	if t.pressing {
 		s.awaited = append(s.awaited, t)
 	}
@@ -237,7 +246,11 @@ func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe 
 
 func (d *Dispatcher) hearProbe(s *faultSearch, l *lease, v *schema.Vote) {
 	switch {
+	case s.isMistaken():
 	case !v.Probe:
+		s.hearSuspect(l.agent, v)
+	case s.mayBePassing:
+		d.hearSlipAgain(s, v)
 	case s.parts != nil:
 		d.hearPart(s, l, v)
 	case l.span == s.span && l.agent.Worker != s.catch.Worker:
@@ -256,6 +269,25 @@ func (d *Dispatcher) suspect(s *faultSearch, a *agent) {
 		d.widen(s)
 	}
 }
+
+func (s *faultSearch) hearSuspect(a *agent, v *schema.Vote) {
+	if !bytes.Equal(v.Hash, s.work.job.Block(s.catch.Span).Winner().GetHash()) {
+		s.wrong++
+		return
+	}
+	s.cleared, a.exposed = s.cleared+1, false
+	if s.isMistaken() {
+		for other := range s.asked {
+			other.exposed = other.exposed && !other.MayVote()
+		}
+		s.suspects, s.unasked = nil, 0
+		clear(s.asked)
+	}
+}
+
+// isMistaken reports that it has taken the truth for the lie, as it does if the liar was right on a part and the
+// machine beside it was wrong. Every sound machine then seems a suspect, and all would vote on the one block.
+func (s *faultSearch) isMistaken() bool { return s.cleared >= firstSuspects/2+s.wrong }
 
 func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 	p, answer := s.parts[l.span], append([]byte{}, v.Hash...) // empty for a failure
@@ -320,7 +352,7 @@ func (d *Dispatcher) advanceSearches(w *work) {
 	for _, s := range w.searches {
 		// A suspect's probe may be on the very block, so this waits until that is counted.
 		s.suspects = slices.DeleteFunc(s.suspects, func(a *agent) bool {
-			return !a.Connected() || !a.MayVote() || d.probe(s, a, s.catch.Span, false)
+			return !a.Connected() || !a.MayVote() || len(s.awaited) < firstSuspects+s.wrong && d.probe(s, a, s.catch.Span, false)
 		})
 		s.awaited = slices.DeleteFunc(s.awaited, func(t *task) bool { return t.place < 0 })
 		switch {

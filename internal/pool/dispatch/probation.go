@@ -17,6 +17,13 @@ const (
 	mostRelapses = 20
 )
 
+// relapses counts the wrong answers on probation since a job last had voters enough.
+type relapses struct {
+	count     int
+	since     float64 // or since it last settled a block
+	unsettled uint64  // the job's shards, when it was last tended
+}
+
 // probationLease gives a caught worker a block whose answer is known. That is a new one each
 // time, as they are accepted. But a job that lacks voters accepts none, and repeats the last, or one that waits.
 // So does a sealed one, while another job waits for its recheck.
@@ -56,12 +63,13 @@ func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
 			rest = min(rest, math.Exp2(float64(a.relapses)))
 		}
 		a.restUntil, a.relapses = d.now+rest, a.relapses+1
-		w.relapses++
+		w.relapses.count++
 	}
 }
 
 // giveUpOnNoise fails a job whose machines are wrong so often that it cannot end:
 // they are caught and cannot earn their way back, or too few of a tiny pool were right on one block.
+// It must have stood still for a while too, since under a new leader all the caught workers relapse at once.
 func (d *Dispatcher) giveUpOnNoise(w *work) {
 	const cause = "too many of the pool's machines give wrong answers"
 	if !w.job.Running() || w.job.Unsettled() == 0 {
@@ -77,10 +85,15 @@ func (d *Dispatcher) giveUpOnNoise(w *work) {
 			d.fail(w, &t.span.Start, cause+", and all have voted on this shard without a winner: invite another owner")
 		}
 	}
+	r := &w.relapses
+	advances := w.job.Unsettled() < r.unsettled
+	r.unsettled = w.job.Unsettled()
 	switch {
 	case !lacksVoters:
-		w.relapses = 0
-	case w.relapses >= mostRelapses:
+		r.count, r.since = 0, d.now
+	case advances: // the count stands, or a job that only trickles would neither end nor fail
+		r.since = d.now
+	case r.count >= mostRelapses && d.now > max(r.since, w.began)+w.outlook.longest:
 		d.fail(w, new(w.job.SettledPrefix()), cause+", also on probation: look for the cause in `tidepool worker list --standing caught`")
 	}
 }

@@ -10,7 +10,7 @@ import (
 // The machines that sealed a job may have been faster than any that are left, or may have lied, so its own timeout may
 // be too short for a recheck. Nobody can resume a sealed job, so a recheck has a generous limit from the start. It still
 // has one, since liars can seal a shard that never ends. A job that waits for the recheck lends it a longer timeout, and
-// fails with its work kept if even that is in vain. The recheck itself is never given up.
+// fails with its work kept if even that is in vain. The recheck itself is never given up: its limit doubles while nobody can finish.
 
 // A recheck gets recheckFactor times the job's timeout, within these bounds, and never less than that timeout.
 const (
@@ -57,6 +57,17 @@ func (d *Dispatcher) awaitRecheck(w *work, source *ledger.Job) {
 		d.fail(w, new(uint64(0)), fmt.Sprintf("it rests on job %s, whose shard %d must be checked again, with a limit of %v: %s",
 			d.ledger.SourceName(w.job.Order().Analyst, source.ID()), *recheck.stuck.trouble.failure.Shard,
 			time.Duration(limit)*time.Millisecond, recheck.stuck.trouble))
+	}
+}
+
+// prolongRecheck waits until the limit has really passed, so that false time-outs raise it no faster than true ones.
+func (d *Dispatcher) prolongRecheck(w *work) {
+	if !w.isStuck() || w.lender != nil && !w.lender.retired { // that job must hear of it first
+		return
+	}
+	if limit := d.TimeoutMs(w.job); 0 < limit && limit < mostRecheckMs && d.now >= max(w.began, w.prolongedAt)+float64(limit)/1000 {
+		w.lentMs, w.prolongedAt = min(2*limit, mostRecheckMs), d.now
+		w.forgetTrouble()
 	}
 }
 

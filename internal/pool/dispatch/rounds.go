@@ -32,20 +32,38 @@ const (
 	calmSeconds = 30
 )
 
-// checking is the dispatcher's part that has idle machines check sealed jobs.
+// checking is the dispatcher's part that has sealed jobs checked.
 type checking struct {
-	// due are the jobs that wait for a round, the next one last. resting are those that must wait for a time, in the order of that.
-	due, resting []turn
-	rounds       []*round
+	// Each kind has its own line and room, so that neither can crowd out the other.
+	kinds [len(ledger.CheckKinds)]checksOfKind
+	// resting are the jobs that must wait for a time, in the order of that.
+	resting []turn
+	rounds  []*round
 	// hasTurn is set for all of those.
 	hasTurn map[turnKey]bool
-	// The jobs before the serial unlisted may have been sealed under earlier leaders. They get their turns once no other is due.
+	// The jobs before the serial unlisted may have been sealed under earlier leaders. They get their turns once no other of some kind is due.
 	unlisted uint64
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
-	// paused says that no check should start. calmFrom is when that ends, even if jobs still run.
+	// leftFor counts the seconds since no check was left to do.
+	leftFor float64
+	// paused says that only firm checks should start. calmFrom is when that ends, even if jobs still run.
 	paused   bool
 	calmFrom float64
+}
+
+type checksOfKind struct {
+	// due are the jobs that wait for a round, the next one last.
+	due []turn
+	// credit is the seconds of work that may be made firm, and unfunded are the checks that wait for it.
+	credit   float64
+	unfunded []*check
+}
+
+func (s *checking) enqueue(t turn) { s.kinds[t.kind].due = append(s.kinds[t.kind].due, t) }
+
+func (s *checking) hasWork() bool {
+	return len(s.rounds) > 0 || s.unlisted > 0 || slices.ContainsFunc(s.kinds[:], func(k checksOfKind) bool { return len(k.due) > 0 })
 }
 
 type turnKey struct {
@@ -68,8 +86,9 @@ type round struct {
 	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
 	crewSize, crewShards float64
 
-	// edition is its job's [ledger.Job.SampleEdition] when it began.
+	// edition is its job's [ledger.Job.SampleEdition] when it began, and since how far the log had come.
 	edition uint32
+	since   uint64
 	cursor  ledger.CheckCursor
 	// ahead are the blocks that have been listed, and have yet to be drawn for.
 	ahead       []ledger.OwedBlock
@@ -92,6 +111,7 @@ type round struct {
 type checkedPage struct {
 	open   int
 	shards uint64
+	upheld []*schema.Upheld
 }
 
 func (d *Dispatcher) wantsChecks(j *ledger.Job, kind schema.CheckKind) bool {
@@ -104,7 +124,8 @@ func (d *Dispatcher) followChecks(j *ledger.Job) {
 		key := turnKey{j.ID(), kind}
 		switch wanted := d.wantsChecks(j, kind); {
 		case wanted && !d.checking.hasTurn[key]:
-			d.checking.hasTurn[key], d.checking.due = true, append(d.checking.due, turn{turnKey: key})
+			d.checking.hasTurn[key] = true
+			d.checking.enqueue(turn{turnKey: key})
 		case !wanted && d.checking.hasTurn[key]:
 			d.endRound(d.roundOf(key))
 		}
@@ -137,7 +158,8 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 		d.endRound(d.checking.rounds[0])
 	}
 	if report := command.GetChecked(); report != nil {
-		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && d.wantsChecks(r.job, r.kind) {
+		isLast := report.Done && d.proposed(command) // even if the job has lost a checker meanwhile
+		if r := d.roundOf(turnKey{report.Job, report.Kind}); r != nil && outcome.Err == nil && !isLast && d.wantsChecks(r.job, r.kind) {
 			r.reporting = r.reporting && !d.proposed(command)
 		} else {
 			d.endRound(r)
@@ -145,37 +167,41 @@ func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outco
 	}
 }
 
-// advanceChecks is the rounds' part of a tick. It does next to nothing while the fleet or the leader is busy.
+// advanceChecks is the rounds' part of a tick. It does next to nothing while the fleet or the leader is busy, until checks are overdue.
 func (d *Dispatcher) advanceChecks(elapsed float64) {
 	s := &d.checking
 	for len(s.resting) > 0 && d.now >= s.resting[0].restUntil {
-		s.due, s.resting = append(s.due, s.resting[0]), s.resting[1:]
+		s.enqueue(s.resting[0])
+		s.resting = s.resting[1:]
 	}
 	isBusy := func() bool { return d.everyone.census.idleShare < idleEnough || d.pace.overloaded || d.pace.yields }
 	if d.total.running > 0 && isBusy() {
 		s.calmFrom = d.now + calmSeconds
 	}
-	if len(s.rounds)+len(s.due) == 0 && s.unlisted == 0 || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
+	if !s.hasWork() || d.ledger.Pool().ChecksOff || d.ledger.Pool().Halted != "" {
+		s.leftFor = 0
 		return
 	}
+	s.leftFor += elapsed
 	for _, r := range slices.Clone(s.rounds) {
 		d.reportRound(r)
 	}
 	if d.now >= d.everyone.census.takenAt+quietSeconds {
 		d.takeCensus(d.everyone)
 	}
-	if s.paused = isBusy() || d.total.running > 0 && d.now < s.calmFrom; s.paused {
+	if s.paused = isBusy() || d.total.running > 0 && d.now < s.calmFrom; s.paused && !d.checksAreOverdue() {
 		return
 	}
-	if d.everyone.census.idleShare >= mostlyIdle {
+	if d.everyone.census.idleShare >= mostlyIdle && !s.paused {
 		s.clock += elapsed
 	}
-	room := d.roomForChecks(d.everyone.Size())
 	for _, r := range s.rounds {
 		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
-		room -= len(r.open)
 	}
-	d.openChecks(min(room, int(math.Ceil(checkDrawsPerSecond*d.pace.stride))))
+	for _, kind := range slices.Backward(ledger.CheckKinds[:]) {
+		d.spendCredit(&s.kinds[kind])
+		d.openChecks(kind)
+	}
 }
 
 func (d *Dispatcher) roomForChecks(agents int) int {
@@ -189,9 +215,15 @@ func (d *Dispatcher) visitChecks(r *round, elapsed, most float64) {
 	}
 }
 
-// openChecks draws for at most so many blocks. If the rounds under way have none to give, it begins another.
-func (d *Dispatcher) openChecks(most int) {
-	for _, r := range d.checking.rounds {
+// openChecks draws for as many blocks as there is room for. If the rounds under way have none to give, it begins another.
+func (d *Dispatcher) openChecks(kind schema.CheckKind) {
+	rounds := slices.DeleteFunc(slices.Clone(d.checking.rounds), func(r *round) bool { return r.kind != kind })
+	most := d.roomForChecks(d.everyone.Size())
+	for _, r := range rounds {
+		most -= len(r.open)
+	}
+	most = min(most, int(math.Ceil(checkDrawsPerSecond*d.pace.stride)))
+	for _, r := range rounds {
 		room := min(most, d.roomForChecks(r.trust.Roster().Size())-len(r.open))
 		if room > 0 && len(r.ahead) == 0 && !r.cursor.Done {
 			r.list(d.ownChecks(r, d.ledger.BlocksToCheck(r.job, r.kind, &r.cursor)))
@@ -211,34 +243,41 @@ func (d *Dispatcher) openChecks(most int) {
 			d.growCrew(r)
 		}
 	}
-	if most > 0 && len(d.checking.rounds) < mostRounds {
-		d.beginRound()
+	if most > 0 && len(rounds) < mostRounds {
+		d.beginRound(kind)
 	}
 }
 
+// listOlderTurns puts some more behind those that are due.
 func (d *Dispatcher) listOlderTurns() {
 	jobs := d.ledger.JobsToCheck(d.checking.unlisted, mostRounds)
 	if d.checking.unlisted = 0; len(jobs) == mostRounds {
 		d.checking.unlisted = jobs[mostRounds-1].Serial()
 	}
-	for _, j := range slices.Backward(jobs) {
-		d.followChecks(j)
+	for _, kind := range ledger.CheckKinds {
+		var older []turn
+		for _, j := range slices.Backward(jobs) {
+			if key := (turnKey{j.ID(), kind}); d.wantsChecks(j, kind) && !d.checking.hasTurn[key] {
+				d.checking.hasTurn[key], older = true, append(older, turn{turnKey: key})
+			}
+		}
+		d.checking.kinds[kind].due = slices.Insert(d.checking.kinds[kind].due, 0, older...)
 	}
 }
 
-func (d *Dispatcher) beginRound() {
-	s := &d.checking
-	if len(s.due) == 0 && s.unlisted > 0 {
+func (d *Dispatcher) beginRound(kind schema.CheckKind) {
+	s, line := &d.checking, &d.checking.kinds[kind]
+	if len(line.due) == 0 && s.unlisted > 0 {
 		d.listOlderTurns()
 	}
-	for len(s.due) > 0 {
-		t := s.due[len(s.due)-1]
+	for len(line.due) > 0 {
+		t := line.due[len(line.due)-1]
 		j := d.ledger.Job(t.id)
-		if s.due = s.due[:len(s.due)-1]; !d.wantsChecks(j, t.kind) {
+		if line.due = line.due[:len(line.due)-1]; !d.wantsChecks(j, t.kind) {
 			delete(s.hasTurn, t.turnKey)
 			continue
 		}
-		r := &round{turn: t, job: j, edition: j.SampleEdition(), heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
+		r := &round{turn: t, job: j, edition: j.SampleEdition(), since: d.ledger.Pool().Applied, heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
 		r.trust = d.referee.NewJob(j, r.heavy)
 		if r.heavy {
 			d.growCrew(r)
@@ -268,7 +307,10 @@ func (r *round) list(blocks []ledger.OwedBlock) {
 	}
 }
 
-func (r *round) uphold(c *check) {
+func (r *round) uphold(c *check, index uint64) {
+	if page := r.pages[c.Page]; r.kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE {
+		page.upheld = append(page.upheld, c.Upheld(c.agent.ID(), index))
+	}
 	r.report.Runs += c.Span.Size()
 	r.crewShards += float64(c.Span.Size())
 	r.finish(c)
@@ -279,6 +321,7 @@ func (r *round) finish(c *check) {
 	page := r.pages[c.Page]
 	if page.open--; page.open == 0 {
 		delete(r.pages, c.Page)
+		r.report.Upheld = append(r.report.Upheld, page.upheld...)
 		r.report.Pages, r.report.Shards = append(r.report.Pages, uint32(c.Page)), append(r.report.Shards, page.shards)
 	}
 }
@@ -307,6 +350,11 @@ func (d *Dispatcher) reportRound(r *round) {
 		d.endRound(r)
 	case !r.reporting && hasNews && (isOver || len(report.Dissents) > 0 || d.now >= r.reportedAt+roundPeriod):
 		report.Job, report.Kind, report.AvoidedEngines = r.id, r.kind, r.edition
+		report.Since = r.since
+		slices.SortFunc(report.Upheld, func(a, b *schema.Upheld) int { return cmp.Compare(a.Span, b.Span) })
+		if d.ledger.RulesVersion() < 6 {
+			report.Since, report.Upheld = 0, nil
+		}
 		r.report, r.reporting, r.reportedAt = &schema.Checked{}, true, d.now
 		d.out.Propose(&schema.Command{Op: &schema.Command_Checked{Checked: report}})
 	}

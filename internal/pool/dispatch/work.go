@@ -68,7 +68,7 @@ type work struct {
 	rests      map[ledger.WorkerID]rest
 
 	known    reduce.Block // the last block accepted, for workers on probation
-	relapses int          // their wrong answers since the job last had voters enough
+	relapses relapses
 	searches []*faultSearch
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
@@ -77,8 +77,9 @@ type work struct {
 	// awaits is the recheck that a running job last had to wait for, and lender the job that a recheck has its share from.
 	awaits, lender *work
 	// For a recheck: the longest timeout of the jobs that have waited for it, and a task that would be hopeless in a running job.
-	lentMs uint64
-	stuck  *task
+	lentMs      uint64
+	stuck       *task
+	prolongedAt float64
 }
 
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.

@@ -32,8 +32,14 @@ func (book *voteBook) liftVerdictsOfBannedArbiters() {
 	for _, w := range book.convicts {
 		for at, verdict := range slices.Backward(w.record.Verdicts) {
 			stands := func(id uint32) bool { return book.Worker(WorkerID(id)).record.BannedAt < verdict.Index }
-			if len(verdict.Arbiters) > 0 && !slices.ContainsFunc(verdict.Arbiters, stands) {
+			switch {
+			case len(verdict.Arbiters) == 0 || slices.ContainsFunc(verdict.Arbiters, stands):
+			case !verdict.ArbitersGuessed:
 				book.liftVerdict(w, at)
+			case at == len(w.record.Verdicts)-1: // it may be a true liar, so its old votes stay void
+				w.record.Probation, verdict.Arbiters = 0, nil
+				book.saveWorker(w)
+				book.reviewVotesOf(w)
 			}
 		}
 	}
@@ -52,6 +58,7 @@ func (l *Ledger) migrateArbiters() {
 			}
 		}
 		slices.Sort(verdict.Arbiters)
+		verdict.ArbitersGuessed = true
 		l.saveWorker(w)
 	}
 	l.liftVerdictsOfBannedArbiters()

@@ -105,6 +105,9 @@ func (book *workerBook) addBackers(part *schema.ArchivePart, j *Job, b *block) {
 			add(v.Worker, v.Vouched || w.Vouched())
 		}
 	}
+	if b.Checker != 0 {
+		add(b.Checker, false)
+	}
 	add(0, false)
 }
 

@@ -110,8 +110,9 @@ func (j *Job) ranOn(engines quorum.EngineSet) bool {
 }
 
 // beginWarningSeals has Recount commands go through all jobs, since the index has no list of a kernel's.
+// At the rise to version 6, that pass also finds the old jobs that have had no checks.
 func (c *clerk) beginWarningSeals() {
-	if c.RulesVersion() >= 6 && len(c.EngineFaults(c.time)) > 0 {
+	if c.RulesVersion() >= 6 {
 		c.pool.NextToWarn = 1
 	}
 }
@@ -127,6 +128,7 @@ func (book *voteBook) goOnWarningSeals() {
 			return
 		}
 		book.recountBudget -= jobCost
+		book.oweChecksIfOld(j)
 		book.warnSeal(j)
 	}
 	book.pool.NextToWarn = 0

@@ -8,24 +8,24 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A check is one more run of a sealed block, on a machine that has nothing else to do. Nobody waits for it.
+// A check is one more run of a sealed block. Nobody waits for it.
 //
 // The leader compares its answer with the sealed one. Nearly all agree, and of those the log has only which pages are
-// done. So a check needs no vote's memory, brings no archived block back, and puts no job in doubt. One that differs
+// done, and who gave each third vote. So a check needs no vote's memory, brings no archived block back, and puts no job in doubt. One that differs
 // is logged as an ordinary vote, and the block is then rechecked as any other that is contested.
 
 // CheckKinds lists the reasons for a check.
-var CheckKinds = []schema.CheckKind{schema.CheckKind_CHECK_KIND_THIRD_VOTE, schema.CheckKind_CHECK_KIND_SECOND_ENGINE}
+var CheckKinds = [...]schema.CheckKind{thirdVote, schema.CheckKind_CHECK_KIND_SECOND_ENGINE, fourthVote}
 
 // owed returns how many shards of a sealed job's block are due a check of some kind. If any are, the whole block is run.
 func (book *jobBook) owed(j *Job, kind schema.CheckKind, b OwedBlock) uint64 {
 	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
 		return book.inLateSample(j, b.Span)
 	}
-	return bit(b.onTwo) * b.Span.Size()
+	return bit(b.onTwo == (kind == thirdVote)) * b.Span.Size()
 }
 
-// checksOf returns nil for a job that an earlier version of the rules has archived.
+// checksOf returns nil for a job that is owed none, or has yet to be asked.
 func (j *Job) checksOf(kind schema.CheckKind) *schema.Checks {
 	if at := slices.IndexFunc(j.record.Checks, func(c *schema.Checks) bool { return c.Kind == kind }); at >= 0 {
 		return j.record.Checks[at]
@@ -39,7 +39,7 @@ func (j *Job) Unchecked(kind schema.CheckKind) (shards uint64, known bool) {
 	return c.GetShards(), c != nil && j.Sealed() && !j.findingPairs()
 }
 
-// NeedsChecks reports whether idle machines should check the job. Once it is disputed they could add nothing.
+// NeedsChecks reports whether the job should be checked. Once it is disputed that could add nothing.
 func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
 	shards, known := j.Unchecked(kind)
 	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE && j.DistrustsAnEngine() {
@@ -59,7 +59,7 @@ type OwedBlock struct {
 	Backers []uint32
 	Vouched []bool
 	Since   uint64
-	// Met says that a recheck has given it the vote that it was owed.
+	// Met says that a recheck or an earlier check has given it the vote that it was owed.
 	Met bool
 
 	// Tried is the engine that the check is to try, if it is of that kind.
@@ -72,6 +72,11 @@ type OwedBlock struct {
 // IsUpheldBy reports whether a hash is that of the sealed answer. A failure has none.
 func (b *OwedBlock) IsUpheldBy(hash []byte) bool {
 	return len(hash) >= fingerprintBytes && [fingerprintBytes]byte(hash) == b.Fingerprint
+}
+
+// Upheld returns what to log of a third vote that agrees, and was answered when the log had come so far.
+func (b *OwedBlock) Upheld(by WorkerID, index uint64) *schema.Upheld {
+	return &schema.Upheld{Span: uint64(pack(b.Span)), Fingerprint: b.Fingerprint[:], Worker: uint32(by), Index: index}
 }
 
 // Dissent returns what to log of a check whose answer differs.
@@ -101,6 +106,9 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 		if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
 			blocks[i].Tried = j.engineAgainst(b.soleEngine)
 		}
+		if kind == fourthVote {
+			blocks[i].Met = l.ownersAmong(b.Backers) > quorum.Full
+		}
 	}
 	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || b.Shards == 0 })
 }
@@ -120,7 +128,7 @@ func (l *Ledger) listRemembered(j *Job, checks *schema.Checks, cursor *CheckCurs
 			owed := OwedBlock{Span: spanOf(b), Page: cursor.page, Fingerprint: [fingerprintBytes]byte(winnerOf(b).Hash[:]), Since: l.pool.Applied, onTwo: b.OnTwo}
 			owed.takeBackers(&archived, 0)
 			owed.soleEngine = soleEngineOf(b)
-			owed.Met = b.OnTwo && b.Settled && len(b.Votes) >= quorum.Full && l.tally(j, b).Backers >= quorum.Full
+			owed.Met = b.Checker != 0 || b.OnTwo && b.Settled && len(b.Votes) >= quorum.Full && l.tally(j, b).Backers >= quorum.Full
 			blocks = append(blocks, owed)
 		}
 	}
@@ -150,9 +158,21 @@ func (l *Ledger) listArchived(j *Job, cursor *CheckCursor) (blocks []OwedBlock) 
 			owed.soleEngine = quorum.Engine(part.SoleEngines[i])
 		}
 		at = owed.takeBackers(part, at)
+		if j.record.PairsUnknown {
+			owed.onTwo, owed.Met = true, l.ownersAmong(owed.Backers) >= quorum.Full
+		}
 		blocks, cursor.page = append(blocks, owed), max(cursor.page, owed.Page+1)
 	}
 	return blocks
+}
+
+func (book *workerBook) ownersAmong(workers []uint32) int {
+	owners := make([]uint32, len(workers))
+	for i, id := range workers {
+		owners[i] = book.Worker(WorkerID(id)).Owner()
+	}
+	slices.Sort(owners)
+	return len(slices.Compact(owners))
 }
 
 // takeBackers takes one block's from a place in a part's list, and returns where the next block's are.
@@ -171,23 +191,24 @@ func hasBit(bits []byte, place int) bool {
 // noteChecked is for a job that may be deleted, since others may rest on it.
 func (l *Ledger) noteChecked(report *schema.Checked) error {
 	j := l.Job(report.Job)
-	// A dissent must not go into votes that are about to be dropped.
-	if j == nil || !j.NeedsChecks(report.Kind) || len(report.Pages) != len(report.Shards) || j.archiving() && len(report.Dissents) > 0 {
+	// A dissent or a checker must not go into votes that are about to be dropped.
+	if j == nil || !j.NeedsChecks(report.Kind) || len(report.Pages) != len(report.Shards) || j.archiving() && len(report.Dissents)+len(report.Upheld) > 0 {
 		return ErrStale
 	}
 	if report.AvoidedEngines != j.SampleEdition() {
 		return ErrStale
 	}
-	checks := j.checksOf(report.Kind)
+	checks, unfinished := j.checksOf(report.Kind), l.noteCheckers(j, report)
 	for i, page := range report.Pages {
-		if page < reduce.MaxKept && !hasBit(checks.Pages, int(page)) {
+		if page < reduce.MaxKept && !hasBit(checks.Pages, int(page)) && !unfinished[page] {
+			forgetLapse(checks, page)
 			checks.Pages = append(checks.Pages, make([]byte, max(int(page)/8+1-len(checks.Pages), 0))...)
 			checks.Pages[page/8] |= 1 << (page % 8)
 			checks.Shards -= min(report.Shards[i], checks.Shards)
 		}
 	}
-	if report.Done || checks.Shards == 0 {
-		checks.Shards, checks.Pages = 0, nil
+	if report.Done && len(unfinished) == 0 || checks.Shards == 0 {
+		checks.Shards, checks.Pages, checks.Lapses = 0, nil, nil
 	}
 	j.record.Runs += report.Runs
 	l.saveJob(j)

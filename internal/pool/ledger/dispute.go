@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // PoolActor stands in the audit log for what the pool does by itself.
@@ -21,7 +22,10 @@ func (book *jobBook) DisputedJobs() []*Job { return book.disputed }
 // result must hear of it all the same. So here the sealed answer's votes are left out
 // of the count, but for vouched ones. A full quorum of owners counts even if they were drawn side by side.
 func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
-	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || book.RulesVersion() < 2 || book.findingOf(j, b).Next != quorum.NoEngine {
+	if !j.Sealed() || len(b.Answers) < 2 || book.RulesVersion() < 2 {
+		return
+	}
+	if j.record.Dispute != nil && !book.mayListContradiction(j, b) || book.findingOf(j, b).Next != quorum.NoEngine {
 		return
 	}
 	for answer := range uint32(len(b.Answers)) {
@@ -91,10 +95,15 @@ func (book *workerBook) witnesses(b *block) (count int) {
 
 // disputeBlock marks a sealed job, and those built on it. Their results stay as they were.
 func (book *jobBook) disputeBlock(j *Job, b *block) {
-	if j.record.Dispute != nil {
-		return
+	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: book.index, Time: book.time}
+	book.listContradiction(j, b, verdict)
+	if j.record.Dispute == nil {
+		book.spreadDispute(j, verdict)
 	}
-	book.spreadDispute(j, &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: book.index, Time: book.time})
+}
+
+func spanOfVerdict(v *schema.Verdict) reduce.Block {
+	return reduce.Block{Start: v.Start, Level: uint8(v.Level)}
 }
 
 func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
@@ -118,8 +127,12 @@ func (book *jobBook) auditDispute(j *Job) {
 	verdict := j.record.Dispute
 	action := fmt.Sprintf("disputed job %s of %s: shards %d to %d gave another answer when run again",
 		JobName(j.ID()), j.record.Order.Analyst, verdict.Start, verdict.Start+1<<verdict.Level-1)
+	book.auditJob(j, verdict.Time, action)
+}
+
+func (book *jobBook) auditJob(j *Job, time int64, action string) {
 	// One command may dispute several jobs, and have a line of its own too.
-	book.store.Set(numberKey(auditKind, book.index, j.Serial()), marshal(&schema.AuditEntry{Time: verdict.Time, Actor: PoolActor, Action: action}))
+	book.store.Set(numberKey(auditKind, book.index, j.Serial()), marshal(&schema.AuditEntry{Time: time, Actor: PoolActor, Action: action}))
 }
 
 // migrateDisputes logs the disputes that version 1 found, and finds those that it missed.

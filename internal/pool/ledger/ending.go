@@ -90,6 +90,7 @@ func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 		if book.RulesVersion() >= 6 {
 			j.record.SealedAt = book.index
 		}
+		book.oweFourthVotes(j)
 		book.end(j, schema.State_STATE_SEALED)
 	}
 	return nil

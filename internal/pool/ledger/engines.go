@@ -162,9 +162,10 @@ func (c *clerk) inLateSample(j *Job, span reduce.Block) (shards uint64) {
 }
 
 // SecondEngineShards returns how many of the job's shards a second engine has confirmed, and how many of its sample are still to do.
+// None that is in doubt counts as confirmed.
 func (j *Job) SecondEngineShards() (confirmed, left uint64) {
 	s := j.record.EngineSample
 	left, _ = j.Unchecked(schema.CheckKind_CHECK_KIND_SECOND_ENGINE)
 	run := min(j.record.EarlySampleShards+s.GetWindows()*s.GetWidth()-left, j.contract.Shards-s.GetFrom())
-	return run - min(run, j.record.UntriedShards), left
+	return run - min(run, j.record.UntriedShards+bit(j.Sealed())*j.Unsettled()), left
 }

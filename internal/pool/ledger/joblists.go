@@ -105,7 +105,7 @@ func (j *Job) isMemberOf(set uint64) bool {
 }
 func (j *Job) isSealedWithVotes() bool { return j.Sealed() && !j.record.VotesDropped }
 func (j *Job) hasArchive() bool        { return j.record.Archived || j.archiving() }
-func (j *Job) needsAnyCheck() bool     { return slices.ContainsFunc(CheckKinds, j.NeedsChecks) }
+func (j *Job) needsAnyCheck() bool     { return slices.ContainsFunc(CheckKinds[:], j.NeedsChecks) }
 
 // mayRestOn reports whether the job has a seal that stands, and whose votes may have been run on an engine.
 func (j *Job) mayRestOn(e quorum.Engine) bool {

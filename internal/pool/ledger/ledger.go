@@ -59,6 +59,8 @@ type Outcome struct {
 	Referred []BlockRef
 	// Caught lists the verdicts that were given.
 	Caught []Catch
+	// Slipped lists the wrong votes in running jobs that passed for slips. No worker keeps their verdicts.
+	Slipped []Catch
 	// Reopened lists the blocks that need more votes because their job's assurance was raised.
 	Reopened []BlockRef
 	// ToCheck lists sealed jobs that may have come to need checks, other than those that have changed.

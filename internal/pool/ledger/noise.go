@@ -7,7 +7,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A catch voids all of a worker's votes, which is right while faults come from a few bad machines. If every
@@ -124,7 +123,7 @@ func (book *voteBook) turnNoisy() {
 
 // judgeAgain lifts a verdict for an answer that nobody shared. The recount that follows finds it wrong again, as a slip.
 func (book *voteBook) judgeAgain(w *Worker, verdict *schema.Verdict) {
-	j, span := book.Job(verdict.Job), reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)}
+	j, span := book.Job(verdict.Job), spanOfVerdict(verdict)
 	if j == nil || !j.Open() {
 		return // nobody waits for a recheck
 	}
@@ -157,6 +156,10 @@ func (book *voteBook) judgeWrong(j *Job, b *block, place int) {
 	b.Votes[place].Slipped = true
 	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
 	book.saveWorker(w)
+	if j.Running() && book.RulesVersion() >= 6 {
+		book.hold(j, book.CellOf(w))
+		book.outcome.Slipped = append(book.outcome.Slipped, Catch{w, BlockRef{j, spanOf(b)}, &schema.Verdict{Index: book.index, Time: book.time}})
+	}
 	if j.Open() && !slices.ContainsFunc(b.Votes[:place], book.stands) {
 		book.doubt(j, w, v.Index)
 	}

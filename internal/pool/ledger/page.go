@@ -51,6 +51,7 @@ func (c *clerk) thaw(p *page) {
 	if p.frozen != nil {
 		p.listed, p.frozen = listOf(p.blocks()), nil
 	}
+	p.job.idle = false // or it could be evicted before the change is in the store
 	c.savePage(p)
 }
 
@@ -194,6 +195,12 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 		}
 		for _, run := range b.Trial.GetRuns() {
 			l.noteVote(p, vote{Worker: run.Worker, Index: run.Index})
+		}
+		for _, id := range b.Trial.GetFormerCheckers() {
+			l.noteVote(p, vote{Worker: id})
+		}
+		if b.Checker != 0 {
+			l.noteVote(p, vote{Worker: b.Checker})
 		}
 	}
 }

@@ -57,6 +57,17 @@ func (l *Ledger) migratePairs() {
 	}
 }
 
+// oweChecksIfOld is for a job that version 4 may have archived. All its shards count as resting on two votes, until a
+// round has found those that three owners backed. A deleted one is left, since nothing may say any more who may see it.
+func (book *jobBook) oweChecksIfOld(j *Job) {
+	if j.hasVotes() && j.hasArchive() && j.checksOf(thirdVote) == nil && !j.Deleted() {
+		j.record.PairsUnknown = true
+		j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: thirdVote, Shards: j.contract.Shards - book.firstOwnShard(j)})
+		book.saveJob(j)
+		book.offerChecks(j)
+	}
+}
+
 func (j *Job) findingPairs() bool {
 	return slices.ContainsFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Pairs })
 }

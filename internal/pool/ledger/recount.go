@@ -132,6 +132,7 @@ func (book *voteBook) recountPage(r *schema.Recount, p *page) int {
 		book.findPairs(p)
 	case r.Worker != 0:
 		w := book.Worker(WorkerID(r.Worker))
+		book.dropChecksBy(w, p)
 		book.reviewInPage(p, prefetchBlocks, func(b *block) bool { return hasRun(w, b) })
 	default:
 		book.reviewInPage(p, book.prefetchCounts, func(b *block) bool { return !b.Settled || !book.tally(p.job, b).settled })

@@ -38,9 +38,9 @@ func (book *workerBook) runStands(j *Job, r *schema.TrialRun) bool {
 	return book.stands(vote{Worker: r.Worker, Index: r.Index, Slipped: r.Slipped}) && !j.Distrusts(quorum.Engine(r.Engine))
 }
 
-// hasRun reports whether the worker has a vote on the block, or a run in its trial. A catch voids either.
+// hasRun reports whether the worker has a vote on the block, its check, or a run in its trial. A catch voids each.
 func hasRun(w *Worker, b *block) bool {
-	return voteBy(b, w) != nil || slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return WorkerID(r.Worker) == w.id })
+	return voteBy(b, w) != nil || WorkerID(b.Checker) == w.id || slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return WorkerID(r.Worker) == w.id })
 }
 
 // recordRun adds a run to its block's trial, unless it is there. The one ticket of a draw gives one run.
@@ -65,10 +65,14 @@ func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (is
 
 // try holds the block's trial, given its votes and their ordinary count. A lone vote that is contradicted needs none yet.
 func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.Tally) quorum.Finding {
-	if b.Trial == nil && !t.Contested() || t.Backers < quorum.Trusted || counter.RulesVersion() < 5 {
+	isChallenged := j.Sealed() && len(b.Answers) > 1 && j.Dispute() == nil && j.AvoidedEngines() == 0 && counter.RulesVersion() >= 6
+	if b.Trial == nil && !t.Contested() && !isChallenged || t.Backers < quorum.Trusted || counter.RulesVersion() < 5 {
 		return quorum.Finding{}
 	}
-	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed()}
+	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed(), SlowToBlame: counter.RulesVersion() >= 6}
+	if isChallenged {
+		trial.Sealed = b.Winner
+	}
 	for i, v := range b.Votes {
 		trial.Votes[i].Worker, trial.Votes[i].Engine = v.Worker, v.Engine
 		if v.Answer == votes[t.First].Answer { // an archive does not say what its backers ran

@@ -73,6 +73,7 @@ func (book *voteBook) judge(j *Job, b *block) {
 			book.object(j, b, v.Answer)
 		default:
 			book.alarmIfConfirmed(j, b, v)
+			book.noteGamble(j, w)
 			if v.Index > w.voidThrough() {
 				book.judgeWrong(j, b, place)
 			}
@@ -129,7 +130,7 @@ func (book *workerBook) CatchesIn(j *Job) (catches []Catch) {
 	for _, w := range book.convicts {
 		for _, v := range w.record.Verdicts {
 			if v.Job == j.ID() {
-				catches = append(catches, Catch{w, BlockRef{j, reduce.Block{Start: v.Start, Level: uint8(v.Level)}}, v})
+				catches = append(catches, Catch{w, BlockRef{j, spanOfVerdict(v)}, v})
 			}
 		}
 	}

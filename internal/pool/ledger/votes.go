@@ -26,6 +26,7 @@ func (book *voteBook) countVotes(votes *schema.Votes) {
 	for _, id := range votes.DroppedBy {
 		book.noteDrop(book.Worker(WorkerID(id)))
 	}
+	book.noteAbsences(votes.Absences)
 	book.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
 	for i, v := range prefetch.Ahead(votes.Votes, book.prefetchVotes) {
 		if book.lacksValue(v) {
@@ -220,6 +221,7 @@ func (book *voteBook) review(j *Job, span reduce.Block) {
 	p.count(b, +1)
 	j.noteFailure(b)
 	book.disputeIfContradicted(j, b)
+	book.vindicateIfUpheld(j, b, t)
 	book.hashCount(b, t)
 	if !j.Sealed() {
 		book.notePair(j, b, t)
@@ -241,12 +243,12 @@ func (book *voteBook) changeWinner(p *page, b *block, answer uint32) {
 	if b.Winner != 0 && p.job.Open() {
 		book.overturn(p, b)
 	}
-	b.Winner = answer + 1
 	if p.job.Sealed() {
 		book.disputeBlock(p.job, b)
 	} else {
 		p.outdate()
 	}
+	b.Winner = answer + 1
 }
 
 // reportProgress counts each block once, so progress never falls, not even when a block is reopened.

@@ -49,6 +49,10 @@ func (s EngineSet) With(e Engine) EngineSet { return s | 1<<e }
 // Repeats is how many newly drawn owners must give one answer on an engine, for it to be that engine's.
 const Repeats = 2
 
+// RepeatsToBlame takes its place before an engine is found faulty, which slows a kernel for a month.
+// Colluders who are a share f of the fleet are drawn so often, before as many sound machines, with a chance of about 126 f⁵.
+const RepeatsToBlame = 5
+
 // A Trial finds out whether a difference between a block's answers is the fault of an engine, or of some machines.
 //
 // A miscompile makes honest machines agree on a wrong answer, and would have those caught who are right. So an
@@ -57,6 +61,9 @@ const Repeats = 2
 //  1. Newly drawn owners run the block on the dissenter's engine. If they give the leading answer, the dissent is an ordinary one.
 //  2. If not, the leading answer's engine is asked in the same way. If it sides with the dissent, its voters were wrong by themselves.
 //  3. If the engines differ, a whole fresh quorum runs the block on the [Interpreter]. An engine that contradicts it is faulty.
+//
+// An engine may also begin to miscompile after a seal, and contradict its own votes. So an answer that challenges
+// a seal on one compiler is tried as if the other compiler had dissented.
 //
 // The runs of a trial back no answer, since only some machines can be drawn for them, and colluders can claim to be
 // those. A trial only takes votes away, and an ordinary quorum must then settle the block. So whoever wins a
@@ -70,6 +77,10 @@ type Trial struct {
 	Closed [len(engines)]uint64
 	// Terms are those of the interpreter's quorum.
 	Terms Terms
+	// Sealed is one more than the sealed answer, if a challenge to that must be tried.
+	Sealed uint32
+	// SlowToBlame asks for [RepeatsToBlame].
+	SlowToBlame bool
 }
 
 // A Finding is how far a trial has come. The zero value says that there is nothing to try.
@@ -87,14 +98,45 @@ type Finding struct {
 }
 
 // Try holds the trial for the answer that leads among the ordinary votes.
-func (t *Trial) Try(leading uint32) (f Finding) {
+func (t *Trial) Try(leading uint32) Finding {
+	if f := t.tryDissent(leading); f.Next != NoEngine || f.Decided || t.Sealed == 0 {
+		return f
+	}
+	return t.tryChallenge()
+}
+
+func (t *Trial) tryChallenge() (f Finding) {
+	for _, first := range t.Votes {
+		other, isCompiled := otherCompiler[first.Engine]
+		agrees := func(v Vote) bool { return !v.Void && v.Answer == first.Answer }
+		isShared := slices.ContainsFunc(t.Votes, func(v Vote) bool { return agrees(v) && v.Owner != first.Owner })
+		isOnBoth := slices.ContainsFunc(t.Votes, func(v Vote) bool { return agrees(v) && v.Engine == other })
+		if first.Void || first.Answer+1 == t.Sealed || first.Index <= t.Dismissed || !isCompiled || !isShared || isOnBoth {
+			continue
+		}
+		seal := first
+		seal.Answer, seal.Engine = t.Sealed-1, other
+		answer, has := t.ask(&seal, Repeats, &f)
+		if has && answer == seal.Answer {
+			return t.decide(first.Answer, answer)
+		}
+		if f.Next != NoEngine {
+			return f
+		}
+	}
+	return f
+}
+
+var otherCompiler = map[Engine]Engine{Wasmtime: Wazero, Wazero: Wasmtime}
+
+func (t *Trial) tryDissent(leading uint32) (f Finding) {
 	rival := leading
 	for _, e := range Engines() {
 		dissent := t.firstAgainst(leading, e, t.Dismissed)
 		if dissent == nil || t.isOrdinary(leading, e) {
 			continue
 		}
-		answer, has := t.ask(dissent, &f)
+		answer, has := t.ask(dissent, Repeats, &f)
 		if f.Next != NoEngine {
 			return f
 		}
@@ -105,9 +147,13 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 	if rival == leading {
 		return Finding{}
 	}
+	return t.decide(leading, rival)
+}
 
+// decide is for an engine that has given a rival answer.
+func (t *Trial) decide(leading, rival uint32) (f Finding) {
 	// Two colluders who claim another engine come this far. They must not make a job wait for the interpreter.
-	agreed, differing := t.askDoubters(rival, &f)
+	agreed, differing := t.askDoubters(rival, Repeats, &f)
 	if f.Next != NoEngine {
 		return f
 	}
@@ -124,18 +170,20 @@ func (t *Trial) Try(leading uint32) (f Finding) {
 		return f
 	}
 	f.Decided, f.Answer = true, f.Heard[f.Tally.First].Answer
-	_, f.Faulty = t.askDoubters(f.Answer, &f)
+	if _, f.Faulty = t.askDoubters(f.Answer, Repeats, &f); f.Faulty != 0 && t.SlowToBlame {
+		_, f.Faulty = t.askDoubters(f.Answer, RepeatsToBlame, &f)
+	}
 	return f
 }
 
 // askDoubters asks each engine on which somebody has given another answer. It returns those that give this one, and those that do not.
-func (t *Trial) askDoubters(answer uint32, f *Finding) (agreed, differing EngineSet) {
+func (t *Trial) askDoubters(answer uint32, repeats int, f *Finding) (agreed, differing EngineSet) {
 	for _, e := range Engines() {
 		doubter := t.firstAgainst(answer, e, 0)
 		if doubter == nil {
 			continue
 		}
-		switch given, has := t.ask(doubter, f); {
+		switch given, has := t.ask(doubter, repeats, f); {
 		case f.Next != NoEngine:
 			return 0, 0
 		case has && given == answer:
@@ -165,8 +213,8 @@ func (t *Trial) isOrdinary(leading uint32, e Engine) bool {
 }
 
 // ask returns the answer that newly drawn owners give on a suspect's engine. If more must be drawn, it says so in f.
-// Once nobody is left, one owner's word will do, if it repeats the suspect's answer.
-func (t *Trial) ask(suspect *Vote, f *Finding) (answer uint32, has bool) {
+// Once nobody is left, the most owners' word will do, and that of one if it repeats the suspect's answer.
+func (t *Trial) ask(suspect *Vote, repeats int, f *Finding) (answer uint32, has bool) {
 	heard, owners, most := []Vote{*suspect}, map[uint32]int{}, 0
 	for _, v := range t.Runs {
 		if v.Engine != suspect.Engine || v.Drawn == 0 {
@@ -177,15 +225,18 @@ func (t *Trial) ask(suspect *Vote, f *Finding) (answer uint32, has bool) {
 			continue
 		}
 		owners[v.Answer]++
-		if most = max(most, owners[v.Answer]); most == Repeats {
+		if most = max(most, owners[v.Answer]); most == repeats {
 			return v.Answer, true
 		}
 	}
 	if t.Closed[suspect.Engine] > suspect.Index {
-		return suspect.Answer, owners[suspect.Answer] > 0
+		if most < Repeats || owners[suspect.Answer] == most {
+			return suspect.Answer, owners[suspect.Answer] > 0
+		}
+		return heard[slices.IndexFunc(heard, func(v Vote) bool { return owners[v.Answer] == most })].Answer, true
 	}
 	f.Next, f.Heard = suspect.Engine, heard
-	f.Tally = Tally{Backers: 1, Dissenters: 1, Missing: Repeats - most, MissingOwners: Repeats - most}
+	f.Tally = Tally{Backers: 1, Dissenters: 1, Missing: repeats - most, MissingOwners: repeats - most}
 	return 0, false
 }
 

@@ -14,7 +14,7 @@ const Overrule = 32
 
 // DisputeLead is how many more owners than the sealed answer another needs, while more can be asked.
 //
-// A dispute is for good, and costs a whole job. If a tenth of the fleet goes wrong alike, thousands of sealed blocks
+// A dispute costs a whole job, and only an operator can lift it. If a tenth of the fleet goes wrong alike, thousands of sealed blocks
 // are rechecked by machines that are not caught yet, and each block gives them a chance of one in 9 to the power of this lead.
 const DisputeLead = 7
 

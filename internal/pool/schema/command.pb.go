@@ -1705,7 +1705,8 @@ type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Votes []*Vote                `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
 	// One entry for each lease that a worker gave back or abstained on.
-	DroppedBy     []uint32 `protobuf:"varint,2,rep,packed,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	DroppedBy     []uint32   `protobuf:"varint,2,rep,packed,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	Absences      []*Absence `protobuf:"bytes,430,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1753,66 @@ func (x *Votes) GetDroppedBy() []uint32 {
 		return x.DroppedBy
 	}
 	return nil
+}
+
+func (x *Votes) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+// How long a worker has been away, or zero if it is back.
+type Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Absence) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Absence) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
 }
 
 // An answer whose ticket the leader has checked.
@@ -1816,7 +1877,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1889,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1902,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -2071,7 +2132,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2144,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2157,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -2128,7 +2189,7 @@ type AddCrate struct {
 
 func (x *AddCrate) Reset() {
 	*x = AddCrate{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2201,7 @@ func (x *AddCrate) String() string {
 func (*AddCrate) ProtoMessage() {}
 
 func (x *AddCrate) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2214,7 @@ func (x *AddCrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCrate.ProtoReflect.Descriptor instead.
 func (*AddCrate) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddCrate) GetJob() uint64 {
@@ -2198,7 +2259,7 @@ type LoseCrates struct {
 
 func (x *LoseCrates) Reset() {
 	*x = LoseCrates{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2271,7 @@ func (x *LoseCrates) String() string {
 func (*LoseCrates) ProtoMessage() {}
 
 func (x *LoseCrates) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2284,7 @@ func (x *LoseCrates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoseCrates.ProtoReflect.Descriptor instead.
 func (*LoseCrates) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LoseCrates) GetJob() uint64 {
@@ -2258,7 +2319,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2331,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2344,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -2312,7 +2373,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2385,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2398,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -2379,7 +2440,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2452,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2465,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -2435,7 +2496,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2508,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2521,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -2509,7 +2570,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2582,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2595,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -2564,7 +2625,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2637,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2650,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -2625,7 +2686,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2698,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2711,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -2684,7 +2745,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2757,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2770,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -2743,7 +2804,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2816,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2829,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -2824,7 +2885,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2897,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2910,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -2877,7 +2938,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2950,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2963,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -2940,7 +3001,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3013,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3026,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -3008,7 +3069,7 @@ type OpenSet struct {
 
 func (x *OpenSet) Reset() {
 	*x = OpenSet{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3081,7 @@ func (x *OpenSet) String() string {
 func (*OpenSet) ProtoMessage() {}
 
 func (x *OpenSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3094,7 @@ func (x *OpenSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSet.ProtoReflect.Descriptor instead.
 func (*OpenSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenSet) GetSet() *Set {
@@ -3066,7 +3127,7 @@ type StopSet struct {
 
 func (x *StopSet) Reset() {
 	*x = StopSet{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3139,7 @@ func (x *StopSet) String() string {
 func (*StopSet) ProtoMessage() {}
 
 func (x *StopSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3152,7 @@ func (x *StopSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopSet.ProtoReflect.Descriptor instead.
 func (*StopSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StopSet) GetSet() uint64 {
@@ -3141,7 +3202,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3214,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3227,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -3236,7 +3297,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3309,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3322,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -3310,7 +3371,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3383,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3396,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -3369,7 +3430,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3442,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3455,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -3422,7 +3483,7 @@ type KeyBan struct {
 
 func (x *KeyBan) Reset() {
 	*x = KeyBan{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3495,7 @@ func (x *KeyBan) String() string {
 func (*KeyBan) ProtoMessage() {}
 
 func (x *KeyBan) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3508,7 @@ func (x *KeyBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
 func (*KeyBan) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyBan) GetPublicKey() []byte {
@@ -3475,7 +3536,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3548,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3561,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Leave) GetWorker() uint32 {
@@ -3527,7 +3588,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3600,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3613,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -3588,7 +3649,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3661,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3674,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -3682,7 +3743,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3755,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3768,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recall) GetJob() uint64 {
@@ -3760,13 +3821,17 @@ type Checked struct {
 	Dissents []*Dissent `protobuf:"bytes,7,rep,name=dissents,proto3" json:"dissents,omitempty"`
 	// What the job's avoided_engines were when these checks began.
 	AvoidedEngines uint32 `protobuf:"varint,420,opt,name=avoided_engines,json=avoidedEngines,proto3" json:"avoided_engines,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The third votes in those pages, in order.
+	Upheld []*Upheld `protobuf:"bytes,430,rep,name=upheld,proto3" json:"upheld,omitempty"`
+	// How far the log had come when these checks began.
+	Since         uint64 `protobuf:"varint,431,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3843,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3856,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Checked) GetJob() uint64 {
@@ -3850,6 +3915,91 @@ func (x *Checked) GetAvoidedEngines() uint32 {
 	return 0
 }
 
+func (x *Checked) GetUpheld() []*Upheld {
+	if x != nil {
+		return x.Upheld
+	}
+	return nil
+}
+
+func (x *Checked) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// A third vote that agreed with the seal.
+type Upheld struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed, as in an ArchivePart.
+	Span        uint64 `protobuf:"varint,1,opt,name=span,proto3" json:"span,omitempty"`
+	Fingerprint []byte `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Worker      uint32 `protobuf:"varint,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	// How far the log had come when it was answered.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upheld) Reset() {
+	*x = Upheld{}
+	mi := &file_command_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upheld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upheld) ProtoMessage() {}
+
+func (x *Upheld) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upheld.ProtoReflect.Descriptor instead.
+func (*Upheld) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Upheld) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
+func (x *Upheld) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Upheld) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Upheld) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // A check that gave another answer, and what its block needs if its job is archived by now. The fields are as in an ArchivePart.
 type Dissent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3864,7 +4014,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +4026,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
+	mi := &file_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4039,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
+	return file_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Dissent) GetVote() *Vote {
@@ -3940,7 +4090,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4102,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
+	mi := &file_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4115,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
+	return file_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -4003,7 +4153,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4165,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[41]
+	mi := &file_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4178,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{41}
+	return file_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Trim) GetPack() uint64 {
@@ -4064,7 +4214,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4226,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[42]
+	mi := &file_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4239,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{42}
+	return file_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Rescue) GetPack() uint64 {
@@ -4126,7 +4276,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4288,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[43]
+	mi := &file_command_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4301,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{43}
+	return file_command_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -4290,11 +4440,15 @@ const file_command_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bmachines\x18\x03 \x01(\rR\bmachines\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x14\n" +
-	"\x05first\x18\x05 \x01(\x04R\x05first\"S\n" +
+	"\x05first\x18\x05 \x01(\x04R\x05first\"\x8a\x01\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xe5\x06\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\x125\n" +
+	"\babsences\x18\xae\x03 \x03(\v2\x18.tidepool.schema.AbsenceR\babsences\";\n" +
+	"\aAbsence\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xe5\x06\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -4451,7 +4605,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
 	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x128\n" +
-	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\x81\x02\n" +
+	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\xca\x02\n" +
 	"\aChecked\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x14\n" +
@@ -4460,7 +4614,14 @@ const file_command_proto_rawDesc = "" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12\x12\n" +
 	"\x04runs\x18\x06 \x01(\x04R\x04runs\x124\n" +
 	"\bdissents\x18\a \x03(\v2\x18.tidepool.schema.DissentR\bdissents\x12(\n" +
-	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\"\xa0\x01\n" +
+	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\x120\n" +
+	"\x06upheld\x18\xae\x03 \x03(\v2\x17.tidepool.schema.UpheldR\x06upheld\x12\x15\n" +
+	"\x05since\x18\xaf\x03 \x01(\x04R\x05since\"l\n" +
+	"\x06Upheld\x12\x12\n" +
+	"\x04span\x18\x01 \x01(\x04R\x04span\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x16\n" +
+	"\x06worker\x18\x03 \x01(\rR\x06worker\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\aDissent\x12)\n" +
 	"\x04vote\x18\x01 \x01(\v2\x15.tidepool.schema.VoteR\x04vote\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x18\n" +
@@ -4495,7 +4656,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: tidepool.schema.Command
 	(*Origin)(nil),        // 1: tidepool.schema.Origin
@@ -4508,134 +4669,138 @@ var file_command_proto_goTypes = []any{
 	(*Relay)(nil),         // 8: tidepool.schema.Relay
 	(*CellNews)(nil),      // 9: tidepool.schema.CellNews
 	(*Votes)(nil),         // 10: tidepool.schema.Votes
-	(*Vote)(nil),          // 11: tidepool.schema.Vote
-	(*AddBatch)(nil),      // 12: tidepool.schema.AddBatch
-	(*AddCrate)(nil),      // 13: tidepool.schema.AddCrate
-	(*LoseCrates)(nil),    // 14: tidepool.schema.LoseCrates
-	(*Tail)(nil),          // 15: tidepool.schema.Tail
-	(*Part)(nil),          // 16: tidepool.schema.Part
-	(*Folds)(nil),         // 17: tidepool.schema.Folds
-	(*Fold)(nil),          // 18: tidepool.schema.Fold
-	(*Witness)(nil),       // 19: tidepool.schema.Witness
-	(*Merges)(nil),        // 20: tidepool.schema.Merges
-	(*Merge)(nil),         // 21: tidepool.schema.Merge
-	(*Lose)(nil),          // 22: tidepool.schema.Lose
-	(*Finish)(nil),        // 23: tidepool.schema.Finish
-	(*Fail)(nil),          // 24: tidepool.schema.Fail
-	(*Chunk)(nil),         // 25: tidepool.schema.Chunk
-	(*Submit)(nil),        // 26: tidepool.schema.Submit
-	(*OpenSet)(nil),       // 27: tidepool.schema.OpenSet
-	(*StopSet)(nil),       // 28: tidepool.schema.StopSet
-	(*Configure)(nil),     // 29: tidepool.schema.Configure
-	(*Stop)(nil),          // 30: tidepool.schema.Stop
-	(*Enrol)(nil),         // 31: tidepool.schema.Enrol
-	(*Ban)(nil),           // 32: tidepool.schema.Ban
-	(*KeyBan)(nil),        // 33: tidepool.schema.KeyBan
-	(*Leave)(nil),         // 34: tidepool.schema.Leave
-	(*Vouch)(nil),         // 35: tidepool.schema.Vouch
-	(*Close)(nil),         // 36: tidepool.schema.Close
-	(*Recall)(nil),        // 37: tidepool.schema.Recall
-	(*Checked)(nil),       // 38: tidepool.schema.Checked
-	(*Dissent)(nil),       // 39: tidepool.schema.Dissent
-	(*Found)(nil),         // 40: tidepool.schema.Found
-	(*Trim)(nil),          // 41: tidepool.schema.Trim
-	(*Rescue)(nil),        // 42: tidepool.schema.Rescue
-	(*Fork)(nil),          // 43: tidepool.schema.Fork
-	(*KeeperFault)(nil),   // 44: tidepool.schema.KeeperFault
-	(*Cells)(nil),         // 45: tidepool.schema.Cells
-	(*Blob)(nil),          // 46: tidepool.schema.Blob
-	(*Pack)(nil),          // 47: tidepool.schema.Pack
-	(*Account)(nil),       // 48: tidepool.schema.Account
-	(*Invitation)(nil),    // 49: tidepool.schema.Invitation
-	(*Failure)(nil),       // 50: tidepool.schema.Failure
-	(*Object)(nil),        // 51: tidepool.schema.Object
-	(*Subtree)(nil),       // 52: tidepool.schema.Subtree
-	(*Result)(nil),        // 53: tidepool.schema.Result
-	(*Order)(nil),         // 54: tidepool.schema.Order
-	(*Settings)(nil),      // 55: tidepool.schema.Settings
-	(*Set)(nil),           // 56: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 57: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 58: tidepool.schema.CheckKind
+	(*Absence)(nil),       // 11: tidepool.schema.Absence
+	(*Vote)(nil),          // 12: tidepool.schema.Vote
+	(*AddBatch)(nil),      // 13: tidepool.schema.AddBatch
+	(*AddCrate)(nil),      // 14: tidepool.schema.AddCrate
+	(*LoseCrates)(nil),    // 15: tidepool.schema.LoseCrates
+	(*Tail)(nil),          // 16: tidepool.schema.Tail
+	(*Part)(nil),          // 17: tidepool.schema.Part
+	(*Folds)(nil),         // 18: tidepool.schema.Folds
+	(*Fold)(nil),          // 19: tidepool.schema.Fold
+	(*Witness)(nil),       // 20: tidepool.schema.Witness
+	(*Merges)(nil),        // 21: tidepool.schema.Merges
+	(*Merge)(nil),         // 22: tidepool.schema.Merge
+	(*Lose)(nil),          // 23: tidepool.schema.Lose
+	(*Finish)(nil),        // 24: tidepool.schema.Finish
+	(*Fail)(nil),          // 25: tidepool.schema.Fail
+	(*Chunk)(nil),         // 26: tidepool.schema.Chunk
+	(*Submit)(nil),        // 27: tidepool.schema.Submit
+	(*OpenSet)(nil),       // 28: tidepool.schema.OpenSet
+	(*StopSet)(nil),       // 29: tidepool.schema.StopSet
+	(*Configure)(nil),     // 30: tidepool.schema.Configure
+	(*Stop)(nil),          // 31: tidepool.schema.Stop
+	(*Enrol)(nil),         // 32: tidepool.schema.Enrol
+	(*Ban)(nil),           // 33: tidepool.schema.Ban
+	(*KeyBan)(nil),        // 34: tidepool.schema.KeyBan
+	(*Leave)(nil),         // 35: tidepool.schema.Leave
+	(*Vouch)(nil),         // 36: tidepool.schema.Vouch
+	(*Close)(nil),         // 37: tidepool.schema.Close
+	(*Recall)(nil),        // 38: tidepool.schema.Recall
+	(*Checked)(nil),       // 39: tidepool.schema.Checked
+	(*Upheld)(nil),        // 40: tidepool.schema.Upheld
+	(*Dissent)(nil),       // 41: tidepool.schema.Dissent
+	(*Found)(nil),         // 42: tidepool.schema.Found
+	(*Trim)(nil),          // 43: tidepool.schema.Trim
+	(*Rescue)(nil),        // 44: tidepool.schema.Rescue
+	(*Fork)(nil),          // 45: tidepool.schema.Fork
+	(*KeeperFault)(nil),   // 46: tidepool.schema.KeeperFault
+	(*Cells)(nil),         // 47: tidepool.schema.Cells
+	(*Blob)(nil),          // 48: tidepool.schema.Blob
+	(*Pack)(nil),          // 49: tidepool.schema.Pack
+	(*Account)(nil),       // 50: tidepool.schema.Account
+	(*Invitation)(nil),    // 51: tidepool.schema.Invitation
+	(*Failure)(nil),       // 52: tidepool.schema.Failure
+	(*Object)(nil),        // 53: tidepool.schema.Object
+	(*Subtree)(nil),       // 54: tidepool.schema.Subtree
+	(*Result)(nil),        // 55: tidepool.schema.Result
+	(*Order)(nil),         // 56: tidepool.schema.Order
+	(*Settings)(nil),      // 57: tidepool.schema.Settings
+	(*Set)(nil),           // 58: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 59: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 60: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
-	43, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
+	45, // 1: tidepool.schema.Command.fork:type_name -> tidepool.schema.Fork
 	2,  // 2: tidepool.schema.Command.sender:type_name -> tidepool.schema.Sender
 	10, // 3: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	16, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	17, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	23, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	24, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	36, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	20, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	22, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	44, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	12, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	13, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
-	14, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
-	45, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
+	17, // 4: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	18, // 5: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	24, // 6: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	25, // 7: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	37, // 8: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	21, // 9: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	23, // 10: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	46, // 11: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	13, // 12: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	14, // 13: tidepool.schema.Command.add_crate:type_name -> tidepool.schema.AddCrate
+	15, // 14: tidepool.schema.Command.lose_crates:type_name -> tidepool.schema.LoseCrates
+	47, // 15: tidepool.schema.Command.set_cells:type_name -> tidepool.schema.Cells
 	3,  // 16: tidepool.schema.Command.refer:type_name -> tidepool.schema.Referral
 	5,  // 17: tidepool.schema.Command.widen:type_name -> tidepool.schema.Widening
 	6,  // 18: tidepool.schema.Command.searched:type_name -> tidepool.schema.Searched
 	7,  // 19: tidepool.schema.Command.decide_room:type_name -> tidepool.schema.RoomDecision
-	25, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	46, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	47, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	41, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
-	42, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
-	26, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	29, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	30, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	27, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
-	28, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
-	31, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	48, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	49, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	32, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	33, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
-	35, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	34, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
-	40, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	37, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
-	38, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
+	26, // 20: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	48, // 21: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	49, // 22: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	43, // 23: tidepool.schema.Command.trim:type_name -> tidepool.schema.Trim
+	44, // 24: tidepool.schema.Command.rescue:type_name -> tidepool.schema.Rescue
+	27, // 25: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	30, // 26: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	31, // 27: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	28, // 28: tidepool.schema.Command.open_set:type_name -> tidepool.schema.OpenSet
+	29, // 29: tidepool.schema.Command.stop_set:type_name -> tidepool.schema.StopSet
+	32, // 30: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	50, // 31: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	51, // 32: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	33, // 33: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	34, // 34: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	36, // 35: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	35, // 36: tidepool.schema.Command.leave:type_name -> tidepool.schema.Leave
+	42, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	38, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
+	39, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
 	4,  // 40: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
 	4,  // 41: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
 	9,  // 42: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	11, // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	50, // 44: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	15, // 45: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	51, // 46: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	51, // 47: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	51, // 48: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	52, // 49: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	18, // 50: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	15, // 51: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	19, // 52: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	21, // 53: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	52, // 54: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	19, // 55: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	52, // 56: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	53, // 57: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	15, // 58: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	19, // 59: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	50, // 60: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	54, // 61: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	55, // 62: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	56, // 63: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	30, // 64: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	55, // 65: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	57, // 66: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
-	58, // 67: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	39, // 68: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	11, // 69: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	48, // 70: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	47, // 71: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	47, // 72: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	12, // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	11, // 44: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	52, // 45: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	16, // 46: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	53, // 47: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	53, // 48: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	53, // 49: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	54, // 50: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	19, // 51: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	16, // 52: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	20, // 53: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	22, // 54: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	54, // 55: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	20, // 56: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	54, // 57: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	55, // 58: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	16, // 59: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	20, // 60: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	52, // 61: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	56, // 62: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	57, // 63: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	58, // 64: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	31, // 65: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	57, // 66: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	59, // 67: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	60, // 68: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	41, // 69: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	40, // 70: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	12, // 71: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	50, // 72: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	49, // 73: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	49, // 74: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4705,14 +4870,14 @@ func file_command_proto_init() {
 		(*Command_NoteBucket)(nil),
 		(*Command_NoteKeys)(nil),
 	}
-	file_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_command_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

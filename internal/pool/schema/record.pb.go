@@ -238,6 +238,8 @@ const (
 	CheckKind_CHECK_KIND_THIRD_VOTE CheckKind = 0
 	// It is in the sample that a second engine runs.
 	CheckKind_CHECK_KIND_SECOND_ENGINE CheckKind = 1
+	// It rests on three votes, in a job where a first vote may have been a gamble.
+	CheckKind_CHECK_KIND_FOURTH_VOTE CheckKind = 2
 )
 
 // Enum value maps for CheckKind.
@@ -245,10 +247,12 @@ var (
 	CheckKind_name = map[int32]string{
 		0: "CHECK_KIND_THIRD_VOTE",
 		1: "CHECK_KIND_SECOND_ENGINE",
+		2: "CHECK_KIND_FOURTH_VOTE",
 	}
 	CheckKind_value = map[string]int32{
 		"CHECK_KIND_THIRD_VOTE":    0,
 		"CHECK_KIND_SECOND_ENGINE": 1,
+		"CHECK_KIND_FOURTH_VOTE":   2,
 	}
 )
 
@@ -1515,7 +1519,9 @@ type Worker struct {
 	FarewellNanos int64 `protobuf:"varint,141,opt,name=farewell_nanos,json=farewellNanos,proto3" json:"farewell_nanos,omitempty"`
 	Vouched       bool  `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// Sealed blocks on which volunteers have contradicted it since it was last vouched for.
-	Objections    []*Verdict `protobuf:"bytes,420,rep,name=objections,proto3" json:"objections,omitempty"`
+	Objections []*Verdict `protobuf:"bytes,420,rep,name=objections,proto3" json:"objections,omitempty"`
+	// How long leaders have seen nothing of it, as they last noted. They do so only in a pool that has shrunk.
+	AwaySeconds   uint32 `protobuf:"varint,430,opt,name=away_seconds,json=awaySeconds,proto3" json:"away_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1724,13 @@ func (x *Worker) GetObjections() []*Verdict {
 	return nil
 }
 
+func (x *Worker) GetAwaySeconds() uint32 {
+	if x != nil {
+		return x.AwaySeconds
+	}
+	return 0
+}
+
 // A worker slipped on a first vote of a job, which is named by its first id.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1783,9 +1796,11 @@ type Verdict struct {
 	// Set if it was for a run of a trial, on this engine.
 	Engine uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The vouched workers on whose word it was given, if it took theirs.
-	Arbiters      []uint32 `protobuf:"varint,420,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Arbiters []uint32 `protobuf:"varint,420,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
+	// It is from before version 6, and may have taken none of theirs.
+	ArbitersGuessed bool `protobuf:"varint,430,opt,name=arbiters_guessed,json=arbitersGuessed,proto3" json:"arbiters_guessed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -1865,6 +1880,13 @@ func (x *Verdict) GetArbiters() []uint32 {
 		return x.Arbiters
 	}
 	return nil
+}
+
+func (x *Verdict) GetArbitersGuessed() bool {
+	if x != nil {
+		return x.ArbitersGuessed
+	}
+	return false
 }
 
 // A kernel, whole input, index or report.
@@ -3177,6 +3199,12 @@ type Job struct {
 	AvoidedEngines uint32 `protobuf:"varint,420,opt,name=avoided_engines,json=avoidedEngines,proto3" json:"avoided_engines,omitempty"`
 	// The shards of its sample that a second engine has contradicted, in trials that could not be held.
 	UntriedShards uint64 `protobuf:"varint,421,opt,name=untried_shards,json=untriedShards,proto3" json:"untried_shards,omitempty"`
+	// The blocks behind its own dispute, while that can be lifted.
+	Contradictions []*Contradiction `protobuf:"bytes,430,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
+	// Version 4 has archived it, and did not note which blocks rest on two votes.
+	PairsUnknown bool `protobuf:"varint,431,opt,name=pairs_unknown,json=pairsUnknown,proto3" json:"pairs_unknown,omitempty"`
+	// A machine that had been right has been outvoted in it, so its seal is owed fourth votes.
+	Gambled bool `protobuf:"varint,432,opt,name=gambled,proto3" json:"gambled,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
@@ -3586,6 +3614,27 @@ func (x *Job) GetUntriedShards() uint64 {
 	return 0
 }
 
+func (x *Job) GetContradictions() []*Contradiction {
+	if x != nil {
+		return x.Contradictions
+	}
+	return nil
+}
+
+func (x *Job) GetPairsUnknown() bool {
+	if x != nil {
+		return x.PairsUnknown
+	}
+	return false
+}
+
+func (x *Job) GetGambled() bool {
+	if x != nil {
+		return x.Gambled
+	}
+	return false
+}
+
 func (x *Job) GetChecks() []*Checks {
 	if x != nil {
 		return x.Checks
@@ -3808,7 +3857,8 @@ type Checks struct {
 	// The shards that have yet to be checked.
 	Shards uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// A bit for each page that is done, from the lowest bit of the first byte on. It is empty again once all are.
-	Pages         []byte `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
+	Pages         []byte   `protobuf:"bytes,3,opt,name=pages,proto3" json:"pages,omitempty"`
+	Lapses        []*Lapse `protobuf:"bytes,430,rep,name=lapses,proto3" json:"lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3864,6 +3914,138 @@ func (x *Checks) GetPages() []byte {
 	return nil
 }
 
+func (x *Checks) GetLapses() []*Lapse {
+	if x != nil {
+		return x.Lapses
+	}
+	return nil
+}
+
+// A page that is not done has lost a checker at a log index. No checks that began earlier can end it.
+type Lapse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          uint32                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapse) Reset() {
+	*x = Lapse{}
+	mi := &file_record_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapse) ProtoMessage() {}
+
+func (x *Lapse) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
+func (*Lapse) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Lapse) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *Lapse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// A block of a sealed job that has given another answer.
+type Contradiction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict *Verdict               `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The block's winner at the seal.
+	Sealed uint32 `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Another answer has since had a quorum.
+	Overturned bool `protobuf:"varint,3,opt,name=overturned,proto3" json:"overturned,omitempty"`
+	// The workers who gave another answer, and have not been banned since.
+	Dissenters    []uint32 `protobuf:"varint,4,rep,packed,name=dissenters,proto3" json:"dissenters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contradiction) Reset() {
+	*x = Contradiction{}
+	mi := &file_record_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contradiction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contradiction) ProtoMessage() {}
+
+func (x *Contradiction) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
+func (*Contradiction) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Contradiction) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *Contradiction) GetSealed() uint32 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Contradiction) GetOverturned() bool {
+	if x != nil {
+		return x.Overturned
+	}
+	return false
+}
+
+func (x *Contradiction) GetDissenters() []uint32 {
+	if x != nil {
+		return x.Dissenters
+	}
+	return nil
+}
+
 // Some blocks of a sealed job whose votes are dropped, in order.
 type ArchivePart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3887,7 +4069,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4081,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4094,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -3976,7 +4158,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4170,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4183,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4031,7 +4213,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4225,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4238,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4091,7 +4273,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4285,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4298,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4149,7 +4331,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4343,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4356,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4219,6 +4401,8 @@ type PageBlock struct {
 	Inherited bool   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Its quorum has only two backers. That is not changed after the seal.
 	OnTwo bool `protobuf:"varint,10,opt,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
+	// The worker whose check has given it a third vote, from version 6 on.
+	Checker uint32 `protobuf:"varint,430,opt,name=checker,proto3" json:"checker,omitempty"`
 	// One more than the cell that it was referred to, or zero, and how often it has been referred since its last vote.
 	ReferredTo uint32   `protobuf:"varint,320,opt,name=referred_to,json=referredTo,proto3" json:"referred_to,omitempty"`
 	Referrals  uint32   `protobuf:"varint,321,opt,name=referrals,proto3" json:"referrals,omitempty"`
@@ -4232,7 +4416,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4428,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4441,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4330,6 +4514,13 @@ func (x *PageBlock) GetOnTwo() bool {
 	return false
 }
 
+func (x *PageBlock) GetChecker() uint32 {
+	if x != nil {
+		return x.Checker
+	}
+	return 0
+}
+
 func (x *PageBlock) GetReferredTo() uint32 {
 	if x != nil {
 		return x.ReferredTo
@@ -4372,14 +4563,16 @@ type Trial struct {
 	// At most one for each engine.
 	Closings []*TrialClosing `protobuf:"bytes,2,rep,name=closings,proto3" json:"closings,omitempty"`
 	// No dissent up to this log index is tried.
-	Dismissed     uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dismissed uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
+	// The block's checkers who were caught or banned. The index of voters still has them, and is made from the blocks at a start.
+	FormerCheckers []uint32 `protobuf:"varint,430,rep,packed,name=former_checkers,json=formerCheckers,proto3" json:"former_checkers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4584,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4597,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4428,6 +4621,13 @@ func (x *Trial) GetDismissed() uint64 {
 	return 0
 }
 
+func (x *Trial) GetFormerCheckers() []uint32 {
+	if x != nil {
+		return x.FormerCheckers
+	}
+	return nil
+}
+
 type TrialRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -4443,7 +4643,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4655,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4668,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4526,7 +4726,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4738,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4751,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4598,7 +4798,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4810,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4823,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4685,7 +4885,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4897,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4910,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -4813,7 +5013,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +5025,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +5038,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -4985,7 +5185,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5197,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5210,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5157,7 +5357,7 @@ const file_record_proto_rawDesc = "" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\x85\x06\n" +
+	"run_starts\x18\x06 \x03(\x04R\trunStarts\"\xa9\x06\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -5187,10 +5387,11 @@ const file_record_proto_rawDesc = "" +
 	"\avouched\x18\x19 \x01(\bR\avouched\x129\n" +
 	"\n" +
 	"objections\x18\xa4\x03 \x03(\v2\x18.tidepool.schema.VerdictR\n" +
-	"objections\"/\n" +
+	"objections\x12\"\n" +
+	"\faway_seconds\x18\xae\x03 \x01(\rR\vawaySeconds\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x04R\x05until\"\xa7\x01\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"\xd3\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -5198,7 +5399,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x17\n" +
 	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x1b\n" +
-	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\"\xf3\x01\n" +
+	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\x12*\n" +
+	"\x10arbiters_guessed\x18\xae\x03 \x01(\bR\x0farbitersGuessed\"\xf3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -5311,7 +5513,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xac\x11\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb6\x12\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5370,7 +5572,10 @@ const file_record_proto_rawDesc = "" +
 	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
 	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x12(\n" +
 	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\x12&\n" +
-	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x120\n" +
+	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x12G\n" +
+	"\x0econtradictions\x18\xae\x03 \x03(\v2\x1e.tidepool.schema.ContradictionR\x0econtradictions\x12$\n" +
+	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
+	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
 	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
@@ -5392,11 +5597,24 @@ const file_record_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06raised\x18\x04 \x01(\bR\x06raised\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\bR\aarchive\x12\x15\n" +
-	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"f\n" +
+	"\x05pairs\x18\xdc\x01 \x01(\bR\x05pairs\"\x97\x01\n" +
 	"\x06Checks\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\fR\x05pages\"\xd6\x01\n" +
+	"\x05pages\x18\x03 \x01(\fR\x05pages\x12/\n" +
+	"\x06lapses\x18\xae\x03 \x03(\v2\x16.tidepool.schema.LapseR\x06lapses\"1\n" +
+	"\x05Lapse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\rR\x04page\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x01\n" +
+	"\rContradiction\x122\n" +
+	"\averdict\x18\x01 \x01(\v2\x18.tidepool.schema.VerdictR\averdict\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\rR\x06sealed\x12\x1e\n" +
+	"\n" +
+	"overturned\x18\x03 \x01(\bR\n" +
+	"overturned\x12\x1e\n" +
+	"\n" +
+	"dissenters\x18\x04 \x03(\rR\n" +
+	"dissenters\"\xd6\x01\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
@@ -5421,7 +5639,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\x9d\x04\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\xb8\x04\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -5433,17 +5651,19 @@ const file_record_proto_rawDesc = "" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x12\x15\n" +
 	"\x06on_two\x18\n" +
-	" \x01(\bR\x05onTwo\x12 \n" +
+	" \x01(\bR\x05onTwo\x12\x19\n" +
+	"\achecker\x18\xae\x03 \x01(\rR\achecker\x12 \n" +
 	"\vreferred_to\x18\xc0\x02 \x01(\rR\n" +
 	"referredTo\x12\x1d\n" +
 	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
 	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\x12-\n" +
-	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\x8f\x01\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xb9\x01\n" +
 	"\x05Trial\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
 	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
-	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\x94\x01\n" +
+	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\x12(\n" +
+	"\x0fformer_checkers\x18\xae\x03 \x03(\rR\x0eformerCheckers\"\x94\x01\n" +
 	"\bTrialRun\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\rR\x06engine\x12\x12\n" +
@@ -5519,10 +5739,11 @@ const file_record_proto_rawDesc = "" +
 	"\rSTATE_DELETED\x10\x05*1\n" +
 	"\aSetKind\x12\x12\n" +
 	"\x0eSET_KIND_STUDY\x10\x00\x12\x12\n" +
-	"\x0eSET_KIND_SWEEP\x10\x01*D\n" +
+	"\x0eSET_KIND_SWEEP\x10\x01*`\n" +
 	"\tCheckKind\x12\x19\n" +
 	"\x15CHECK_KIND_THIRD_VOTE\x10\x00\x12\x1c\n" +
-	"\x18CHECK_KIND_SECOND_ENGINE\x10\x01B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\x18CHECK_KIND_SECOND_ENGINE\x10\x01\x12\x1a\n" +
+	"\x16CHECK_KIND_FOURTH_VOTE\x10\x02B;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -5537,7 +5758,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_record_proto_goTypes = []any{
 	(Role)(0),             // 0: tidepool.schema.Role
 	(Assurance)(0),        // 1: tidepool.schema.Assurance
@@ -5575,19 +5796,21 @@ var file_record_proto_goTypes = []any{
 	(*EngineSample)(nil),  // 33: tidepool.schema.EngineSample
 	(*Recount)(nil),       // 34: tidepool.schema.Recount
 	(*Checks)(nil),        // 35: tidepool.schema.Checks
-	(*ArchivePart)(nil),   // 36: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 37: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 38: tidepool.schema.Result
-	(*Failure)(nil),       // 39: tidepool.schema.Failure
-	(*Page)(nil),          // 40: tidepool.schema.Page
-	(*PageBlock)(nil),     // 41: tidepool.schema.PageBlock
-	(*Trial)(nil),         // 42: tidepool.schema.Trial
-	(*TrialRun)(nil),      // 43: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),  // 44: tidepool.schema.TrialClosing
-	(*Closing)(nil),       // 45: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 46: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 47: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 48: tidepool.schema.AuditEntry
+	(*Lapse)(nil),         // 36: tidepool.schema.Lapse
+	(*Contradiction)(nil), // 37: tidepool.schema.Contradiction
+	(*ArchivePart)(nil),   // 38: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil), // 39: tidepool.schema.ArchivedVotes
+	(*Result)(nil),        // 40: tidepool.schema.Result
+	(*Failure)(nil),       // 41: tidepool.schema.Failure
+	(*Page)(nil),          // 42: tidepool.schema.Page
+	(*PageBlock)(nil),     // 43: tidepool.schema.PageBlock
+	(*Trial)(nil),         // 44: tidepool.schema.Trial
+	(*TrialRun)(nil),      // 45: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),  // 46: tidepool.schema.TrialClosing
+	(*Closing)(nil),       // 47: tidepool.schema.Closing
+	(*PageAnswer)(nil),    // 48: tidepool.schema.PageAnswer
+	(*PageVote)(nil),      // 49: tidepool.schema.PageVote
+	(*AuditEntry)(nil),    // 50: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5613,28 +5836,31 @@ var file_record_proto_depIdxs = []int32{
 	27, // 20: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
 	30, // 21: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 22: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	38, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	39, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	40, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	41, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	18, // 25: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
 	34, // 26: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
 	33, // 27: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	35, // 28: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 29: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	41, // 30: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	46, // 31: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	47, // 32: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	45, // 33: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	37, // 34: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	42, // 35: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	43, // 36: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	44, // 37: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	39, // 38: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	22, // 39: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 28: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradiction
+	35, // 29: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 30: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	36, // 31: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	18, // 32: tidepool.schema.Contradiction.verdict:type_name -> tidepool.schema.Verdict
+	43, // 33: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	48, // 34: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	49, // 35: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	47, // 36: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	39, // 37: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	44, // 38: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	45, // 39: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	46, // 40: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	41, // 41: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	22, // 42: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -5643,14 +5869,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[27].OneofWrappers = []any{}
-	file_record_proto_msgTypes[34].OneofWrappers = []any{}
+	file_record_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

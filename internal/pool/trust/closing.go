@@ -180,14 +180,13 @@ func (j *Job) isSmall(leftOut func(*ledger.Worker) bool, voters []voter) bool {
 // counts reports whether the worker is one of the job's pool.
 func (j *Job) counts(w *ledger.Worker) bool { return j.shows(w) && !w.Banned() && !w.Left() }
 
-// remembersAll is true of a leader that is too new to know who has been away for days.
+// remembersAll is true of a leader that is too new to have seen by itself who is away for days.
 func (r *Referee) remembersAll() bool { return r.isRecent(r.startedAt) }
 
 func (r *Referee) isRecent(time float64) bool { return r.clock() < time+forgottenAfter*day }
 
 func (r *Referee) remembers(w *ledger.Worker) bool {
-	m := r.machine(w.ID())
-	return r.remembersAll() || m != nil && r.offeredWithin(m, forgottenAfter*day) || r.isRecent(r.forgotten[w.ID()]) || r.ledger.CellOf(w) != r.cell
+	return r.awayFor(w) < forgottenAfter*day || r.ledger.CellOf(w) != r.cell
 }
 
 // Absentees ends the reason why a job lacks owners, if a small pool's rules would apply but for those who are away.
@@ -210,6 +209,8 @@ func (j *Job) Lacks() string {
 func (b *Block) Lacks() string {
 	atWork := func(m *Machine) bool { return m.open && m.model.Class != b.firstModel.Class && b.job.isPresent(m) }
 	switch {
+	case b.engine != quorum.NoEngine && b.missingVouched > 0:
+		return fmt.Sprintf("two engines disagree on %v, and it needs a vouched machine that can run it on %v", b.span, b.engine)
 	case b.engine != quorum.NoEngine:
 		return fmt.Sprintf("two engines disagree on %v, and it needs agents of more owners that can run it on %v", b.span, b.engine)
 	case b.contested && b.arbitrations() > 0:

@@ -109,16 +109,21 @@ func (b *Block) closingOfTrial(unable func(*Machine) bool) *schema.Close {
 		m := r.machine(w.ID())
 		return w.MayVote() && j.mayReturn(w) && b.awaitsVoteOf(w.ID()) && (m == nil || b.hasEngineOf(m))
 	}
+	lacksArbiter := b.missingVouched > 0 && !slices.ContainsFunc(r.ledger.VouchedWorkers(), couldArbitrate)
 	switch {
 	case r.clock() < max(b.closeAgainAt, r.startedAt+presentFor):
 		return nil
-	case !j.canInterpret() || b.missingVouched > 0 && !slices.ContainsFunc(r.ledger.VouchedWorkers(), couldArbitrate):
+	case !j.canInterpret() || lacksArbiter && !j.job.Sealed():
 		request.Dismiss = true
+	case lacksArbiter: // the seal stays in doubt, until the operator vouches for a machine
+		return nil
 	case b.mayBeHeardElsewhere(unable):
 		return nil
 	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
 		return nil
 	case b.SeeksRepeats() && j.odds().Owners < quorum.Full && !b.heardEveryWorker():
+		return nil
+	case b.SeeksRepeats() && j.survey.shrunk && j.job.Sealed(): // it has time to wait for the owners who are away
 		return nil
 	case !b.SeeksRepeats() && (b.closable == 0 || b.closable < quorum.Full && !b.vouched && !b.twoWillDo()):
 		return nil

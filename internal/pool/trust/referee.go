@@ -26,6 +26,8 @@ type Referee struct {
 	// forgotten says when each machine that was let go of last offered a slot. lastForgotten is the latest of those times.
 	forgotten     map[ledger.WorkerID]float64
 	lastForgotten float64
+	// awayBefore has what earlier leaders had noted of the workers whose absence this one has noted since.
+	awayBefore map[ledger.WorkerID]uint32
 	// offerChanges counts the times that a machine has come, gone or changed its offer.
 	offerChanges   int
 	surveys        map[surveyKey]survey
@@ -43,7 +45,10 @@ type Referee struct {
 
 // New returns the referee of a cell that begins anew. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, cell int, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}, surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}}
+	return &Referee{
+		ledger: l, cell: cell, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{},
+		surveys: map[surveyKey]survey{}, forgotten: map[ledger.WorkerID]float64{}, awayBefore: map[ledger.WorkerID]uint32{},
+	}
 }
 
 // Start says that most machines have had time to connect.

@@ -1,0 +1,82 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A pool that is never idle must check its seals too. So once checks have been left for long, the work that agents do
+// for jobs earns credit, which makes some checks firm. A firm check takes its turn among its agent's leases, and none cancels it.
+// Its agent was drawn as any other, so a busy pool is no kinder to colluders than an idle one.
+
+// Checks wait checkGrace seconds for idle machines, so that a burst of jobs has the whole fleet.
+const checkGrace = 600
+
+// An agent holds up to firmPerSlot firm checks beside its leases. A small machine is drawn nearly as often as a large one, and would fall behind with fewer.
+const firmPerSlot = 3
+
+// checkShares is the work that each kind of check gets for each second of the jobs' own. Jobs thus keep 60% of the fleet or more.
+// A pair takes two runs and is owed one, so third votes keep up with any load.
+var checkShares = [...]float64{schema.CheckKind_CHECK_KIND_THIRD_VOTE: 1.0 / 2, schema.CheckKind_CHECK_KIND_SECOND_ENGINE: 1.0 / 6}
+
+// payerOf returns the kind whose share pays for another. No block is owed both a third vote and a fourth.
+func payerOf(kind schema.CheckKind) schema.CheckKind {
+	if kind == schema.CheckKind_CHECK_KIND_FOURTH_VOTE {
+		return schema.CheckKind_CHECK_KIND_THIRD_VOTE
+	}
+	return kind
+}
+
+func (d *Dispatcher) checksAreOverdue() bool { return d.checking.leftFor >= checkGrace }
+
+// fundChecks follows the answer to a lease. It saves no more than one answer from each slot would earn.
+func (d *Dispatcher) fundChecks(l *lease) {
+	if !d.checksAreOverdue() {
+		return
+	}
+	// Checks are priced by the ledger's costs, and a leader's own drift away from those.
+	work := cmp.Or(l.task.work.job.ShardSeconds()*float64(l.span.Size()), l.work)
+	for kind, share := range checkShares {
+		if credit := &d.checking.kinds[kind].credit; *credit < share*max(work, 1)*float64(d.everyone.census.slots) {
+			*credit += share * work
+		}
+	}
+}
+
+// spendCredit makes some checks firm, first those that have waited longest. Each is drawn for afresh. Its agent may have
+// long gone, and to keep only those that have stayed would favour colluders.
+func (d *Dispatcher) spendCredit(k *checksOfKind) {
+	for ; len(k.unfunded) > 0; k.unfunded[0], k.unfunded = nil, k.unfunded[1:] {
+		switch c := k.unfunded[0]; {
+		case !c.isOpen() || c.sent:
+			c.awaitsCredit = false
+		case k.credit <= 0:
+			return
+		default:
+			c.firm, c.checkers = true, c.checkers-1
+			d.passOn(c)
+		}
+	}
+}
+
+func (c *check) isOpen() bool { return c.place < len(c.round.open) && c.round.open[c.place] == c }
+
+// lineUp adds a check to its agent's line, where the firm ones come first.
+func (d *Dispatcher) lineUp(c *check) {
+	a, at := c.agent, len(c.agent.checks)
+	for c.firm && at > 0 && !a.checks[at-1].firm {
+		at--
+	}
+	a.checks, c.drawnAt, c.behind = slices.Insert(a.checks, at, c), d.checkTime(), 0
+	for _, l := range a.held {
+		c.behind = max(c.behind, l.work/a.timedSpeed)
+	}
+}
+
+// work returns how many seconds the check takes on one slot of an ordinary machine.
+func (c *check) work() float64 {
+	j := c.round.job
+	return cmp.Or(j.ShardSeconds(), 1) * c.Engine.SlowerThan(j.UsualEngine()) * float64(c.Span.Size())
+}

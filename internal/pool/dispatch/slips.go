@@ -1,0 +1,57 @@
+package dispatch
+
+import (
+	"bytes"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// On a noisy fleet a lone wrong answer catches nobody, though it may come of a bug that others share. Most are passing
+// faults, and a search for each would use up the funds. So the worker first runs the block again, and only the same answer starts one.
+
+func (d *Dispatcher) followSlip(slip ledger.Catch) {
+	if d.ledger.CellOf(slip.Worker) != d.cell {
+		return
+	}
+	w := d.wake(slip.Job.ID())
+	if w == nil || !d.needsSearch(slip) || w.trust.HasFewOwners() {
+		return
+	}
+	if s, isNew := d.searchFor(w, slip); isNew {
+		s.mayBePassing = true
+		d.beginSearch(s)
+	}
+}
+
+func (d *Dispatcher) repeatSlip(s *faultSearch) {
+	d.probe(s, d.agent(s.catch.Worker.ID()), s.span, true)
+	s.deadline = d.probeDeadline(s, s.span, s.catch.Worker.Speed())
+}
+
+func (d *Dispatcher) hearSlipAgain(s *faultSearch, v *schema.Vote) {
+	if !bytes.Equal(v.Hash, s.blockLie) {
+		return
+	}
+	if s.mayBePassing = false; s.span.Level > 0 {
+		d.narrow(s)
+	} else {
+		d.widen(s)
+	}
+}
+
+// catchBehind returns what another cell's search is for. Unless the ledger has that catch, it is a slip.
+func (d *Dispatcher) catchBehind(j *ledger.Job, news *schema.Widening) (_ ledger.Catch, found bool) {
+	for _, c := range d.ledger.CatchesIn(j) {
+		if uint32(c.Worker.ID()) == news.Worker && c.Verdict.Index == news.Verdict {
+			return c, true
+		}
+	}
+	worker, shard := d.ledger.Worker(ledger.WorkerID(news.Worker)), news.Span.GetStart()
+	for b := range j.PageOf(shard).Blocks() {
+		if span := b.Span(); span.Start <= shard && shard < span.End() && worker.Slips() > 0 {
+			return ledger.Catch{Worker: worker, BlockRef: ledger.BlockRef{Job: j, Span: span}, Verdict: &schema.Verdict{Index: news.Verdict}}, true
+		}
+	}
+	return ledger.Catch{}, false
+}

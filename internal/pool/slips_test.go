@@ -1,0 +1,26 @@
+package pool
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func TestASlipThatRepeatsStartsASearch(t *testing.T) {
+	for again, wantCaught := range map[string]bool{"wrong": true, "right": false} {
+		s := scriptOf(t, "rule SearchPercent 300\ntrusted bug twin@bug ann bob cy dee fay gil hal\nsubmit 3")
+		for shard, name := range []string{"fay", "gil", "hal"} {
+			s.steps(fmt.Sprintf("vote ann %[1]d right\nvote %[2]s %[1]d wrong drawn\nvote bob %[1]d right drawn\nvote cy %[1]d right drawn\nvote dee %[1]d right drawn", shard, name))
+		}
+		s.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: s.job}})
+		s.steps("submit 1\nlead\nattach bug\nstart\nwork bug=wrong\nattach ann bob cy dee\nwait 10\nattach twin\nwork twin=wrong bug=" + again)
+		if s.ledger.Job(2).Unsettled() > 0 || !s.ledger.Noisy() {
+			t.Fatalf("the job is %q, and the fleet is noisy: %v", describeJob(s.ledger.Job(2)), s.ledger.Noisy())
+		}
+		twin := s.ledger.Worker(s.ids["twin"])
+		if wasAsked := len(s.issued[twin.ID()]) > 0; wasAsked != wantCaught || twin.MayVote() == wantCaught {
+			t.Errorf("the slip was %s when run again. The machine with the same bug was asked: %v, and may vote: %v", again, wasAsked, twin.MayVote())
+		}
+	}
+}
