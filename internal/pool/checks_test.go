@@ -286,3 +286,32 @@ func TestAPoolThatIsNeverIdleGivesThirdVotes(t *testing.T) {
 		t.Errorf("in two hours another job had %d runs, and some of %d shards got no third vote", r.ledger.Job(r.job).Runs(), onTwo)
 	}
 }
+
+// An agent knows a lease by its block, so a check of that block would take its place.
+func TestNoFirmCheckDisplacesALeaseOfItsBlock(t *testing.T) {
+	r := pairRig(t, ledger.DefaultRules(), 4)
+	sealed, _, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 200, 200, r.ledger.Workers()[:2])
+	if err := r.submit(1_000_000, "takes-a-minute"); err != nil {
+		t.Fatal(err)
+	}
+	r.leadWithAll()
+	r.onLease = func(id ledger.WorkerID, lease dispatch.Lease) {
+		if slices.ContainsFunc(r.holds[id], func(held dispatch.Lease) bool { return held.Job == lease.Job && held.Span == lease.Span }) {
+			t.Fatalf("worker %d is sent %v of job %d, which it holds", id, lease.Span, lease.Job)
+		}
+	}
+	r.wait(11 * time.Minute)
+	for turn := range 1000 {
+		if r.wait(time.Second); turn == 4 {
+			r.setBanned("0", true)
+		}
+		for _, w := range r.ledger.Workers() {
+			if leases := r.holds[w.ID()]; len(leases) > 0 {
+				r.answerLease(w.ID(), leases[0], "right", 1)
+			}
+		}
+	}
+	if sealed.Unsettled() > 0 {
+		t.Errorf("%d shards are still in doubt", sealed.Unsettled())
+	}
+}

@@ -42,6 +42,7 @@ type rig struct {
 	engines bool
 	// onApply, if set, sees each command before the ledger does.
 	onApply func(*schema.Command)
+	onLease func(ledger.WorkerID, dispatch.Lease)
 }
 
 // The first bytes of three kinds of the ledger's keys.
@@ -310,6 +311,9 @@ func (r *rig) wait(duration time.Duration) {
 }
 
 func (r *rig) Lease(id ledger.WorkerID, lease dispatch.Lease) {
+	if r.onLease != nil {
+		r.onLease(id, lease)
+	}
 	r.write(id, "lease", lease.Span)
 	if lease.Engine != quorum.NoEngine {
 		r.sent[len(r.sent)-1] += fmt.Sprint(" on ", lease.Engine)

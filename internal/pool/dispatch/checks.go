@@ -101,7 +101,7 @@ func (d *Dispatcher) sendChecks(a *agent) {
 	})
 	booked, isQuiet := 0, len(a.held)+len(a.owed)+len(a.uncounted) == 0 && d.now >= a.leasedAt+quietSeconds && !d.checking.paused
 	for _, c := range a.checks {
-		fits := isQuiet && booked <= a.Slots() || c.firm && booked < firmPerSlot*a.Slots()
+		fits := isQuiet && booked <= a.Slots() || c.firm && booked < firmPerSlot*a.Slots() && !a.hasLease(c.round.id, c.Span)
 		if !c.sent && !fits {
 			return
 		}
@@ -112,10 +112,11 @@ func (d *Dispatcher) sendChecks(a *agent) {
 	}
 }
 
-// suspendChecks frees an agent's slots of all but firm checks. Its checks stay in its line.
-func (d *Dispatcher) suspendChecks(a *agent) {
+// suspendChecks frees an agent's slots for a lease, but for its firm checks of other blocks. Its checks stay in its line.
+func (d *Dispatcher) suspendChecks(l *lease) {
+	a := l.agent
 	for i := 0; i < len(a.checks) && (a.checks[i].sent || a.checks[i].firm); i++ {
-		if c := a.checks[i]; !c.firm || c.round.ended {
+		if c := a.checks[i]; !c.firm || c.round.ended || l.isFor(c.round.id, c.Span) {
 			d.cancelCheck(c)
 		}
 	}
@@ -185,6 +186,7 @@ func (d *Dispatcher) releaseCheck(a *agent, job uint64, span reduce.Block) {
 func (d *Dispatcher) visitCheck(c *check) {
 	a := c.agent
 	if !a.MayVote() || a.Left() || d.isOverdue(c) {
+		d.endFirmness(c)
 		d.cancelCheck(c)
 		d.passOn(c)
 		return

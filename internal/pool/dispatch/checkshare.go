@@ -61,6 +61,17 @@ func (d *Dispatcher) spendCredit(k *checksOfKind) {
 	}
 }
 
+// endFirmness is for a check that got no answer. It pays for all the time that it may have held slots, or checks that hang could stop the pool.
+func (d *Dispatcher) endFirmness(c *check) {
+	if !c.firm {
+		return
+	}
+	if c.sent && c.agent.stoppedAt == never {
+		d.checking.kinds[payerOf(c.round.kind)].credit -= (d.now - c.drawnAt.real) * float64(c.agent.widthOf(c.Span))
+	}
+	c.firm, c.awaitsCredit = false, false
+}
+
 func (c *check) isOpen() bool { return c.place < len(c.round.open) && c.round.open[c.place] == c }
 
 // lineUp adds a check to its agent's line, where the firm ones come first.

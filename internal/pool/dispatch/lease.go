@@ -142,7 +142,7 @@ func (d *Dispatcher) send(l *lease) {
 	a, at := l.agent, len(l.agent.held)
 	l.state, l.urgent, l.sentAt, a.leasedAt = held, l.task.urgent(), d.now, d.now
 	d.pace.budget--
-	d.suspendChecks(a)
+	d.suspendChecks(l)
 	for l.urgent && at > 0 && !a.held[at-1].running() && !a.held[at-1].urgent {
 		at--
 	}

@@ -70,7 +70,7 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 		return quorum.Finding{}
 	}
 	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed(), SlowToBlame: counter.RulesVersion() >= 6}
-	if isChallenged {
+	if isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First]); isChallenged && !isUpheldByArbiter {
 		trial.Sealed = b.Winner
 	}
 	for i, v := range b.Votes {
