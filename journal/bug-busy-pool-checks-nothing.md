@@ -19,7 +19,7 @@ That credit makes the checks that have waited longest *firm*: they queue among t
 | Earn credit by the leader's own estimates | Built. In four hours they drifted to a fifth of the ledger's, by which checks are priced. |
 | **A share for each kind, in order of waiting, with a fresh draw** | It keeps up. |
 
-**Cost.** Jobs on a pool that is never idle keep at least 60% of the fleet. No forecast knows of a firm check, so a lease behind one can seem late.
+**Cost.** Jobs on a pool that is never idle keep at least 60% of the fleet. On 40 simulated machines, jobs of 3,000 shards followed each other at 38 minutes, where the first took 29. No forecast knows of a firm check, so a lease behind one can seem late.
 
 **What it leaves.** The samples of small jobs [can fall behind](bug-sample-can-fall-short.md). A new leader starts the ten minutes again.
 
