@@ -315,3 +315,18 @@ func TestNoFirmCheckDisplacesALeaseOfItsBlock(t *testing.T) {
 		t.Errorf("%d shards are still in doubt", sealed.Unsettled())
 	}
 }
+
+func TestALostGambleHasEveryQuorumOfThreeChecked(t *testing.T) {
+	const sound = "ann bob cy dee fay gil hal ida jo kit lou"
+	for gamble, wantDispute := range map[string]bool{"wrong": true, "right": false} {
+		s := scriptOf(t, "rule GambleLimit 0\ntrusted eve mal moe max "+sound+"\nsubmit 5 strict")
+		for shard, voters := range [][]string{{"ann", "bob", "cy"}, {"dee", "fay", "gil"}, {"hal", "ida", "max"}} {
+			s.steps(fmt.Sprintf("vote %[2]s %[1]d right\nvote %[3]s %[1]d right drawn\nvote %[4]s %[1]d right drawn", shard, voters[0], voters[1], voters[2]))
+		}
+		s.steps("vote max 3 " + gamble + "\nvote ann 3 right drawn\nvote bob 3 right drawn\nvote cy 3 right drawn\nvote dee 3 right drawn")
+		s.steps("vote eve 4 wrong\nvote mal 4 wrong drawn\nvote moe 4 wrong drawn\nfinish\nlead\nattach " + sound + "\nstart\nwait 20\nwork")
+		if j := s.ledger.Job(1); !j.Sealed() || (j.Dispute() != nil) != wantDispute || (len(s.issued) > 0) != wantDispute {
+			t.Errorf("after a %s first vote the job is %q, and %d machines have checked it", gamble, describeJob(j), len(s.issued))
+		}
+	}
+}

@@ -14,7 +14,7 @@ func TestKnownBug_colluders_win(t *testing.T) {
 	trial := trialOf(Standard, fleet.Plotter, 0.1)
 	trial.Agents, trial.Shards, trial.Classes, trial.Claims = 400, 700, []float64{1, 1, 1, 1, 1, 1, 1, 1}, []int{0, 1}
 	trial.Tactics = Repertoire()[1]
-	if risk := riskOf(t, trial, 100); risk.Undisputed > 0 {
+	if risk := riskOf(t, trial, 100); risk.Wrong > 0 {
 		t.Errorf("%+v", risk)
 	}
 }
