@@ -324,7 +324,7 @@ func TestALostGambleHasEveryQuorumOfThreeChecked(t *testing.T) {
 			s.steps(fmt.Sprintf("vote %[2]s %[1]d right\nvote %[3]s %[1]d right drawn\nvote %[4]s %[1]d right drawn", shard, voters[0], voters[1], voters[2]))
 		}
 		s.steps("vote max 3 " + gamble + "\nvote ann 3 right drawn\nvote bob 3 right drawn\nvote cy 3 right drawn\nvote dee 3 right drawn")
-		s.steps("vote eve 4 wrong\nvote mal 4 wrong drawn\nvote moe 4 wrong drawn\nfinish\nlead\nattach " + sound + "\nstart\nwait 20\nwork")
+		s.steps("vote jo 2 right drawn\nvote eve 4 wrong\nvote mal 4 wrong drawn\nvote moe 4 wrong drawn\nfinish\nlead\nattach " + sound + "\nstart\nwait 20\nwork")
 		if j := s.ledger.Job(1); !j.Sealed() || (j.Dispute() != nil) != wantDispute || (len(s.issued) > 0) != wantDispute {
 			t.Errorf("after a %s first vote the job is %q, and %d machines have checked it", gamble, describeJob(j), len(s.issued))
 		}
