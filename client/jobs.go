@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -62,7 +64,7 @@ func (c *Client) outputs(ctx context.Context, id string, partial bool) (Job, err
 // and outages of any length. Meanwhile it calls onProgress, if that is not nil,
 // with the job as last seen, whose Waiting field describes any outage.
 func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
-	seen := Job{ID: id}
+	seen, longestRest := Job{ID: id}, firstRest
 	for {
 		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
 		if err == nil && job.Members == nil && (job.State == Sealed || job.State == Screened) {
@@ -73,7 +75,7 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 		case err == nil && job.State.Ended():
 			return job, nil
 		case err == nil:
-			seen = job
+			seen, longestRest = job, firstRest
 		case ctx.Err() != nil:
 			return seen, ctx.Err()
 		case errors.Is(err, ErrUnavailable):
@@ -86,6 +88,10 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 		}
 		if onProgress != nil {
 			onProgress(seen)
+		}
+		if errors.Is(err, ErrUnavailable) {
+			wait.For(ctx, rand.N(longestRest))
+			longestRest = min(2*longestRest, lastRest)
 		}
 	}
 }

@@ -176,3 +176,15 @@ func TestTheLocalProxyGetsPastAFrozenGatewayAndAwaitsASlowOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitCallsLessOftenTheLongerThePoolIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), 1000*patience)
+		defer stop()
+		refusals := 0
+		frozen := play(func(*http.Request) (int, io.Reader) { return 0, nil })
+		if _, _ = frozen.client("g").Wait(ctx, "1", func(Job) { refusals++ }); refusals < 300 || refusals > 600 {
+			t.Errorf("it called %d times, in the time of a thousand calls", refusals)
+		}
+	})
+}

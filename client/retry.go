@@ -37,6 +37,9 @@ const (
 	maxRenewals = 3
 	// retryPause is short against a fail-over, and long against a round trip.
 	retryPause = 100 * time.Millisecond
+	// After each refusal in a row, a wait rests for a random time up to a limit that doubles from firstRest to lastRest.
+	// Otherwise a crowd's handshakes would keep a new leader from answering any of them in time.
+	firstRest, lastRest = time.Second, 8 * time.Second
 )
 
 // do tries the gateways in turn, until one gives a final answer or patience ends.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 )
 
 // A servedRun is one run, as the cell holds it.
@@ -45,6 +47,7 @@ func serveRuns(link *child.Link) error {
 	}
 	go debug.FreeOSMemory() // of the code, which the engine has copied
 
+	engine.LimitInterpreter(shallowFrames)
 	var runs sync.Map
 	for {
 		var o order
@@ -55,6 +58,9 @@ func serveRuns(link *child.Link) error {
 		if run, ok := runs.Load(o.Run); ok {
 			run.(*servedRun).obey(o.Kind, parts)
 		} else if o.Kind == orderRun {
+			if o.Deep {
+				engine.LimitInterpreter(rewrite.StackUnits)
+			}
 			ctx, cancel := context.WithCancel(context.Background())
 			run := &servedRun{link: link, number: o.Run, cancel: cancel, answers: make(chan readAnswer)}
 			runs.Store(o.Run, run)
@@ -89,7 +95,10 @@ func openCell(link *child.Link) (*Program, error) {
 	if job.Proves {
 		set.Prove = proveInParent
 	}
-	return newProgram(job.Contract, kernel, set, cellSlots, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
+	return newProgram(job.Contract, kernel, set, cellSlots, func(context.Context) (Runner, error) {
+		debug.FreeOSMemory() // of the stack that was too small
+		return nil, errNeedsSpare
+	}), nil
 }
 
 func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {

@@ -46,6 +46,7 @@ type order struct {
 	Count   uint64        `json:",omitzero"` // of a batch, at most
 	Timeout time.Duration `json:",omitzero"`
 	Files   bool          `json:",omitzero"` // asks for those left in /out
+	Deep    bool          `json:",omitzero"` // as in [RunOptions]
 }
 
 type reportKind int

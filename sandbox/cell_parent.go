@@ -158,7 +158,7 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	c.runs.Store(r.number, r)
 	defer c.runs.Delete(r.number)
 
-	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout, Files: opts.Files != nil})
+	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout, Files: opts.Files != nil, Deep: opts.deep})
 	ended := make(chan struct{})
 	defer close(ended)
 	defer context.AfterFunc(ctx, func() { r.cancel(ended) })()

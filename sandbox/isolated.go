@@ -13,6 +13,7 @@ import (
 // Each shard, or batch of short ones, costs about a quarter of a millisecond more than in a [Program].
 type Isolated struct {
 	shared *onDemand[*cell]
+	engine Engine
 	spare  spare
 	ahead  lookahead
 }
@@ -23,6 +24,7 @@ func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetc
 		set = inputs.Memory(c, nil)
 	}
 	p := &Isolated{
+		engine: l.Engine,
 		shared: newOnDemand(func(ctx context.Context) (started *cell, err error) {
 			err = l.useCode(ctx, c.Kernel, admitted, func(code []byte) (err error) {
 				started, err = startCell(ctx, l.Engine, c, code, set)
@@ -76,10 +78,31 @@ func (p *Isolated) Run(ctx context.Context, shard uint64, opts RunOptions) (Resu
 	if errors.Is(err, ErrCrashed) {
 		result, err = p.runAlone(ctx, shard, opts)
 	}
-	if errors.Is(err, errNeedsSpare) {
+	if errors.Is(err, errNeedsSpare) && p.engine == Interpreter {
+		return p.runDeep(ctx, shard, opts)
+	} else if errors.Is(err, errNeedsSpare) {
 		return p.spare.run(ctx, shard, opts)
 	}
 	return result, err
+}
+
+const (
+	// Each of the interpreter's frames takes 4 KiB of Go's stack. A shard may have shallowFrames without asking.
+	shallowFrames = 2000
+	// deepStackBytes holds all that the depth limit allows, and the smaller stacks that Go has outgrown on the way.
+	deepStackBytes = 920 << 20
+)
+
+// runDeep asks for the memory of the interpreter's largest stack. The shard gets a process of its own, whose end gives that back.
+func (p *Isolated) runDeep(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
+	if room := opts.Room; room != nil {
+		opts.Room = func(outBytes uint64) error { return room(deepStackBytes + outBytes) }
+		if err := opts.Room(0); err != nil {
+			return Result{}, hostError(err)
+		}
+	}
+	opts.deep = true
+	return p.runAlone(ctx, shard, opts)
 }
 
 func (p *Isolated) runBatch(ctx context.Context, shard, count uint64, opts RunOptions) ([]Result, error) {

@@ -68,7 +68,7 @@ type RunOptions struct {
 	// Gate, if not nil, suspends the run while it is closed.
 	Gate *Gate
 	// Room, if not nil, is asked for the memory that the files in /out will take, in steps of 4 MiB
-	// after the first 4. Its error ends the run, and is returned with [ErrHost].
+	// after the first 4. An [Isolated] adds a deep interpreter's stack. Its error ends the run, and is returned with [ErrHost].
 	Room func(outBytes uint64) error
 	// RoomForRows is like Room, for a shard that has succeeded with over 256 KiB in concat, top and files outputs. It is asked before they are copied.
 	RoomForRows func(bytes uint64) error
@@ -81,6 +81,8 @@ type RunOptions struct {
 	// Files, if not nil, is shown each file that the shard has left in /out, however it ended. It must copy
 	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. It does not go with WantedUpTo.
 	Files func(name string, data []byte)
+	// deep lets the only run of a cell have all of the interpreter's stack.
+	deep bool
 }
 
 // Result is what a shard wrote. The caller owns it.
@@ -124,8 +126,8 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	}
 	result, err := p.runIn(ctx, s, shard, opts)
 	// Wiping now, and not before the next run, gives an idle slot's memory back.
-	if errors.Is(err, ErrHost) || s.machine.Reset(p.firstPages) != nil {
-		s.empty() // its memory may be in any state
+	if errors.Is(err, ErrHost) || machines.Load() > mostKeptMachines || s.machine.Reset(p.firstPages) != nil {
+		s.empty() // after a fault, its memory may be in any state
 	}
 	if errors.Is(err, engine.ErrStack) {
 		return p.spare.run(ctx, shard, opts)
@@ -165,6 +167,7 @@ func (p *Program) fill(s *slot) (err error) {
 	s.system = wasi.New(p.contract, p.in, s.reader.read)
 	s.system.OpenKept = s.reader.open
 	if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err == nil {
+		machines.Add(1)
 		err = s.machine.Reset(p.firstPages)
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -242,6 +243,10 @@ func TestLongFunctionsRecurseToTheLimitOnEveryEngine(t *testing.T) {
 			t.Errorf("in a child process: got %v, %v", got.Outputs, err)
 		}
 	})
+	refusal, terms := errors.New("no room"), job{module: module}.load(t, Interpreter).contract
+	if _, err := isolate(t, Interpreter, terms, admitted, nil).Run(t.Context(), 0, RunOptions{Room: func(uint64) error { return refusal }}); !errors.Is(err, refusal) {
+		t.Errorf("the interpreter took its stack without asking: %v", err)
+	}
 }
 
 // The load-time shortcuts need locals of their own, and must not take a function past the engine's limit.
@@ -276,4 +281,20 @@ func TestAShardShowsItsFilesHoweverItEnds(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAProcessWithManyMachinesKeepsNoMore(t *testing.T) {
+	p := job{module: wat(t, script(`(call $answer (i64.const 7))`))}.load(t, DefaultEngine)
+	machines.Add(mostKeptMachines)
+	defer machines.Add(-mostKeptMachines)
+	for range 2 {
+		if got := answer(t, p); got != 7 {
+			t.Errorf("got %d", got)
+		}
+	}
+	for i := range p.slots.all {
+		if p.slots.all[i].machine != nil {
+			t.Errorf("slot %d keeps its machine", i)
+		}
+	}
 }

@@ -21,9 +21,16 @@ type slot struct {
 	_ [128]byte // keeps neighbours, which other cores use, off its cache lines
 }
 
+// machines counts those of all programs in this process. Each takes several of the 65,530 mappings
+// that Linux allows, and wasmtime panics at that limit. So past mostKeptMachines, none outlives its run.
+var machines atomic.Int64
+
+const mostKeptMachines = 2048
+
 func (s *slot) empty() {
 	if s.machine != nil {
 		s.machine.Close()
+		machines.Add(-1)
 	}
 	s.machine, s.system = nil, nil
 }

@@ -8,7 +8,7 @@ from harness.accounts import analyst
 from harness.jobs import submit
 from harness.machines import volunteers
 from harness.nodes import new_pool
-from harness.script import CONTROL, RUNNING, WORK, need, until, verdict
+from harness.script import CONTROL, RUNNING, WORK, log_of, need, until, verdict
 from harness.status import agent_status, online
 
 MACHINES, CAP_MIB, OWN_MIB = [f"a{i}" for i in range(4)], 128, 64
@@ -46,6 +46,8 @@ need(until(30, lambda: all(agent_status(name).get("memory_bytes") == CAP_MIB << 
 idle = peak = largest_agent_mib()
 job, deadline = submit(WORK / "deep.toml"), time.monotonic() + 50
 while not analyst.fetch("GET", "/jobs/" + job).get("second_engine", {}).get("confirmed"):
+    if all("giving a lease back" in log_of(name) for name in MACHINES):
+        break
     need(time.monotonic() < deadline, "the second engine did not check the job")
     peak = max(peak, largest_agent_mib())
 verdict(peak - idle <= CAP_MIB + OWN_MIB, f"an agent with a cap of {CAP_MIB} MiB grew from {idle} to {peak} MiB")

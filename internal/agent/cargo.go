@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,7 +25,10 @@ const (
 	cargoShare = 2
 )
 
-var errDiscarded = errors.New("its lease has ended")
+var (
+	errDiscarded = errors.New("its lease has ended")
+	errDamaged   = errors.New("its files have changed on the disk")
+)
 
 // A cargo is what [wire.AppendItem] describes. It is safe for concurrent use.
 type cargo struct {
@@ -31,8 +37,10 @@ type cargo struct {
 	// limit bounds all the spool's cargoes together.
 	limit uint64
 
-	mu        sync.Mutex
-	size      uint64
+	mu   sync.Mutex
+	size uint64
+	// sum is the CRC-32 that its file should have, until that has been checked. A spool of release 0.6.0 has none.
+	sum       *uint32
 	data      []byte // if there is no spool
 	discarded bool
 }
@@ -47,7 +55,7 @@ func (a *Agent) newCargo(l *lease) *cargo {
 	if !l.job.Contract.KeepsFiles() {
 		return nil
 	}
-	return &cargo{spool: a.config.Spool, key: l.key, limit: a.capacity.DiskBytes / cargoShare}
+	return &cargo{spool: a.config.Spool, key: l.key, limit: a.capacity.DiskBytes / cargoShare, sum: new(uint32)}
 }
 
 func (c *cargo) path() string { return c.spool.path(c.key) + cargoSuffix }
@@ -66,7 +74,7 @@ func (c *cargo) add(items []byte) error {
 	if c.size == 0 {
 		flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
 	}
-	c.size += uint64(len(items))
+	c.size, c.sum = c.size+uint64(len(items)), new(crc32.Update(*c.sum, crc32.IEEETable, items))
 	if c.spool.countCargo(int64(len(items))) > c.limit {
 		return fmt.Errorf("%w for the files that are to be kept: they may take %s", errCacheFull, humanize.IBytes(c.limit))
 	}
@@ -94,9 +102,38 @@ func (c *cargo) read(offset, length uint64) (data []byte, size uint64, err error
 		return nil, 0, err
 	}
 	defer file.Close()
+	if err := c.checkOnce(file); err != nil {
+		return nil, 0, err
+	}
 	data = make([]byte, length)
 	_, err = file.ReadAt(data, int64(offset))
 	return data, c.size, err
+}
+
+// checkOnce finds what a power cut or the disk has done to the file. The pool would take that
+// for a gateway's forgery, and have the agent drop all its other work too.
+func (c *cargo) checkOnce(file io.Reader) error {
+	if c.size == 0 {
+		return errDamaged
+	} else if c.sum == nil {
+		return nil
+	}
+	sum := crc32.NewIEEE()
+	if _, err := io.Copy(sum, file); err != nil || sum.Sum32() != *c.sum {
+		return cmp.Or(err, errDamaged)
+	}
+	c.sum = nil
+	return nil
+}
+
+// finalSum returns nil for a nil cargo.
+func (c *cargo) finalSum() *uint32 {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sum
 }
 
 // discard does nothing to a nil cargo.
@@ -149,8 +186,10 @@ func (a *Agent) resumeCargoes() error {
 	for key, l := range a.leases {
 		c := &cargo{spool: s, key: key}
 		if info, err := os.Stat(c.path()); err == nil && l.answer != nil && l.answer.Kind == wire.Answer_KIND_VALUE {
-			l.cargo, c.size, wanted[info.Name()] = c, uint64(info.Size()), true
+			l.cargo, c.size, c.sum, wanted[info.Name()] = c, uint64(info.Size()), l.answer.CargoSum, true
 			s.countCargo(info.Size())
+		} else if l.answer != nil && l.answer.CargoSum != nil { // or its value would be sent in place of the lost cargo
+			a.forget(l)
 		}
 	}
 	entries, err := os.ReadDir(s.dir)

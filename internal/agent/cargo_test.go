@@ -78,3 +78,27 @@ func TestKeptFilesStayWithinTheCapOnTheDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestDamagedFilesAreNotSent(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"cut":     func(path string) error { return os.Truncate(path, keptBytes/2) },
+		"gone":    os.Remove,
+	} {
+		inBubble(t, func(w *world) {
+			dir, answered := w.TempDir(), leaseOf(4, 0)
+			w.startKeeping(dir, 1<<30).lease(answered)
+			w.pass(2 * shardTime)
+			dir = w.die(dir)
+			if err := damage((&Spool{dir: dir}).path(answered.Block.Key()) + cargoSuffix); err != nil {
+				w.Fatal(err)
+			}
+			p := w.startKeeping(dir, 1<<30)
+			p.ack(answered, wire.Ack_OUTCOME_SEND_VALUE)
+			w.pass(time.Second)
+			if heard := p.heard(); len(heard.Pieces) > 0 || len(heard.Released) != 1 {
+				w.Errorf("%s: it sent %d pieces, and gave back %v", name, len(heard.Pieces), heard.Released)
+			}
+		})
+	}
+}

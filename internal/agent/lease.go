@@ -121,7 +121,7 @@ func (a *Agent) holds(l *lease) bool { return a.leases[l.key] == l }
 // finish gives a lease its answer, and sends it.
 func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	a.dequeue(l)
-	answer.Lease, answer.ContractHash = l.grant, l.job.ContractHash[:]
+	answer.Lease, answer.ContractHash, answer.CargoSum = l.grant, l.job.ContractHash[:], l.cargo.finalSum()
 	answer.RunSeconds, answer.LongestSeconds = seconds(l.ranFor), seconds(l.longest)
 	l.answer = answer
 	a.warnOfSpool(a.config.Spool.shelve(answer))

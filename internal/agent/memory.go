@@ -47,7 +47,7 @@ func (a *Agent) compute(ctx context.Context, r *run, shard Shard) (sandbox.Resul
 		}
 		now := make(chan struct{})
 		close(now)
-		a.standAside(r, now, shard.Job.Contract.WritableBytes())
+		a.standAside(r, now, max(shard.Job.Contract.WritableBytes(), asked))
 	}
 }
 
@@ -70,7 +70,7 @@ func (a *Agent) bookOut(r *run, outBytes, outputBytes uint64) error {
 	job := r.lease.job
 	job.outputBytes = max(job.outputBytes, outputBytes)
 	if outBytes > a.mostOutBytes(job) {
-		return fmt.Errorf("its kernel and the copies of its outputs may use %d MiB, it keeps over %d MiB in /out, and only %d MiB of memory is on offer",
+		return fmt.Errorf("its kernel and the copies of its outputs may use %d MiB, its files in /out and its stack need over %d MiB, and only %d MiB of memory is on offer",
 			job.baseBytes()>>20, a.mostOutBytes(job)>>20, a.capacity.MemoryBytes>>20)
 	}
 	job.outBytes = max(job.outBytes, outBytes)

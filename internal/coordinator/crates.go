@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -27,6 +28,8 @@ const (
 	shortestCrateWait, longestCrateWait = 100 * time.Millisecond, time.Minute
 	// It does not wait if it has one part in lastCrateShare of all that its job lacks, so that the last crate is a small one.
 	lastCrateShare = 8
+	// The cargoes of waiting jobs may have one part in waitingDiskShare of an agent's disk. At twice that, it starts no block that keeps files.
+	waitingDiskShare = 8
 	// lossReview is how often the leader looks for crates that no disk has.
 	lossReview = 2 * time.Second
 )
@@ -57,6 +60,23 @@ func (v *heldValue) timeForFiles() time.Duration {
 		return 0
 	}
 	return time.Duration(v.have/slowestBytesPerSecond) * time.Second
+}
+
+// unclog has an agent drop those cargoes of waiting jobs that may keep it from starting other jobs' blocks. Their votes stay, so each costs one run.
+func (r *valueFetcher) unclog(now time.Duration, h *holder) {
+	var mayTake uint64
+	for _, v := range slices.Backward(h.values) {
+		if v.counted || now-v.since <= shortPatience || !v.job.Open() || !v.job.KeepsFiles() {
+			continue
+		}
+		if s := r.sealerOf[v.vote.Job]; s == nil || !s.Paused && s.Waits == room.Nothing {
+			continue
+		}
+		mayTake += v.mostPackedBytes()
+		if offer, attached := r.dispatcher.Offer(h.worker); attached && mayTake > offer.DiskBytes/waitingDiskShare {
+			r.letGo(v, wire.Ack_OUTCOME_DONE)
+		}
+	}
 }
 
 // addToLoad takes a cargo that has come, unless its load waits for a gateway's turn. It returns a chore if the load is now full.
@@ -162,7 +182,7 @@ func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made ke
 		return
 	}
 	for _, g := range sound {
-		r.sealerOf[j.ID()].countFiles(g.values[0], made.Object.Size/uint64(len(sound)))
+		r.sealerOf[j.ID()].noteSoundCargo(g.values[0], made.Object.Size/uint64(len(sound)))
 	}
 	add.Word = made.CrateWord[:]
 	r.noteStoring(j.ID(), nil)

@@ -25,6 +25,8 @@ type filesRig struct {
 	fileBytes int
 	// sums, if set, is each shard's row in place of zeros.
 	sums []byte
+	// lentBytes, if set, is each agent's disk. It gives back a block whose files might not fit.
+	lentBytes uint64
 	// sends may replace a cargo, or return nil to send nothing.
 	sends func(session uint64, cargo []byte) []byte
 }
@@ -78,6 +80,10 @@ func (f *filesRig) run(session uint64, lease *wire.Lease) {
 	span, terms := poolSpan(lease.Block), f.core.ledger.Job(lease.Block.Job).Contract()
 	if terms == nil {
 		delete(f.held[session], lease.Block.Key())
+		return
+	}
+	if f.lentBytes > 0 && span.Size()*terms.FileBytes() > f.lentBytes/2 {
+		f.send(&wire.Event{Session: session, Released: []*wire.Block{lease.Block}})
 		return
 	}
 	var cargo []byte

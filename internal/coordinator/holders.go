@@ -45,6 +45,10 @@ type heldValue struct {
 	// counted says that its job has been given the room for countedBytes of rows or files.
 	counted      bool
 	countedBytes uint64
+	// since is when it came to be held.
+	since time.Duration
+	// sizeDoubts counts the runs that were asked for to confirm its size.
+	sizeDoubts int
 	// standbyEnd is set once it has lost a trial against its rivals.
 	standbyEnd time.Duration
 	// gathering is nil while it is parked.
@@ -171,7 +175,7 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 	if len(h.values) == 0 {
 		h.heard = r.config.Uptime()
 	}
-	v := &heldValue{vote: vote.CloneVT(), job: r.ledger.Job(vote.Job), holder: h, promised: true}
+	v := &heldValue{vote: vote.CloneVT(), job: r.ledger.Job(vote.Job), holder: h, promised: true, since: r.config.Uptime()}
 	v.vote.ValueLater, v.vote.Awaited = false, false // for when it is cast again, with the value
 	v.vote.Value, v.vote.Batch = nil, 0
 	h.values, h.bytes, all.copies[at] = append(h.values, v), h.bytes+vote.ValueBytes, append(all.copies[at], v)
@@ -220,6 +224,7 @@ func (r *valueFetcher) reviewHolders(now time.Duration) {
 		regroup := r.reviewFetching(now)
 		for _, h := range all.holders {
 			if h != nil && len(h.values) > 0 {
+				r.unclog(now, h)
 				r.reviewHolder(now, h, regroup)
 			}
 		}

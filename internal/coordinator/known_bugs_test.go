@@ -6,35 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
-	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-func TestKnownBug_liars_size_stalls_a_job(t *testing.T) {
-	for _, most := range []int{1, 2} {
-		m := newMapsRig(t, 1)
-		m.diskBytes = 100 << 20
-		m.orderConcats(1)
-		m.join(1, 2, 3)
-		j, noRows := m.core.Ledger().Job(testJob+1), make([]byte, len(m.contract.Outputs))
-		hash, answers, liars := contract.HashOf(noRows), 0, map[uint64]bool{}
-		for ; j.Running() && m.now < 10*time.Minute; m.tick() {
-			for session := uint64(1); session <= 3; session++ {
-				m.answerAll(func(lease *wire.Lease) *wire.Answer {
-					switch answers++; {
-					case answers < quorum.Full: // as if the value were too large to come with them
-						return &wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: 100_000}
-					case len(liars) < most || liars[session]:
-						liars[session] = true
-						return &wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: 400 << 20}
-					}
-					return &wire.Answer{Lease: lease, Hash: hash[:], Value: noRows}
-				}, session)
-			}
-		}
-		if !j.Sealed() || len(liars) != most {
-			t.Errorf("after %d answers with %d liars, the job is %v: %s", answers, len(liars), j.State(), m.health.Hindrances[j.ID()])
-		}
+func TestKnownBug_voted_block_outgrows_shrunken_disks(t *testing.T) {
+	f, j := withLargeBlocksOut(t, func(j *ledger.Job, span reduce.Block) bool { return j.Block(span).Exists() })
+	f.lend(smallDisk)
+	if f.pass(4 * time.Minute); !j.Sealed() {
+		t.Errorf("%d shards are left, though each fits on every machine", j.Unsettled())
 	}
 }

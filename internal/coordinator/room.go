@@ -29,6 +29,8 @@ const (
 	roomPausePerJob, roomStep = time.Millisecond, 16
 	// Reports lag, so the values on their way take at most one part in spendShare of the room. Merges then always find some.
 	spendShare = 2
+	// refusedFor outlasts the next try of a crate that the disks have refused.
+	refusedFor = 10 * time.Second
 )
 
 // Storage returns what the coordinators have last reported.
@@ -151,11 +153,18 @@ func (r *sealing) leasesEnd(s *sealer) uint64 {
 	switch {
 	case s == nil:
 		return math.MaxUint64
-	case r.rooms.Full || s.Waits != room.Nothing || r.isToldToWait(s.job):
+	case r.rooms.Full || s.Waits != room.Nothing || r.isToldToWait(s.job) || r.filesFindNoDisk(s):
 		return 0
 	}
 	return s.runsTo
 }
+
+// filesFindNoDisk reports whether more runs would only make files that cannot be stored. Sums are another matter, since merging them makes room.
+func (r *sealing) filesFindNoDisk(s *sealer) bool {
+	return s.job.KeepsFiles() && (r.config.Uptime() < s.refusedUntil || r.rooms.haveNone())
+}
+
+func (all *rooms) haveNone() bool { return all.RoomBytes < spendShare && !all.InBucket }
 
 // hasRoomFor reports whether a value that has come with its vote may be stored now. If not, its voter keeps it.
 //
@@ -175,12 +184,16 @@ func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 }
 
 // findRoomFor reports whether a held value may be fetched. If so it counts against its job's room, but only once.
-func (r *sealing) findRoomFor(v *heldValue) bool {
+func (r *valueFetcher) findRoomFor(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
 	if s == nil || v.counted {
 		return true
 	}
 	v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes)
+	if s.MayBeStoppedBy(v.countedBytes) && !r.isSizeConfirmed(v) {
+		r.doubtSize(v)
+		return false
+	}
 	if s.job.KeepsFiles() { // whose size shows only in their crate
 		v.countedBytes += s.expectedFileBytes(v)
 	}
@@ -202,16 +215,26 @@ func (s *sealer) expectedFileBytes(v *heldValue) uint64 {
 func (s *sealer) noteSizeOf(v *heldValue) {
 	s.packedBytes = max(v.size, s.packedBytes-s.packedBytes/16)
 	if s.job.KeepsFiles() {
-		// A cargo ends with its value, which is added to others and so takes no room for long.
-		leastFileBytes := v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
-		s.fileBytes = max(leastFileBytes, s.fileBytes-s.fileBytes/16)
-		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), leastFileBytes), v.size))
+		s.countFiles(v, min(max(s.job.MeanCratedBytes()*v.span().Size(), v.leastFileBytes()), v.size))
 	}
 }
 
-// countFiles corrects what a cargo's files were taken to need. It does nothing to a nil sealer.
+// leastFileBytes leaves out the value that a cargo ends with, which is added to others and so takes no room for long.
+func (v *heldValue) leastFileBytes() uint64 {
+	return v.size - min(v.size, uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes))))
+}
+
+// noteSoundCargo does nothing to a nil sealer. A cargo that has yet to be checked must set no size for the next, since a liar can pad it.
+func (s *sealer) noteSoundCargo(v *heldValue, cratedBytes uint64) {
+	if s != nil {
+		s.fileBytes = max(v.leastFileBytes(), s.fileBytes-s.fileBytes/16)
+		s.countFiles(v, cratedBytes)
+	}
+}
+
+// countFiles corrects what a cargo's files were taken to need.
 func (s *sealer) countFiles(v *heldValue, bytes uint64) {
-	if s != nil && v.counted {
+	if v.counted {
 		s.Uncount(v.countedBytes, 0)
 		v.countedBytes = room.RowBytesIn(s.job.Contract(), v.span(), v.vote.ValueBytes) + bytes
 		s.Count(v.countedBytes, 0)
@@ -231,7 +254,9 @@ func (r *sealing) noteStoring(job uint64, err error) {
 		if err != nil && s.storeErr == nil {
 			r.config.Logger.Warn("cannot store or read a job's values", "job", ledger.JobName(job), "error", err)
 		}
-		s.storeErr = err
+		if s.storeErr = err; errors.Is(err, objects.ErrFull) {
+			s.refusedUntil = r.config.Uptime() + refusedFor
+		}
 	}
 }
 
@@ -250,7 +275,7 @@ func (r *sealing) hindrance(s *sealer) string {
 		return "it writes more than its submission declared, and the coordinators' disks have no room for that: it goes on once an operator has made room, or jobs are deleted"
 	case s.OverQuota && s.Waits == room.Nothing:
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
-	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:
+	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.haveNone():
 		return "the coordinators' disks are too full for its outputs: it goes on once an operator has made room, or jobs are deleted"
 	case s.Waits == room.WorkingRoom:
 		return "it waits for working room on the coordinators' disks, which running jobs give back when they end"

@@ -73,6 +73,8 @@ type sealer struct {
 	// patientLevel bounds the groups in which its values wait only to spare the keepers.
 	patientLevel uint8
 	storeErr     error
+	// refusedUntil is set when the disks have been too full for one of its objects.
+	refusedUntil time.Duration
 	moved        mark
 	// Until orphanedUntil, the job counts as lacking a value that it inherits. Each try that finds none renews that.
 	orphanedUntil time.Duration

@@ -89,6 +89,9 @@ func openCargo(c *contract.Contract, piece ledger.Piece, sent []byte, valueBytes
 			opened.rows, digests[i] = append(opened.rows, r), append(digests[i], r.digest)
 		}
 	}
+	if len(rest) > wire.ItemHeadBytes+wire.MaxPackedBytes(valueBytes) { // or padding would pass for files, when the leader plans their room
+		return cargo{}, ErrNotTheValue
+	}
 	opened.files = sent[:len(sent)-len(rest)]
 	opened.packedValue, _ = wire.CutItem(rest)
 	err := wire.Unpack(opened.packedValue, valueBytes, func(encoded []byte) error {

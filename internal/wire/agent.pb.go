@@ -1337,7 +1337,9 @@ type Answer struct {
 	// The size of a value that is left out, so that the leader can make room for it.
 	ValueBytes uint64 `protobuf:"varint,20,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// The hash of the contract that the agent ran. It is kept in the spool, and not sent.
-	ContractHash  []byte `protobuf:"bytes,9,opt,name=contract_hash,json=contractHash,proto3" json:"contract_hash,omitempty"`
+	ContractHash []byte `protobuf:"bytes,9,opt,name=contract_hash,json=contractHash,proto3" json:"contract_hash,omitempty"`
+	// The CRC-32 of the block's cargo. It too is only for the spool.
+	CargoSum      *uint32 `protobuf:"fixed32,11,opt,name=cargo_sum,json=cargoSum,proto3,oneof" json:"cargo_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1449,13 @@ func (x *Answer) GetContractHash() []byte {
 		return x.ContractHash
 	}
 	return nil
+}
+
+func (x *Answer) GetCargoSum() uint32 {
+	if x != nil && x.CargoSum != nil {
+		return *x.CargoSum
+	}
+	return 0
 }
 
 type Ack struct {
@@ -1715,7 +1724,7 @@ const file_agent_proto_rawDesc = "" +
 	"\vrun_seconds\x18\x04 \x01(\x02R\n" +
 	"runSeconds\x12'\n" +
 	"\x0flongest_seconds\x18\x05 \x01(\x02R\x0elongestSeconds\x12\x18\n" +
-	"\aloading\x18\x06 \x01(\bR\aloading\"\xdc\x03\n" +
+	"\aloading\x18\x06 \x01(\bR\aloading\"\x8c\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x05lease\x18\x01 \x01(\v2\x14.tidepool.wire.LeaseR\x05lease\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Answer.KindR\x04kind\x12\x12\n" +
@@ -1731,7 +1740,8 @@ const file_agent_proto_rawDesc = "" +
 	" \x01(\x02R\x0elongestSeconds\x12\x1f\n" +
 	"\vvalue_bytes\x18\x14 \x01(\x04R\n" +
 	"valueBytes\x12#\n" +
-	"\rcontract_hash\x18\t \x01(\fR\fcontractHash\"f\n" +
+	"\rcontract_hash\x18\t \x01(\fR\fcontractHash\x12 \n" +
+	"\tcargo_sum\x18\v \x01(\aH\x01R\bcargoSum\x88\x01\x01\"f\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_VALUE\x10\x00\x12\x15\n" +
@@ -1739,7 +1749,9 @@ const file_agent_proto_rawDesc = "" +
 	"\rKIND_OVERFLOW\x10\x02\x12\x12\n" +
 	"\x0eKIND_TIMED_OUT\x10\x03\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x04B\b\n" +
-	"\x06_value\"\x85\x02\n" +
+	"\x06_valueB\f\n" +
+	"\n" +
+	"_cargo_sum\"\x85\x02\n" +
 	"\x03Ack\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x124\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Ack.OutcomeR\aoutcome\x12$\n" +

@@ -180,8 +180,12 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 	if last := w.rests[id]; last.releases == 0 || l.sentAt > last.since {
 		w.rests[id] = rest{since: d.now, until: d.now + releaseRest*float64(int(1)<<min(last.releases, maxReleaseDoublings)), releases: last.releases + 1, offers: a.offers}
 	}
-	l.task.troubled().noteRelease(id)
-	d.drop(l)
+	if l.task.isTooLargeFor(a) {
+		d.cutAgain(l.task)
+	} else {
+		l.task.troubled().noteRelease(id)
+		d.drop(l)
+	}
 	d.reassign(slices.DeleteFunc(slices.Clone(a.owed), func(owed *lease) bool { return owed.task.work != w }))
 }
 

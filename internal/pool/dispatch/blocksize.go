@@ -38,7 +38,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
 	}
 	if w.job.KeepsFiles() {
-		shards = min(shards, float64(w.job.MostShardsForFiles()))
+		shards = min(shards, float64(w.mostShardsForFiles(a)))
 	}
 	if limit := w.job.Order().MaxBlock; limit != 0 {
 		shards = min(shards, float64(limit))

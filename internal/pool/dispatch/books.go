@@ -19,7 +19,7 @@ func (d *Dispatcher) CheckBooks() error {
 		errs = append(errs, fmt.Errorf("the totals are %+v, but the jobs add up to %+v", d.total, total))
 	}
 	for _, j := range d.ledger.OpenJobs() {
-		if needsRuns(j) && d.hasPartIn(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
+		if d.needsRuns(j) && d.hasPartIn(j) && d.workByID[j.ID()] == nil && !d.queue.has(j.ID()) {
 			errs = append(errs, fmt.Errorf("job %d needs runs, and has been forgotten", j.ID()))
 		}
 	}

@@ -92,6 +92,7 @@ type Dispatcher struct {
 	droppedBy    []uint32          // for the log: the workers who have given a lease back since the last tick
 	absences     []*schema.Absence // likewise
 	searchFunds  float64           // seconds of work
+	lackFiles    map[uint64]bool   // the jobs that wait for a mender
 	hasSavings   bool
 
 	expiredShards, lateAnswers uint64
@@ -104,7 +105,7 @@ func New(l *ledger.Ledger, cell int, tuning Tuning, seed [32]byte, out Outbox) *
 	d := &Dispatcher{
 		ledger: l, cell: cell, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		sampler: rand.New(rand.NewPCG(1, 1)), pace: newPace(tuning.VotesPerSecond),
-		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, queue: newQueue(),
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lackFiles: map[uint64]bool{}, queue: newQueue(),
 		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
 	d.referee = trust.New(l, cell, d.random, func() float64 { return d.now })
@@ -157,6 +158,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	d.recalling.observe(command.GetRecall(), outcome.Err)
 	for _, j := range outcome.Changed {
 		d.follow(j)
+		d.followReaders(j)
 	}
 	if outcome.Regrouped {
 		d.regroup()

@@ -66,6 +66,23 @@ func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int
 	return Presence{}, 0, false
 }
 
+// OwnersAtWork returns how many could run a job's blocks now, but counts no further than most. Other cells are taken to have that many.
+func (d *Dispatcher) OwnersAtWork(job uint64, most int) int {
+	w, owners := d.workByID[job], map[uint32]bool{}
+	if w == nil || d.ledger.Spreads(w.job) {
+		return most
+	}
+	for a := range d.agentsOf(w.roster) {
+		if d.available(a) && a.MayVote() && d.mayTake(a, w) {
+			owners[a.Owner()] = true
+		}
+		if len(owners) == most {
+			break
+		}
+	}
+	return len(owners)
+}
+
 // Losses returns how many shards' leases have expired, and how many answers
 // came after their lease had ended, since this leader began.
 func (d *Dispatcher) Losses() (expiredShards, lateAnswers uint64) {

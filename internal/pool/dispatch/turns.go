@@ -60,7 +60,7 @@ func (d *Dispatcher) wake(job uint64) *work {
 		return w
 	case d.queue.has(job):
 		d.queue.leave(job)
-		if j := d.ledger.Job(job); needsRuns(j) {
+		if j := d.ledger.Job(job); d.needsRuns(j) {
 			return d.addWork(j)
 		}
 	}

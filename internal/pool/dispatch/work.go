@@ -85,14 +85,20 @@ type work struct {
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
 const maxWaitingTasks = 1024
 
-func needsRuns(j *ledger.Job) bool {
+func (d *Dispatcher) needsRuns(j *ledger.Job) bool {
+	if d.ledger.ReadsLostFiles(j) { // its shards would wait in the very slots that must make those again
+		return false
+	}
 	isLost := j.Dispute() != nil && j.DistrustsAnEngine() // to run all the rest again would tell nobody anything
 	return j.Running() && !j.Settings().Paused && j.AwaitedFiles() == nil || j.Sealed() && j.Unsettled() > 0 && !isLost
 }
 
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
-	w, wanted := d.workByID[j.ID()], needsRuns(j) && d.hasPartIn(j)
+	w, wanted := d.workByID[j.ID()], d.needsRuns(j) && d.hasPartIn(j)
+	if !wanted && d.ledger.ReadsLostFiles(j) {
+		d.lackFiles[j.ID()] = true
+	}
 	if w == nil {
 		d.queue.leave(j.ID())
 	}

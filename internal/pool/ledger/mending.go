@@ -16,6 +16,7 @@ import (
 // A job that has its result may have kept nothing of its blocks. So the pool starts a mender: a job with the same
 // order, which inherits every page whose files are whole, and runs the others. If it comes to the same
 // outputs, it hands its crates over and deletes itself. If not, the job is disputed.
+// A mender that was to inherit a lost value gives way to one that runs that page too.
 
 // JobsLackingCrates returns the jobs that have lost crates which can be made again now, with those crates' objects.
 // A job that has failed makes nothing again until it is resumed or stopped. So it keeps its crates, which may yet be found.
@@ -24,9 +25,9 @@ func (book *valueBook) JobsLackingCrates(isLost func(*schema.Object) bool) (loss
 		if j := book.Job(id); !j.Running() && j.Result() == nil {
 			continue
 		}
-		loss := &schema.LoseCrates{Job: id}
+		loss := &schema.LoseCrates{Job: id, Pages: book.lostPages(book.Job(id), isLost)}
 		for _, crate := range book.crates[id] {
-			if isLost(crate.Object) && book.mayRemake(book.Job(id), crate) {
+			if isLost(crate.Object) && book.mayRemake(loss, crate) {
 				loss.Crates = append(loss.Crates, crate.Id)
 			}
 		}
@@ -38,11 +39,13 @@ func (book *valueBook) JobsLackingCrates(isLost func(*schema.Object) bool) (loss
 }
 
 // mayRemake leaves a crate that an unfinished job inherits until that job has its result. A mender that has failed or was cancelled must first be deleted.
-func (book *valueBook) mayRemake(j *Job, crate *schema.Crate) bool {
+func (book *valueBook) mayRemake(loss *schema.LoseCrates, crate *schema.Crate) bool {
+	j := book.Job(loss.Job)
 	if j.Result() == nil {
 		return !crate.Inherited
 	}
-	return book.MenderOf(j) == nil && j.Dispute() == nil
+	mender := book.MenderOf(j)
+	return (mender == nil || mender.Running() && len(loss.Pages) > 0) && j.Dispute() == nil
 }
 
 // MenderOf returns the job that makes another's lost files again, or has failed to. It is nil if there is none.
@@ -56,6 +59,37 @@ func (book *valueBook) MenderOf(j *Job) *Job {
 	return nil
 }
 
+// ReadsLostFiles reports whether one of the jobs whose files j reads has a mender.
+func (book *valueBook) ReadsLostFiles(j *Job) bool {
+	return slices.ContainsFunc(j.restsOn, func(source *Job) bool { return j.readsFilesOf(source) && book.MenderOf(source) != nil })
+}
+
+// JobsAwaiting returns the readers of the job that a mender mends. It returns none for any other job.
+func (book *valueBook) JobsAwaiting(mender *Job) []*Job {
+	if id := mender.record.Order.GetMends(); id != 0 && book.Job(id) != nil {
+		return book.readersOf(book.Job(id))
+	}
+	return nil
+}
+
+// lostPages returns the numbers of a job's pages whose values are lost, if its mender counts on inheriting any of them.
+func (book *valueBook) lostPages(j *Job, isLost func(*schema.Object) bool) (numbers []uint32) {
+	mender, isStuck := book.MenderOf(j), false
+	if mender == nil || !mender.Running() || book.RulesVersion() < 6 {
+		return nil
+	}
+	for number, page := range j.KeptPieces() {
+		if page.Object != nil && isLost(page.Object) {
+			b := mender.Block(page.Span)
+			numbers, isStuck = append(numbers, uint32(number)), isStuck || b.Exists() && b.Inherited()
+		}
+	}
+	if !isStuck {
+		return nil
+	}
+	return numbers
+}
+
 func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
 	j := l.Job(loss.Job) // even if it is deleted, since others may read it
 	if j == nil {
@@ -63,13 +97,13 @@ func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
 	}
 	isLost := func(crate *schema.Crate) bool {
 		_, found := slices.BinarySearch(loss.Crates, crate.Id)
-		return found && l.mayRemake(j, crate)
+		return found && l.mayRemake(loss, crate)
 	}
 	switch {
 	case !slices.ContainsFunc(l.crates[j.ID()], isLost):
 		return ErrStale
 	case j.Result() != nil:
-		return l.startMender(j, loss.NewId, isLost)
+		return l.startMender(j, loss, isLost)
 	}
 	l.unlistCrated(j, isLost, func(span reduce.Block) bool {
 		l.winnerToChange(j, span).Uncrated = true
@@ -78,7 +112,8 @@ func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
 	return nil
 }
 
-func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool) error {
+func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schema.Crate) bool) error {
+	id := loss.NewId
 	if !l.isFreeID(id) {
 		return refuse("a job needs a new id")
 	}
@@ -95,7 +130,13 @@ func (l *Ledger) startMender(j *Job, id uint64, isLost func(*schema.Crate) bool)
 	if j.Open() { // it is screened, and its blocks would not be those of the new crates
 		l.closeScreened(j)
 	}
+	if stuck := l.MenderOf(j); stuck != nil {
+		l.deleteMender(stuck)
+	}
 	spoilt := map[int]bool{}
+	for _, number := range loss.Pages {
+		spoilt[int(number)] = true
+	}
 	for _, crate := range l.crates[j.ID()] {
 		if isLost(crate) {
 			for _, span := range crate.Spans {
@@ -155,9 +196,13 @@ func (l *Ledger) finishMender(mender *Job, finish *schema.Finish) error {
 	}
 	l.unlistCrated(j, every, func(span reduce.Block) bool { return remade[mender.pageOf(span.Start).number] })
 	l.shareCrates(mender, j, false)
+	l.deleteMender(mender)
+	return nil
+}
+
+func (l *Ledger) deleteMender(mender *Job) {
 	l.end(mender, schema.State_STATE_CANCELLED)
 	l.deleteAll([]*Job{mender})
-	return nil
 }
 
 // disputeByMender names the first page that was run again, and is not known to be the same.

@@ -60,6 +60,11 @@ func (ts *Tenants) Write(t *Tenant, bytes, shards uint64) bool {
 	return true
 }
 
+// MayBeStoppedBy reports whether [Tenants.Write] would refuse so many bytes, and have the job wait for much more room than it does.
+func (t *Tenant) MayBeStoppedBy(bytes uint64) bool {
+	return bytes > t.refused.bytes+slackBytes && t.lacksRoomFor(bytes)
+}
+
 // Uncount is for a value that was counted, and never came.
 func (t *Tenant) Uncount(bytes, shards uint64) {
 	t.written = rows{less(t.written.bytes, bytes), less(t.written.shards, shards)}

@@ -2252,7 +2252,9 @@ type LoseCrates struct {
 	// Their ids, in order.
 	Crates []uint64 `protobuf:"varint,2,rep,packed,name=crates,proto3" json:"crates,omitempty"`
 	// Chosen at random by the leader, in case that takes a new job.
-	NewId         uint64 `protobuf:"fixed64,3,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
+	NewId uint64 `protobuf:"fixed64,3,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
+	// The numbers of the pages whose values are lost too. The job's running mender is then replaced.
+	Pages         []uint32 `protobuf:"varint,4,rep,packed,name=pages,proto3" json:"pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2308,13 @@ func (x *LoseCrates) GetNewId() uint64 {
 		return x.NewId
 	}
 	return 0
+}
+
+func (x *LoseCrates) GetPages() []uint32 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
 }
 
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
@@ -4493,12 +4502,13 @@ const file_command_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x120\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x18.tidepool.schema.SubtreeR\x06blocks\x12\x12\n" +
-	"\x04word\x18\x04 \x01(\fR\x04word\"M\n" +
+	"\x04word\x18\x04 \x01(\fR\x04word\"c\n" +
 	"\n" +
 	"LoseCrates\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x16\n" +
 	"\x06crates\x18\x02 \x03(\x04R\x06crates\x12\x15\n" +
-	"\x06new_id\x18\x03 \x01(\x06R\x05newId\"2\n" +
+	"\x06new_id\x18\x03 \x01(\x06R\x05newId\x12\x14\n" +
+	"\x05pages\x18\x04 \x03(\rR\x05pages\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +

@@ -224,6 +224,8 @@ func wazeroError(err error) error {
 	if cause := errors.Unwrap(err); cause != nil {
 		if trap, ok := wazeroTraps[cause.Error()]; ok {
 			return trap
+		} else if cause.Error() == "stack overflow" { // the interpreter's
+			return ErrStack
 		}
 	}
 	return err

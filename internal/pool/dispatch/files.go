@@ -1,0 +1,78 @@
+package dispatch
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+)
+
+// blockDiskShare is the part of an agent's disk that a block's files are sure of. All files
+// may take half of it, and the agent starts a block while they take up to a quarter.
+const blockDiskShare = 4
+
+// shardsThatFit returns how many of a job's shards an agent can keep the files of, however large they come out.
+func (a *agent) shardsThatFit(w *work) uint64 {
+	return max(a.Offer().DiskBytes/blockDiskShare/w.contract.FileBytes(), 1)
+}
+
+// mostShardsForFiles suits the agents that may have to confirm the block too, since its first vote fixes its size.
+// While too few of those are here, nothing is known of their disks.
+func (w *work) mostShardsForFiles(first *agent) uint64 {
+	most, suitable := uint64(math.MaxUint64), 0
+	for _, a := range w.roster.census.panel {
+		if w.trust.Suits(&a.Machine) {
+			most, suitable = min(most, a.shardsThatFit(w)), suitable+1
+		}
+	}
+	if suitable < quorum.Full {
+		return 1
+	}
+	return min(most, first.shardsThatFit(w), w.job.MostShardsForFiles())
+}
+
+// isTooLargeFor reports whether a task that an agent has given back should be cut again, as it can be until it has a vote.
+func (t *task) isTooLargeFor(a *agent) bool {
+	w := t.work
+	return w.contract.KeepsFiles() && t.span.Size() > a.shardsThatFit(w) &&
+		!w.retired && !t.side && len(t.leases) == 1 && t.leases[0].state != uncounted && !w.job.Block(t.span).Exists()
+}
+
+func (d *Dispatcher) cutAgain(t *task) {
+	if t.scout {
+		t.region.scouts--
+		t.work.costs.scoutsOut--
+	}
+	d.droppedBy = append(d.droppedBy, uint32(t.leases[0].agent.ID()))
+	d.dropTask(t)
+	t.work.uncut.add(wholeGap(t.span))
+	d.advanceTurn(t.work)
+	d.feedAllSoon()
+}
+
+// Offer returns what a worker can take, if it is attached.
+func (d *Dispatcher) Offer(id ledger.WorkerID) (offer Capacity, attached bool) {
+	if a := d.agent(id); a != nil && a.Connected() {
+		return a.Offer(), true
+	}
+	return offer, false
+}
+
+// followReaders is for a job that has changed, and may be a mender. One that is deleted no longer says that it was.
+func (d *Dispatcher) followReaders(j *ledger.Job) {
+	readers := d.ledger.JobsAwaiting(j)
+	if j.Deleted() {
+		for _, id := range slices.Sorted(maps.Keys(d.lackFiles)) {
+			readers = append(readers, d.ledger.Job(id))
+		}
+		clear(d.lackFiles)
+	}
+	for _, reader := range readers {
+		if reader != nil {
+			d.follow(reader)
+			d.followChecks(reader)
+		}
+	}
+}
