@@ -6,7 +6,7 @@
 
 **Cause.** Only agents run shards in a confined child process.
 
-**Fix.** Every command that runs shards does so in the child that agents use. The child now also asks its parent to prove each kept file that a shard opens, and sends the files for `shard --keep`.
+**Fix.** `run`, `replay`, `audit`, `shard`, `flood verify`, and local sweeps and studies run their shards in the child that agents use. Only the few that `submit` and `estimate` time, of an analyst's own job file, stay in the command, where the pipe does not distort their times. The child now also asks its parent to prove each kept file that a shard opens, and sends the files for `shard --keep`.
 
 Where the program cannot start itself, as under some emulators, it warns and runs the shards itself, since an export must still replay. The self-test's kernel decides that, so a stranger's cannot bring it about. On macOS the child is only a separate process, as an agent's is.
 

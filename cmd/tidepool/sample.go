@@ -46,11 +46,13 @@ type sample struct {
 
 // takeSample runs two shards, and then more while goOn holds. It returns what it has so far with any error.
 func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) (s sample, err error) {
-	runner, err := file.Runner(sandbox.DefaultEngine)
+	// The kernel is the analyst's own. In a child, the trips for each shard and file would count as its time, though no agent makes them.
+	here := sandbox.Loader{Engine: sandbox.DefaultEngine, Cache: sandbox.UserCodeCache(), Budget: compute.Confinement.Budget}
+	program, err := here.Load(context.WithoutCancel(ctx), file.Contract, sandbox.Fetched(file.Admitted), file.Local.Set())
 	if err != nil {
 		return s, err
 	}
-	defer runner.Close()
+	defer program.Close()
 	s.fewestRows = map[string]int{}
 	options := sandbox.RunOptions{Timeout: file.Timeout, Files: func(name string, data []byte) {
 		if at := file.Contract.OutputIndex(name); at >= 0 && file.Contract.Outputs[at].Reduce == contract.Files {
@@ -65,7 +67,7 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 	for began := time.Now(); s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
 		before := s
-		leaf, _, err := compute.ShardWithOptions(ctx, runner.Program, file.Contract, shard, options)
+		leaf, _, err := compute.ShardWithOptions(ctx, program, file.Contract, shard, options)
 		if err != nil {
 			return before, err
 		}
