@@ -13,7 +13,7 @@ The leader cannot tell a liar who trickles from an honest machine behind a full 
 
 ## From gateway to keeper
 
-The leader bounds the shipments, since a queue in the gateway would need new frames, and old keepers would give up on it. A chore's turn ends when its keepers have its bytes, so slow sums and a distant bucket do not count against the link.
+The leader bounds the shipments, since a queue in the gateway would need new frames, and old keepers would give up on it. A chore's turn ends when its keepers have that gateway's bytes, so slow sums, a distant bucket and other gateways do not count against the link.
 
 ## Figures
 

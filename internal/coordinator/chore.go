@@ -16,8 +16,8 @@ type Chore struct {
 	panel   keeper.Panel
 	permit  *permit
 	verdict keeper.Verdict
-	// turns has the gateways that still ship parcels for it.
-	turns []uint64
+	// turns has the gateways that still ship parcels for it, and to how many of the keepers that are asked first.
+	turns map[uint64]int
 	// finish gets the outcomes of the task's first plans. It must propose at once whatever names a new object.
 	finish func([]keeper.Agreed)
 }

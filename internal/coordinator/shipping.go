@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -25,20 +26,36 @@ func (r *keeperPool) mayShip(gatherings ...*gathering) bool {
 }
 
 func (r *keeperPool) takeTurns(chore *Chore) {
+	chore.turns = map[uint64]int{}
 	for gateway := range chore.task.Shipments() {
 		r.keepers.shipping[gateway]++
-		chore.turns = append(chore.turns, gateway)
+		chore.turns[gateway] = len(chore.panel.Pick(chore.task.Product, 0))
 	}
 }
 
-// endTurns is for a chore whose keepers have its parcels, or have given up. It may be called again.
-func (r *keeperPool) endTurns(chore *Chore) {
-	for _, gateway := range chore.turns {
-		if r.keepers.shipping[gateway]--; r.keepers.shipping[gateway] == 0 {
-			delete(r.keepers.shipping, gateway)
+// hear ends each gateway's turn by itself, so that one behind a slow link keeps no other waiting.
+func (c *Chore) hear(news peer.News) {
+	for gateway := range c.turns {
+		if news != keeper.Shipped(gateway) {
+			continue
+		}
+		if c.turns[gateway]--; c.turns[gateway] == 0 {
+			c.keepers.endTurn(c, gateway)
 		}
 	}
-	chore.turns = nil
+}
+
+func (r *keeperPool) endTurns(chore *Chore) {
+	for gateway := range chore.turns {
+		r.endTurn(chore, gateway)
+	}
+}
+
+func (r *keeperPool) endTurn(chore *Chore, gateway uint64) {
+	delete(chore.turns, gateway)
+	if r.keepers.shipping[gateway]--; r.keepers.shipping[gateway] == 0 {
+		delete(r.keepers.shipping, gateway)
+	}
 }
 
 // linkNumbered returns nil if the link has closed.

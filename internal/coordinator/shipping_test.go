@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -34,8 +35,10 @@ func TestAGatewayShipsForOnlyAFewChoresAtOnce(t *testing.T) {
 	if work(); len(shipping) != shippingAtOnce {
 		t.Fatalf("%d chores are under way", len(shipping))
 	}
-	shipping[0].keepers.endTurns(shipping[0])
-	shipping[0].keepers.endTurns(shipping[0])
+	for range 3 {
+		shipping[0].hear(keeper.Shipped(m.link.number))
+		shipping[1].hear(keeper.Shipped(m.link.number + 1))
+	}
 	if work(); len(shipping) != shippingAtOnce+1 {
 		t.Errorf("%d chores began once one had its parcels", len(shipping)-shippingAtOnce)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
@@ -67,12 +66,9 @@ func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.
 // run gives keepers more time from now on if no pair of them has had enough, as when many tasks share a slow link to the bucket.
 func (c *Coordinator) run(chore *Chore) {
 	usual := chore.task.Patience()
-	// Its gateways' turns end once the keepers that are asked first have their parcels.
-	var unshipped atomic.Int32
-	unshipped.Store(int32(len(chore.panel.Pick(chore.task.Product, 0))))
 	hear := func(news peer.News) {
-		if news == keeper.Shipped && unshipped.Add(-1) == 0 {
-			c.stepper.post(func() { chore.keepers.endTurns(chore) })
+		if news != peer.Moved {
+			c.stepper.post(func() { chore.hear(news) })
 		}
 	}
 	c.pace.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {

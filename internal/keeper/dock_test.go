@@ -9,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 type responseOn struct {
@@ -42,4 +45,21 @@ func TestAShipmentIsCutOnlyIfItStands(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestAKeeperTellsOfOneShipmentWhileAnotherIsComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		heard := make(chan peer.News, 2)
+		k := Keeper{Goroutines: 2, listener: func(news peer.News) { heard <- news }, Receive: func(ticket uint64, _ [][]byte) error {
+			time.Sleep(time.Duration(ticket) * time.Hour)
+			return nil
+		}}
+		sent := Sent{PackedBytes: 2, Parcels: []Parcel{{Length: 1, Gateway: 1}, {Offset: 1, Length: 1, Gateway: 2}}}
+		task, began := &Task{Plans: []Plan{{Plan: ledger.Plan{Pieces: make([]ledger.Piece, 1)}, Sent: []Sent{sent}}}}, time.Now()
+		go func() { _, _ = k.collect(task) }()
+		if news := <-heard; news != Shipped(1) || time.Since(began) != time.Hour {
+			t.Errorf("after %v the news was %q", time.Since(began), news)
+		}
+		<-heard
+	})
 }

@@ -60,8 +60,8 @@ type Keeper struct {
 	listener func(peer.News)
 }
 
-// Shipped is a keeper's news that its task needs no more of any gateway.
-const Shipped peer.News = "shipped"
+// Shipped is a keeper's news that its task needs no more of a gateway.
+func Shipped(gateway uint64) peer.News { return peer.News(fmt.Sprint("shipped ", gateway)) }
 
 // ForTask returns a server's keeper for a task that ends with ctx, and whose news go there.
 func ForTask(ctx context.Context, store replica.Reader, stored Objects, dock *Dock) Keeper {

@@ -48,13 +48,12 @@ func (k Keeper) collect(task *Task) ([]Plan, error) {
 		shipments.SetLimit(1)
 	}
 	for _, gateway := range slices.Sorted(maps.Keys(places)) {
-		shipments.Go(func() error { return k.Receive(task.Ticket+gateway, places[gateway]) })
+		shipments.Go(func() error {
+			defer k.tell(Shipped(gateway))
+			return k.Receive(task.Ticket+gateway, places[gateway])
+		})
 	}
-	err := shipments.Wait()
-	if len(places) > 0 {
-		k.tell(Shipped)
-	}
-	if err != nil {
+	if err := shipments.Wait(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotShipped, err)
 	}
 	return plans, nil
