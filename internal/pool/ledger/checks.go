@@ -107,7 +107,7 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 			blocks[i].Tried = j.engineAgainst(b.soleEngine)
 		}
 		if kind == fourthVote {
-			blocks[i].Met = l.ownersAmong(b.Backers) > quorum.Full
+			blocks[i].Met = l.ownersAmong(b.Backers) > quorum.Full+int(bit(j.record.Alarmed))
 		}
 	}
 	return slices.DeleteFunc(blocks, func(b OwedBlock) bool { return b.Page < from || hasBit(checks.Pages, b.Page) || b.Shards == 0 })

@@ -18,9 +18,9 @@ func (book *voteBook) noteGamble(j *Job, w *Worker) {
 	}
 }
 
-// oweFourthVotes is for a job that has just been sealed. An alarmed one has them already.
+// oweFourthVotes is for a job that has just been sealed. An alarmed one has four already, and so gets a fifth.
 func (book *jobBook) oweFourthVotes(j *Job) {
-	if !j.record.Gambled || j.record.Alarmed || j.record.Order.Vouched {
+	if !j.record.Gambled || j.record.Order.Vouched {
 		return
 	}
 	if own := j.contract.Shards - book.firstOwnShard(j); own > j.onTwo {
