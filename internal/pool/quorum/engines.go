@@ -117,6 +117,9 @@ func (t *Trial) tryChallenge() (f Finding) {
 		seal := first
 		seal.Answer, seal.Engine = t.Sealed-1, other
 		answer, has := t.ask(&seal, Repeats, &f)
+		if has && answer == seal.Answer { // two friends of those who sealed a lie must not be enough
+			answer, has = t.ask(&seal, RepeatsToBlame, &f)
+		}
 		if has && answer == seal.Answer {
 			return t.decide(first.Answer, answer)
 		}
