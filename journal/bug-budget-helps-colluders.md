@@ -25,10 +25,11 @@ With the command in the budget's entry, on 300 jobs from the fresh seed 4100000:
 |---|---|---|---|
 | Before the budget, on other seeds | about 62 | about 37 | 4.5 |
 | 0.6.0, on other seeds | 196 | 81 | 3.5 |
-| Now | 42 | 33 | 5.6 |
+| With this fix | 42 | 33 | 5.6 |
+| With [one more run after the seal](bug-colluders-win.md) too, from the fresh seed 6700000 | 46 | 5 | 5.5 |
 
 **Cost.** A job that is attacked so takes 5.6 runs a shard. Machines that are wrong alike can set the rule off too, and their job then takes just over four.
 
-**What it leaves.** It is no bound. Colluders who gamble one at a time mostly win or lose before it applies, so the stated odds take no credit for it. That is [colluders-win](bug-colluders-win.md). In 2 of the 300 jobs they still had a sound engine blamed.
+**What it leaves.** It is no bound. Colluders who gamble one at a time mostly win or lose before it applies, so the stated odds take no credit for it. That is [colluders-win](bug-colluders-win.md). In 2 of the 300 jobs they still had a sound engine blamed, in both counts.
 
 **Tests.** `TestAWaveOfGamblesWinsNoMoreOnALeaderThatIsShortOfVotes` and the transcript `alarm.txt` fail without the fix. `TestTwoLiarsGetNoFourthVoteAskedOfAFewOffices` has the small pool.

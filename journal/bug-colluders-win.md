@@ -32,3 +32,7 @@ This shows that the risk cannot be zero, and not that it cannot be lower. Three 
 
 **Since 0.6.0** idle machines give [a third vote](third-votes.md) to every pair, and [pairs are taken only where they pay](pairs-only-where-they-pay.md). What stays undisputed is the wins by three: under 0.1% of the jobs that they attack.
 The figure of 0.02% above came from a weaker tactic, and is 0.07% with the best that we know.
+
+**Fourth votes** (`ledger/fourthvotes.go`). Since 0.7.0, if a machine that had been right is outvoted in a job, each of its blocks on a full quorum is run once more after the seal. That costs such a job up to one more run a shard, and other jobs nothing.
+With a tenth of 400 machines colluding, 65 jobs of 300 were sealed wrong. Without the rule 9 stayed undisputed, and with it 6, which is within the noise. [On a busy leader](bug-budget-helps-colluders.md) the gain is larger.
+A win on the first gamble escapes it, so the stated odds take no credit for it. `TestALostGambleHasEveryQuorumOfThreeChecked` shows the rule. The known bug's test now counts wrong seals, disputed or not.

@@ -7,7 +7,7 @@ Owners now count for three days, which outlasts a weekend. While only four or fe
 Three transcripts of fault searches now enrol their last workers later, so that their first part is a small pool.
 
 We first had owners count for ever. A model tester showed that a pool whose owners had run `leave` then waited for good. [`leave` now tells the pool](bug-owners-who-left-count-for-ever.md).
-If the others only vanish, two owners of such a pool wait three days, and three cannot outvote one of themselves, unless another owner comes or a machine is vouched for. `status` says so. A new leader starts the three days again.
+If the others only vanish, two owners of such a pool wait three days, and three cannot outvote one of themselves, unless another owner comes or a machine is vouched for. `status` says so.
 
 **One `--owner-each` invitation** can fill a quorum. We had draws take its owners for one, unless they were most of the fleet, and reverted that.
 A model tester showed on real processes that five liars then outvoted two honest labs of 50 machines in 5 jobs of 5, since each lab got one vote on a contested block. One laptop beside two labs also set their pace.
@@ -35,6 +35,9 @@ The leader remembers whom it has asked, since a machine that gives a block back 
 
 Those five were won by two votes, which the risk budget bounds as for any two owners. The stretch beside four, five or eight labs stayed at 3.07. Three invitations are three owners, whom no quorum of three can keep out.
 `TestPlottersWhoShareAnInvitationWinNothing` has two invitations too. The first version could strand a block whose only other class was in a lab that had been asked, which `TestALabThatHasBeenAskedMayStillGiveTheOnlyOtherClass` shows.
+
+**A check from outside the invitation** was tried for 0.7.0: after the seal, each block was run once more outside its backers' invitation, however large. With 30% of the machines on it, 24 wrong jobs of 28 still stood, and with 60% all 40 did.
+Two to three times as many honest machines were caught, so we undid it.
 
 **Why no rule closes it.** Take a pool of one public invitation and three named owners. Whether its machines are 40,000 strangers or one person, every message is the same. A rule that lets the first pool work faster than those three can must seal what the second one says.
 

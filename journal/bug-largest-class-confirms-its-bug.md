@@ -22,6 +22,9 @@ Two more were weighed on paper.
 | A third class decides when two disagree | A class is only claimed. Colluders who claim a rare one would be drawn for every quarrel that they start, and win it. |
 | Stop the job when a whole class dissents | A few liars who claim a class could stop any job, and so would each bug of a small class. |
 
+For 0.7.0 we tried a check after the seal: each block on three votes was run once more, outside the largest class. With `class-bug --agents 100 --shards 600 --share 0.9 --bad-shards 1`, all 20 wrong jobs still stood.
+The large class outvoted each dissent, and 84 honest machines were caught, where 31 had been. We undid it. A dissent that only marks the seal until a replay was not built.
+
 **What no vote can tell.** Take two classes that disagree on a shard. The votes are the same whether the large class or the small one has the bug, so any rule that seals is wrong in one of the two cases.
 On a fleet of one class there is not even a dissent. It takes knowledge from outside: a replay on another kind of machine, or `vouched = true` with vouched machines of another class.
 

@@ -4,7 +4,7 @@ This is what [the fix for known faults](bug-faulty-engine-disputes-a-right-seal.
 
 **Cause.** `Trial.isOrdinary` holds no trial when an engine contradicts its own earlier votes, since that is how every lie looks too.
 
-**Fix** (`Trial.tryChallenge`). From version 6 of the rules, once two owners contradict a seal on one compiler, the other compiler is asked. If five owners give the sealed answer on it, an ordinary trial follows. With two, colluders who were a tenth of the fleet held a true dispute up for the interpreter in 1 job of 300.
+**Fix** (`Trial.tryChallenge`). From version 6 of the rules, once two owners contradict a seal on one compiler, the other compiler is asked. If five owners give the sealed answer on it, an ordinary trial follows. Two could be friends of those who sealed a lie.
 
 **Cost.** A dispute takes two more runs on the other compiler.
 

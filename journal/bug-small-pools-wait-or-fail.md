@@ -25,6 +25,7 @@ Three machines that are wrong on one run in five now often end a job rightly, so
 **What stays open** is a recheck after a ban that leaves two owners. We let those two end it, if nobody had ever dissented, and had it begin again when an owner joined (8ca8ac5e).
 `TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt. To wait is the lesser bug, so we undid that.
 No rule on the votes alone can do both. Three sound machines and three that are wrong alike leave the same votes, and the same ban. So whatever ends the doubt of the first pool ends that of the second. An operator who knows more can vouch for one of the two machines, which ends the recheck of a `standard` job.
+An operator's replay could end it too. That needs a new command, and has not been tried.
 Jobs that rest on such a recheck [no longer wait for it](bug-extension-lets-two-owners-end-a-recheck.md), unless it is `strict` or vouched.
 `TestKnownBug_small_pools_wait_or_fail` shows it. A `strict` job with a lasting fault among three waits too, as the manual says, since it lacks a quorum.
 

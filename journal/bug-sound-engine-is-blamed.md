@@ -12,3 +12,5 @@ In a pool that has shrunk, a sealed job's trial also waits for the owners who ar
 **Cost.** A true fault is found three runs later. In a pool that has shrunk to four owners or fewer, the job can stay in doubt for up to three days.
 
 **Test.** The transcript `engine-is-cleared.txt`.
+
+Colluders who are 12% of the fleet [still did it in 2 jobs of 300](bug-budget-helps-colluders.md).

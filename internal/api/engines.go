@@ -47,7 +47,7 @@ func viewSecondEngine(j *ledger.Job) *client.SecondEngine {
 			view.Faulty = append(view.Faulty, e.String())
 		}
 	}
-	if view.Confirmed, view.Left = j.SecondEngineShards(); view.Faulty != nil || j.Dispute() != nil {
+	if view.Confirmed, view.Left = j.SecondEngineShards(); j.RunsAgainWhole() || j.Dispute() != nil {
 		view.Left = 0
 	}
 	if view.Confirmed+view.Left == 0 && view.Faulty == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -328,5 +329,21 @@ func TestALostGambleHasEveryQuorumOfThreeChecked(t *testing.T) {
 		if j := s.ledger.Job(1); !j.Sealed() || (j.Dispute() != nil) != wantDispute || (len(s.issued) > 0) != wantDispute {
 			t.Errorf("after a %s first vote the job is %q, and %d machines have checked it", gamble, describeJob(j), len(s.issued))
 		}
+	}
+}
+
+func TestAnArchivedJobThatShowsAFaultIsCheckedWhole(t *testing.T) {
+	const sound = "ann bob cy dee fay gil hal ida jo kit"
+	s := scriptOf(t, "rule RecheckBlocks 1\ntrusted eve "+sound+"\nengines\nsubmit 2\nvote eve 0 right on=1\nvote ann 0 right drawn on=1")
+	s.steps("vote bob 1 right on=1\nvote cy 1 right drawn on=1\nfinish\nrecount\nlead\nattach " + sound + "\nstart\nwait 20\nwork")
+	clear(s.issued)
+	s.steps("ban eve\nwork wasmtime=wrong")
+	isChecked := false
+	for _, leases := range s.issued {
+		isChecked = isChecked || slices.ContainsFunc(leases, func(l dispatch.Lease) bool { return l.Span.Start == 1 && l.Engine == quorum.Wazero })
+	}
+	j := s.ledger.Job(1)
+	if _, left := j.SecondEngineShards(); !j.Distrusts(quorum.Wasmtime) || j.Dispute() != nil || !isChecked || left > 0 {
+		t.Errorf("the job is %q, its other block was checked: %v, and %d shards are left", describeJob(j), isChecked, left)
 	}
 }

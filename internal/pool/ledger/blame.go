@@ -25,6 +25,12 @@ func (j *Job) FaultyEngines() quorum.EngineSet { return quorum.EngineSet(j.recor
 // DistrustsAnEngine reports whether there are any.
 func (j *Job) DistrustsAnEngine() bool { return j.record.FaultyEngines != 0 }
 
+// RunsAgainWhole reports whether a faulty engine's blocks all get new votes, so that no sample is needed.
+// An archive has no votes to void. So a job that shows a fault only by then has every block checked, as the kernel's other seals do.
+func (j *Job) RunsAgainWhole() bool {
+	return j.DistrustsAnEngine() && (!j.record.Archived || !j.ranOn(quorum.EngineSet(j.record.AvoidedEngines)))
+}
+
 // Distrusts reports whether votes on an engine count for nothing in the job. One that is not known may be a faulty one.
 func (j *Job) Distrusts(e quorum.Engine) bool {
 	return j.DistrustsAnEngine() && (e == quorum.NoEngine || j.FaultyEngines().Has(e))
@@ -60,6 +66,9 @@ func (book *voteBook) blameEngine(e quorum.Engine, j *Job, span reduce.Block) {
 	book.pool.EngineFaults = faults[max(len(faults)-mostFaults, 0):]
 	if isNew {
 		book.beginWarningSeals()
+	}
+	if j.record.Archived {
+		book.warnSeal(j)
 	}
 	book.distrust(e, j)
 	for _, other := range book.open { // one that has ended may yet be sealed, resumed or stopped

@@ -42,7 +42,7 @@ func (j *Job) Unchecked(kind schema.CheckKind) (shards uint64, known bool) {
 // NeedsChecks reports whether the job should be checked. Once it is disputed that could add nothing.
 func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
 	shards, known := j.Unchecked(kind)
-	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE && j.DistrustsAnEngine() {
+	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE && j.RunsAgainWhole() {
 		return false // its recheck runs on the engine that is left
 	}
 	return known && shards > 0 && j.hasVotes() && j.Dispute() == nil

@@ -40,7 +40,7 @@ func (j *Job) UsualEngine() quorum.Engine {
 // SecondEngine returns the engine that checks most of the job's sample, if it has one. Only a job that is to be sealed does.
 func (j *Job) SecondEngine() quorum.Engine {
 	usual := j.UsualEngine()
-	if usual == quorum.NoEngine && j.AvoidedEngines() == 0 || j.DistrustsAnEngine() || j.Screening() {
+	if usual == quorum.NoEngine && j.AvoidedEngines() == 0 || j.RunsAgainWhole() || j.Screening() {
 		return quorum.NoEngine
 	}
 	unfit := quorum.EngineSet(0).With(usual)
