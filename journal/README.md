@@ -149,6 +149,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [frozen-beyond-4-gib](frozen-beyond-4-gib.md) | How does WebAssembly hold a study of 100 million cells? |
 | | [terrain-and-evidence](terrain-and-evidence.md) | What shows that a terrain is wrong, if it looks sound? |
 | | [buildings-in-the-water](buildings-in-the-water.md) | Which buildings cannot be flooded every year, and what is done with them? |
+| | [flood-errors](flood-errors.md) | Which errors does a loss state, and do they hold? |
 | | [calm-day](calm-day.md) | What do the river and the sea do on a day with no flood? |
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |

@@ -1,13 +1,15 @@
 # Abrupt inflow overshoots
 
-This bug is open, and no fix has been tried here.
-
 **Found by** a reviewer, a model, in reading [an earlier record](bug-steep-valley-makes-waves.md).
 
-**How it shows.** A large river that starts at once in one cell can peak there at twice its level.
+**How it showed.** A large river that starts at once in one cell can peak there at twice its level.
 
 **Cause.** The whole flow enters one cell, faster than its first steps let the water leave.
 
-**A fix to try.** Spread a point's inflow over enough cells to keep it subcritical.
+**Fix.** An inflow that rises by over half of its peak within five minutes is averaged over that time, or less on small cells. In eleven valleys the peak is then within 5% of the level.
 
-**Test.** `TestKnownBug_abrupt_inflow_overshoots`, in `models/flood/hydro`, is expected to fail.
+**What failed.** A limit on the rate of rise, set by the wave in the critical depth, left peaks of 1.3 times the level. It also lost water, which matters in a short pulse. Spreading a point over more cells was not tried, since it could put water behind a bank.
+
+**Cost.** Such an inflow comes up to two and a half minutes later. Others are as they were.
+
+**Tests.** `TestAWholeRiverInOneCellDoesNotOvershoot` and `TestAnAbruptPulseKeepsItsVolume`.

@@ -1,11 +1,13 @@
 # A dry valley is taken for a river
 
-This bug is open. It is what [the calm day's rule](calm-day.md) leaves of [low-streets-lose-nothing](bug-low-streets-lose-nothing.md). A model found it by trying that rule.
+This is what [the calm day's rule](calm-day.md) leaves of [low-streets-lose-nothing](bug-low-streets-lose-nothing.md). A model found it by trying that rule.
 
-**How it shows.** A house at the very bottom of a valley that is usually dry is left out of every loss. The headline gives its loss, and `calm_flow = 0` prices it. A surge that is given as the sea's one level does the same, unless the study gives `sea.calm_level`.
+**How it showed.** A house at the very bottom of a valley that is usually dry is left out of every loss. The headline gives its loss, and `calm_flow = 0` prices it.
 
 **Cause.** Every inflow is taken to have at least a fiftieth of its yearly peak. Such a house has the same files as a point that fell in a shallow stream.
 
-**A fix to try.** Let the low day be dry. Every study with a building in its channel would then have to give `calm_flow`.
+**Fix.** A guessed flow leaves a building out only if the yearly flood puts over 0.75 m of water on its ground. Nobody lives with that, in a dry valley either. In less water the study asks for `calm_flow`. A sea that is given as one level is no guess, and is still taken at its word.
 
-**Test.** `TestKnownBug_dry_valley_is_taken_for_a_river`, in `models/flood`, is expected to fail.
+**Cost.** A study with a point in a shallow stream stops once. Making the low day dry for all would have stopped each one with a point in any river. A limit of 1 m was tried first, and stopped sound studies of a barge in a brook, which has 0.9 m.
+
+**Test.** `TestAHouseInAValleyThatMayBeDryIsNotLeftOutOnAGuess`.

@@ -55,8 +55,19 @@ On level ground no fix is possible: a tile that covers one side of the grid is, 
 It finds no more on real land, and refuses more sound land with no way past the refusal. So it was not kept.
 The check as it stands also refuses some of those made-up terraces: unrounded, 5 of the 2,000 and 50 of the 400. It refused none of 1,200 shifted and rounded copies of Muncie and Charleston.
 
+**A corner** finds some small tiles whose edges are blurred. Two short seams must meet at a right angle, and each must fit the unit in its heights and its roughness. How well it must fit decides how many are found. The basins were made to mislead: square, with a level floor near 0.3 of the land's height, and about 0.3 of its roughness.
+
+| The unit leaves at most this share of what one step would | Of 100 blurred tiles on Muncie, refused | Of 1,000 basins |
+|---|---|---|
+| No rule for corners | 4 | 0 |
+| Any | 78 | 33 |
+| 1 | 47 | 1 |
+| **0.75** | 27 | 0 |
+
+None refused any of 500 shifts of Muncie and Charleston. The last was kept, since sound land must not be refused more often. It finds the tile that first showed this bug. So the test that is expected to fail now blurs its tile twice as widely.
+
 **Listing the tiles** [ends it](terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid.
 
 **Cost.** About 0.07 s for each million cells.
 
-**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.
+**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, `TestASmallTileWithBlurredEdgesIsFoundByItsCorner`, `TestAChannelWhoseBanksFallFasterThanItsBedHasNoSeam`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.

@@ -10,6 +10,8 @@ Open.
 
 **Tried.** Smoothing leaves few short waves, so I measured the mean square of the heights' second differences, as a share of that of their first. Muncie has 1.35, and 0.44 once smoothed. But its sound grid of 40 ft has 0.41 when it is interpolated to 20 ft, and 0.27 at 13 ft. No limit parts them.
 
+I also counted the buildings that are damaged in over half of all years. Of Muncie's 682 there are none, 187 once it is smoothed, and 624 in the wrong unit. A limit of a fifth would refuse both. But it measures the town and not the terrain, so it would refuse the sound terrain of any village that floods every other year. It was not kept.
+
 **What else was weighed.**
 
 - A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.

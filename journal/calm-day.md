@@ -9,7 +9,7 @@
 | Guess, and only give the loss of what is left out | The headline is still wrong, and what is wrongly priced shows nowhere. |
 | **Solve a low and a high day, and ask only if they disagree on over 1% of the loss** | It needs two keys, and a study with buildings at the water's edge may now stop once. |
 
-Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgement and were not fitted to gauges. A stream that is usually dry needs `calm_flow = 0`, and a sea given as one number is taken at its word. In both cases the headline gives the loss of what is left out.
+Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgement and were not fitted to gauges. So is the 0.75 m of yearly water by which it judges [a valley that may be dry](bug-dry-valley-is-taken-for-a-river.md) and [a flow that never falls](bug-steady-flow-prices-a-boathouse.md). A sea given as one number is taken at its word, and the headline gives the loss of what that leaves out.
 
 ## Reading a tide off a table
 
@@ -18,7 +18,7 @@ Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgem
 | The first row | a tide that starts at low water |
 | The highest row | any storm |
 | The lowest high water | a storm with two peaks, and a ripple near low water |
-| **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks, [unless the sea is drawn](bug-drawn-sea-hides-its-high-tide.md) |
+| **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks |
 
 A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day keeps the table's hours, cut off at that level, because a high tide that stands still [fills a lagoon](bug-large-basin-is-refused.md).
 

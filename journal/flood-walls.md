@@ -75,4 +75,4 @@ At Muncie I drew 12 lines and rings round buildings picked at random. The study 
 **Cost.** A site without walls has the same figures. Muncie's whole study took 65.5 CPU-seconds before and 66.4 after, on a quiet machine, in five runs each that spanned 63.8 to 69.9.
 The check adds 20 floods on whole cells, and up to 6 on halves that each cost about 8.
 
-**What it cannot see.** Three floods can miss a change in how often a wall is topped. And it cuts the ground that it has, so it cannot say what a finer survey would find.
+**What it cannot see.** Three floods can miss a change in how often a wall is topped, so [that is found apart](bug-walls-check-misses-topping.md). And it cuts the ground that it has, so it cannot say what a finer survey would find.

@@ -42,6 +42,9 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		if d.CellError >= 1 {
 			fmt.Fprint(w, cli.Line("; smaller cells could move it by "+money.Short(d.CellError)))
 		}
+		if d.Errors != nil { // which an earlier method's results do not give
+			fmt.Fprint(w, cli.Line("; its measured errors add up to "+money.Short(d.Errors.Total)))
+		}
 		if mixed := report.Mixed(d); mixed != "" {
 			fmt.Fprint(w, "\n  ", cli.Line(mixed))
 		}

@@ -24,6 +24,9 @@ const (
 	longestCalmDays = 30
 	// mostInDoubt is the share of the average loss that may be of buildings which a calm day may or may not wet. They are priced.
 	mostInDoubt = 0.01
+	// deepestLivedWith is the most metres of water over its ground that a real building might have about every year.
+	// One that has more can hardly be real, and one that has less is not left out on a guess.
+	deepestLivedWith = 0.75
 )
 
 // LeftOut is the buildings that stand in the baseline's water on a calm day, and that would be damaged about every year. No scenario prices them.
@@ -67,53 +70,85 @@ func leaveOut(portfolio *damage.Portfolio, rows []int) {
 	}
 }
 
-// findInTheWater sets the plan's LeftOut. It refuses a study whose loss depends on a calm day that its files leave open.
+// findInTheWater sets the plan's LeftOut and inDoubt. It refuses a study whose loss depends on a calm day that its files leave open.
 func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
-	calm, ladder := &p.study.Calm, floodsOf(plan.Scenarios[0].ladder())
-	damaged, size, err := p.damagedYearly(ctx, plan, ladder)
-	if err != nil {
-		return err
-	}
-	wet, dry, err := p.partByWater(ctx, plan, "calm", calm.Low, size, damaged, len(calm.Keys) == 0)
+	ladder := floodsOf(plan.Scenarios[0].ladder())
+	found, err := p.sortByCalmDays(ctx, plan, ladder)
 	if err != nil {
 		return err
 	}
 	losses := roughAverages(ladder, &p.study.Scenarios[0].Portfolio)
-	if len(wet) > 0 {
-		plan.LeftOut = p.describeBuildings(wet, losses)
+	if plan.inDoubt = slices.Concat(found.unsure, found.likelyDry); len(found.wet) > 0 {
+		plan.LeftOut = p.describeBuildings(found.wet, losses)
 	}
-	if len(calm.Keys) == 0 {
-		return nil
-	}
-	unsure, _, err := p.partByWater(ctx, plan, "calm_high", calm.High, size, dry, true)
-	if err != nil {
-		return err
-	}
-	for _, row := range wet {
+	for _, row := range found.wet {
 		losses[row] = 0
 	}
-	if inDoubt := p.describeBuildings(unsure, losses); inDoubt.Loss > mostInDoubt*total(losses) {
+	if unsure := p.describeBuildings(found.unsure, losses); unsure.Loss > mostInDoubt*total(losses) {
 		return fmt.Errorf("the study cannot tell whether %d of its buildings, such as %q, stand in the water on a calm day and so must be left out. "+
 			"They would be damaged about every year, and make %.0f%% of the average loss; give %s",
-			len(unsure), inDoubt.IDs[0], 100*inDoubt.Loss/total(losses), strings.Join(calm.Keys, ", and "))
+			len(unsure.IDs), unsure.IDs[0], 100*unsure.Loss/total(losses), strings.Join(p.study.Calm.Keys, ", and "))
 	}
 	return nil
 }
 
-// damagedYearly returns the rows of the buildings that the yearly flood damages, and its size. Each mode has its own
+// calmRows are those of the buildings that the yearly flood damages, and that a calm day may wet. See journal/calm-day.md.
+type calmRows struct{ wet, unsure, likelyDry []int }
+
+func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved) (found calmRows, err error) {
+	damaged, yearly, err := p.damagedYearly(ctx, plan, ladder)
+	part := func(label string, day study.CalmDay, flows []hydro.Point, rows []int, isLast bool) (wet, dry []int) {
+		if day.Flows = flows; err == nil && len(rows) > 0 {
+			wet, dry, err = p.partByWater(ctx, plan, label, day, yearly.flow(), rows, isLast)
+		}
+		return wet, dry
+	}
+	byDepth := func(rows []int) (deep, shallow []int) {
+		return partRows(rows, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
+	}
+	calm, dry := &p.study.Calm, []int(nil)
+	found.wet, dry = part("calm", calm.Low, calm.Low.Flows, damaged, len(calm.Keys) == 0)
+	if len(calm.Keys) > 0 {
+		found.unsure, dry = part("calm_high", calm.High, calm.High.Flows, dry, true)
+	}
+	if !slices.Equal(calm.Dry, calm.Low.Flows) {
+		deep, shallow := byDepth(found.wet)
+		stillWet, onlyByGuess := part("calm_dry", calm.Low, calm.Dry, shallow, false)
+		found.wet, found.unsure = slices.Sorted(slices.Values(append(deep, stillWet...))), append(found.unsure, onlyByGuess...)
+	}
+	if !slices.Equal(calm.Steady, calm.High.Flows) {
+		covered, _ := part("calm_steady", calm.High, calm.Steady, dry, false)
+		deep, shallow := byDepth(covered)
+		found.unsure, found.likelyDry = append(found.unsure, deep...), shallow
+	}
+	return found, err
+}
+
+func partRows(rows []int, test func(row int) bool) (passed, failed []int) {
+	for _, row := range rows {
+		if test(row) {
+			passed = append(passed, row)
+		} else {
+			failed = append(failed, row)
+		}
+	}
+	return passed, failed
+}
+
+// damagedYearly returns the rows of the buildings that the yearly flood damages, and that flood. Each mode has its own
 // ladder, so that only shows whether there can be any. In most studies there are none, and the flood need not be solved.
-func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved) (rows []int, size float64, err error) {
+func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved) (rows []int, yearly solved, err error) {
 	baseline := &p.study.Scenarios[0]
 	larger := slices.IndexFunc(ladder, func(flood solved) bool { return flood.chance <= yearlyChance })
 	harmless := larger >= 0 && roughLoss(ladder[larger].depths[1:], &baseline.Portfolio) == 0
 	if river := &baseline.Site.River; harmless || len(river.Inflows)+len(river.Sea.Cells) == 0 {
-		return nil, 0, nil
+		return nil, yearly, nil
 	}
 	job, err := p.solvePilots(ctx, "yearly", holding(baseline.Site), &baseline.Peaks, sim.Pilots{{
 		Reference: sim.Reference{Period: 1 / yearlyChance}, Tuning: baseline.Site.River.Settings.Tuning,
 	}})
 	if err != nil {
-		return nil, 0, err
+		return nil, yearly, err
 	}
 	plan.Trials = append(plan.Trials, job)
 	depths := job.Result.Outputs[sim.DepthsOutput].Floats(0)
@@ -122,15 +157,12 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 			rows = append(rows, row)
 		}
 	}
-	return rows, depths[0], nil
+	return rows, solved{depths: depths}, nil
 }
 
-// partByWater solves a calm day, if there are any rows of buildings, to find those that it wets.
+// partByWater solves a calm day, to find which of some buildings it wets.
 // What the last such day leaves dry is priced, so its flow must have come all the way.
 func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
-	if len(rows) == 0 {
-		return nil, nil, nil
-	}
 	site := calmSite(p.study.Scenarios[0].Site, day)
 	if isLast && len(day.Flows) > 0 {
 		site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
@@ -145,13 +177,7 @@ func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day 
 	}
 	plan.Trials = append(plan.Trials, jobs...)
 	depths := floodsOf(jobs)[0].later // a low flow takes longer than a flood to run down the river
-	for _, row := range rows {
-		if depths[row] > damage.WetDepth {
-			wet = append(wet, row)
-		} else {
-			dry = append(dry, row)
-		}
-	}
+	wet, dry = partRows(rows, func(row int) bool { return depths[row] > damage.WetDepth })
 	return wet, dry, nil
 }
 

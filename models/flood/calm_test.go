@@ -2,6 +2,7 @@ package flood
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -132,7 +133,8 @@ func TestEveryKindOfSeaHasACalmDay(t *testing.T) {
 		"'one_hump_m'":                                unsure,
 		"'one_hump_m', calm_level = 1":                "[flat]",
 		"'one_hump_m', calm_level = 0":                "nobody",
-		"'one_hump_m'" + drawn:                        "nobody",
+		"'one_hump_m'" + drawn:                        unsure,
+		"'one_hump_m', calm_level = 1" + drawn:        "[flat]",
 		"'rising_surge_m'" + drawn:                    unsure,
 		"'with_surge_m'" + drawn:                      unsure,
 		"'with_surge_m', tide = 'from_low_m'" + drawn: "[flat]",
@@ -185,5 +187,38 @@ func TestACalmDaysTideEbbsAfterItsLastRow(t *testing.T) {
 	site := brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nduration_hours = 8").Replace("series.csv", "8,101,101,", "8,101.5,101.5,")
 	if sea := load(t, site, nil).Calm.Low.Sea; sea.At(24*3600, 0) > 101.25 {
 		t.Errorf("the sea stays at high water: %v", sea)
+	}
+}
+
+func TestAHouseInAValleyThatMayBeDryIsNotLeftOutOnAGuess(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	for calm, want := range map[string]string{"": "as its calm_flow", ", calm_flow = 0": "nobody", ", calm_flow = 1": "[house]"} {
+		site := madeUp(12, 9, 50, func(x, y float64) float64 { return 10 - x/500 + math.Abs(y-225)/100 }, "house,275,225,RES,0,1000000,0\n", `years = 100
+outflow = [{ edge = "east", slope = 0.002 }]
+flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.25, log_skew = 0, sizes = 4 }
+inflow = { edge = "west", from = 200, to = 250`+calm+" }")
+		if got := whoIsLeftOut(t, site, "fast"); !strings.HasSuffix(got, want) {
+			t.Errorf("with %q: got %s, want %s", calm, got, want)
+		}
+	}
+}
+
+// A quarter of either flow leaves the flat dry. The larger puts over a metre on it.
+func TestABuildingThatASteadyFlowCoversIsRefusedOrIsPartOfTheError(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	with := func(flow string) brook.Site {
+		return estuary(onTheFlat, `flows = { unit = "m3/s" }
+sea = { edge = "west", below = -2, level = "storm_m", calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }
+inflow = { edge = "east", from = 100, to = 200, flow = `+flow+" }", "hours,storm_m\n0,-3.5\n2,-2\n5,-3.5\n")
+	}
+	if got := whoIsLeftOut(t, with("2400"), "fast"); !strings.HasSuffix(got, "as its calm_flow") {
+		t.Errorf("in deep water: %s", got)
+	}
+	for flow, inDoubt := range map[string]float64{"1200": 1, "1200, calm_flow = 20": 0} {
+		if got := run(t, load(t, with(flow), nil), t.TempDir(), nil).Scenarios[0]; got.AverageAnnualLoss == 0 || got.Errors.Calm != inDoubt*got.BuildingLoss[0] {
+			t.Errorf("with flow = %s, the loss is %v, with the errors %+v", flow, got.AverageAnnualLoss, got.Errors)
+		}
 	}
 }

@@ -103,7 +103,7 @@ func (p planner) prepareDraft(ctx context.Context, plan *Plan) []func() error {
 		solve := floods.once(key, func() ([]*Job, error) {
 			if p.study.Mode == sim.Full {
 				common := slices.Index(sim.LikeliestPeriods(sim.Full), draftPeriods[1])
-				return p.solveReferences(ctx, scenario.Name+"-maps", holding(scenario.Site), &scenario.Peaks, common, common+1)
+				return p.solveReferences(ctx, scenario.Name+"-maps", sim.Full, holding(scenario.Site), &scenario.Peaks, common, common+1)
 			}
 			return p.solveFlows(ctx, scenario.Name+"-flows", &scenario.Site, draftSizes(p.study, scenario))
 		})

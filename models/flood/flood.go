@@ -38,8 +38,9 @@ type Plan struct {
 	// Calibration is nil if the study has no evidence. Its jobs are among the Trials.
 	Calibration *Calibration
 
-	asRead *study.Study      // with its sites on the terrain's cells
-	walls  map[int]wallTrial // by scenario
+	inDoubt []int             // the rows of the buildings that are priced, though a calm day may wet them
+	asRead  *study.Study      // with its sites on the terrain's cells
+	walls   map[int]wallTrial // by scenario
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
@@ -56,6 +57,10 @@ type ScenarioJobs struct {
 
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
+	// subgridMoves is the shares by which the finest cells move the average loss, by the flood of each of
+	// the sim.SplitPeriods in subgridTrials, and then by whatever more its pilots found.
+	subgridMoves  []float64
+	subgridTrials []*Job
 	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
@@ -63,7 +68,7 @@ type ScenarioJobs struct {
 
 // Solved returns the jobs that come before the years.
 func (s ScenarioJobs) Solved() []*Job {
-	return slices.Concat(s.Trials, s.Flows, s.Maps, s.Worst)
+	return slices.Concat(s.Trials, s.subgridTrials, s.Flows, s.Maps, s.Worst)
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
@@ -138,6 +143,9 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			return p.measureSplit(ctx, plan, func() error { return cmp.Or(prepare[0](), mapped[0]()) })
 		})
 		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
+		for i := range scenarios {
+			group.Go(func() error { return p.measureSubgrid(ctx, plan, i, prepare[i]) })
+		}
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare) })
 	for i := range scenarios {

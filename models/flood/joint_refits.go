@@ -24,9 +24,13 @@ type jointRefits struct {
 	fitted []float64              // the logarithm of the copula's density at each year
 	// top is each peak's last band, which takes in all that are too rare to have years of their own.
 	top [sim.MostPeaks]int
+	// tails has the years of that band, each with the one that it would otherwise have.
+	tails [sim.MostPeaks][]tailYear
 	// groups joins each peak's neighbouring bands until they have enough years to be raked.
 	groups [sim.MostPeaks][sim.RecordMarks + 1]uint8
 }
+
+type tailYear struct{ year, band int }
 
 func newJointRefits(gauges []refits, companions []sim.Companion, years []weightedYear) *jointRefits {
 	const fewestYears = 3
@@ -40,6 +44,9 @@ func newJointRefits(gauges []refits, companions []sim.Companion, years []weighte
 		j.top[peak] = max(slices.Sorted(slices.Values(bands))[max(len(bands)-fewestYears, 0)], 1)
 		for i, band := range bands {
 			j.bands[i][peak] = uint8(min(band, j.top[peak]))
+			if band >= j.top[peak] {
+				j.tails[peak] = append(j.tails[peak], tailYear{i, band})
+			}
 		}
 		j.group(peak)
 	}
@@ -102,10 +109,33 @@ func (j *jointRefits) factorsUnder(refit int) []float64 {
 			factors[i] *= portable.Exp(j.logCopula(scores) - j.fitted[i])
 		}
 	}
+	for peak := range j.gauges {
+		j.shapeTail(factors, peak, refit)
+	}
 	if len(j.companions) > 0 {
 		j.rake(factors, &likelier)
 	}
 	return factors
+}
+
+// shapeTail shares the weight of a peak's top band among its years as a refit does. One with a longer tail gives more to the rarest, which lose most.
+func (j *jointRefits) shapeTail(factors []float64, peak, refit int) {
+	gauge := j.gauges[peak]
+	likelier := func(band int) float64 {
+		from, to := stretch(gauge.chances[refit], band)
+		fittedFrom, fittedTo := stretch(gauge.marks, band)
+		return (to - from) / (fittedTo - fittedFrom)
+	}
+	var before, after float64
+	for _, t := range j.tails[peak] {
+		weight := j.years[t.year].weight
+		before, after = before+weight, after+float64(weight*likelier(t.band))
+	}
+	for _, t := range j.tails[peak] {
+		if after > 0 {
+			factors[t.year] *= likelier(t.band) / after * before
+		}
+	}
 }
 
 // rake scales the factors, by one peak after another, until each group's years weigh what its gauge's own refit says (Deming and Stephan, 1940).
@@ -156,5 +186,19 @@ func (j *jointRefits) reweigh(scenarios []Scenario) []refitted {
 			}
 		}
 	}
+	for i := range scenarios {
+		all[i].highError = j.errorAtTop(scenarios[i].weighted, all[i].averages)
+	}
 	return all
+}
+
+// errorAtTop returns the standard error of an average under the refit that ends its range. That one may rest on a few
+// of the rarest years, which hardly count in the average itself. A study with more years than are refitted has plenty of those.
+func (j *jointRefits) errorAtTop(w *weightedYears, averages []float64) float64 {
+	top := slices.Index(averages, rangeOf(slices.Clone(averages)).High)
+	if top < 0 || len(w.years) > len(j.years) {
+		return 0
+	}
+	factors := j.factorsUnder(top)
+	return w.standardError(func(year int) float64 { return float64(factors[year] * w.years[year].value) })
 }

@@ -196,3 +196,20 @@ func TestAHarmlessGaugeLeavesTheExpectedLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestFewYearsDoNotNarrowTheRange(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	gauges, _ := refittedGauges()
+	companions, byBothPeaks := correlated(0.5, 0.3, 0.15), func(river, sea, _ float64) float64 { return min(river, sea) }
+	truth, least := trueRanges(companions, byBothPeaks)[0], math.Inf(1)
+	for seed := range 24 {
+		s := weightedByPeaks(companions, seed, 100, byBothPeaks)
+		average := s.weighted.mean(func(year int) float64 { return s.weighted.years[year].value })
+		stated := widenedRange(newJointRefits(gauges, companions, s.weighted.years).reweigh([]Scenario{s})[0].averages, average, s.StandardError)
+		least = min(least, (stated.High-stated.Low)/(truth.High-truth.Low))
+	}
+	if least < 0.75 {
+		t.Errorf("a study of 100 years states a range that is %.2f times as wide as the true one", least)
+	}
+}

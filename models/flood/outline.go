@@ -149,6 +149,9 @@ func floodsBeforeYears(s *study.Study) uint64 {
 	floods, counted := 0, map[job]bool{}
 	if canSplit(&s.Scenarios[0].Site.River) {
 		floods = splitFloods * splitCost
+		if s.Mode == sim.Fast {
+			floods++
+		}
 	}
 	for i := range s.Scenarios {
 		bare := s.Scenarios[i] // since hashing a large terrain takes long

@@ -37,7 +37,7 @@ func TestStudyOnAPool(t *testing.T) {
 	path := brook.New().Append("study.toml", "[pool]\nassurance = 'screening'").Write(t)
 
 	forecast := tidepool[map[string]any](t, config, "estimate", path)
-	if forecast["floods_before_years"] != 111.0 || forecast["core_hours"] == 0.0 {
+	if forecast["floods_before_years"] != 120.0 || forecast["core_hours"] == 0.0 {
 		t.Errorf("the estimate is %v", forecast)
 	}
 	screened := tidepool[Results](t, config, "flood", "run", path)
@@ -45,7 +45,7 @@ func TestStudyOnAPool(t *testing.T) {
 		t.Error("a screened study is marked as sealed")
 	}
 	rows := tidepool[client.JobPage](t, config, "job", "list").Jobs
-	if len(rows) != 1 || rows[0].State != client.Screened || !rows[0].HasReport || rows[0].Members.Count != 5 {
+	if len(rows) != 1 || rows[0].State != client.Screened || !rows[0].HasReport || rows[0].Members.Count != 6 {
 		t.Fatalf("the study is listed as %+v", rows)
 	}
 	tidepool[client.Job](t, config, "seal", rows[0].ID)
@@ -54,7 +54,7 @@ func TestStudyOnAPool(t *testing.T) {
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
 	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
-	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 5 {
+	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 6 {
 		t.Fatalf("on the pool: %+v; locally: %+v", sealed, local)
 	}
 	for i, job := range sealed.Jobs() {

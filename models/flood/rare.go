@@ -1,7 +1,6 @@
 package flood
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -20,6 +19,29 @@ func readRare(table reduce.Table) (r rareYears) {
 		r.chances, r.values = append(r.chances, table.Float(row, 0)), append(r.values, table.Float(row, 1)/cents)
 	}
 	return r
+}
+
+// less returns the changes from another scenario's.
+func (r rareYears) less(other rareYears) rareYears {
+	r.values = slices.Clone(r.values)
+	for i, value := range other.values {
+		r.values[i] -= value
+	}
+	return r
+}
+
+// rangeOfMean is [widenedRange] for an average. Any rare years count in its range, so their error does if it is the smaller.
+func (r rareYears) rangeOfMean(refitted []float64, mean, standardError float64) *Range {
+	parts, run := make([]float64, len(r.values)), make([]int32, len(r.values))
+	for i, value := range r.values {
+		parts[i], run[i] = float64(r.chances[i]*value), int32(i)
+	}
+	if count := float64(len(parts)); count > 0 {
+		if own := count * (strata{run}).standardError(parts, count); own < standardError {
+			mean, standardError = total(parts), own
+		}
+	}
+	return widenedRange(refitted, mean, standardError)
 }
 
 // unseenError returns the standard error that a mean over allYears has from values beyond any that its years met.
@@ -42,27 +64,29 @@ func (r rareYears) chanceOfLoss() (chance float64) {
 	return chance
 }
 
-// worstYearError returns the standard error of a period's loss that is read off the worst year. That year
-// lies anywhere beyond the period, and only the rare years say how far the losses there are from the period's own.
-func (r rareYears) worstYearError(period float64) float64 {
-	order := make([]int, len(r.values))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(r.values[b], r.values[a]) })
-	beyond := 0.0
-	for rank, year := range order {
-		if beyond += r.chances[year]; beyond < 1/period {
-			continue
+// periodLoss reads a return period's loss off the rare years, for one that too few of the others pass. The worst
+// of T years lies anywhere beyond the T-year flood, and so is too high on average. Only a study of maps has a leap.
+func (r rareYears) periodLoss(period int, leap *firstLeap) PeriodLoss {
+	var years, floods [][]float64
+	count, leastFlooded, rarer := float64(len(r.values)), slices.Max(r.values), total(r.chances)
+	for i, value := range r.values {
+		year, flood := make([]float64, sim.WeightedYearLength), make([]float64, sim.WeightedFloodLength)
+		year[sim.YearScores], flood[sim.FloodYear] = float64(i), float64(i) // their peaks rise
+		flood[sim.FloodWeight], flood[sim.FloodCents] = count*r.chances[i], cents*value
+		years, floods = append(years, year), append(floods, flood)
+		if leap != nil && rarer*leap.period <= 1 {
+			leastFlooded = min(leastFlooded, value)
 		}
-		variance := 0.0
-		for _, worse := range order[:rank] {
-			off := r.values[worse] - r.values[year]
-			variance += float64(r.chances[worse] * float64(off*off))
-		}
-		return math.Sqrt(variance * period)
+		rarer -= r.chances[i]
 	}
-	return 0
+	weighted := newWeightedYears(years, floods, count)
+	weighted.stratify()
+	loss := weighted.ranking.Loss(float64(period))
+	low, high := weighted.periodInterval(float64(period))
+	if leap != nil {
+		loss, low = max(loss, leastFlooded), max(low, min(leap.leastLoss, leastFlooded))
+	}
+	return PeriodLoss{ReturnPeriod: period, Loss: loss, StandardError: max(high-loss, loss-low) / z95}
 }
 
 // together returns the standard error of the sum of two that are independent.

@@ -2,6 +2,7 @@ package flood
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -69,10 +70,30 @@ func rangeOf(values []float64) *Range {
 	return &Range{low, high}
 }
 
+// widenedRange returns a figure's, from its values under the refits. Those rest on simulated years, which may be few.
+// So each end moves out by the figure's own margin, or in proportion if it is the larger. None crosses zero.
+func widenedRange(refitted []float64, figure, standardError float64) *Range {
+	r := rangeOf(refitted)
+	if standardError == 0 {
+		return r
+	}
+	margin := float64(z95 * standardError)
+	moved := func(end, outward float64) float64 {
+		by := float64(margin * max(math.Abs(end)/max(math.Abs(figure), margin), 1))
+		if end*outward <= 0 {
+			by = min(by, math.Abs(end))
+		}
+		return end + float64(outward*by)
+	}
+	return &Range{moved(r.Low, -1), moved(r.High, 1)}
+}
+
 // refitted is a scenario's average annual loss under each refit, and likewise the loss of each of its return periods.
 type refitted struct {
 	averages     []float64
 	periodLosses [][]float64
+	// highError is the standard error of the average at the top of its range, in full mode.
+	highError float64
 }
 
 // doubtRecords runs a job for each gauge, which says how far its record can be trusted. Its seed is fixed.
@@ -121,14 +142,15 @@ func (r *Results) addRanges(records []*Job) {
 			for refit := range changes {
 				changes[refit] = averages[refit] - all[against].averages[refit]
 			}
-			s.Difference.Range = rangeOf(changes)
+			s.Difference.Range = s.rare.less(r.Scenarios[against].rare).rangeOfMean(changes, s.Difference.Mean, s.Difference.StandardError)
 		}
 		if s.AverageAnnualLoss == 0 {
 			continue // another fit may bring larger floods, and these years cannot say what those would cost
 		}
-		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), rangeOf(averages)
-		for j := range s.Losses {
-			s.Losses[j].Range = rangeOf(periodLosses[j])
+		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), s.rare.rangeOfMean(averages, s.AverageAnnualLoss, s.StandardError)
+		s.Range.High = max(s.Range.High, rangeOf(averages).High+float64(z95*all[i].highError))
+		for j, loss := range s.Losses {
+			s.Losses[j].Range = widenedRange(periodLosses[j], loss.Loss, loss.StandardError)
 		}
 	}
 }

@@ -59,6 +59,7 @@ type Scenario struct {
 	ExpectedAnnualLoss *float64     `json:"expected_annual_loss,omitempty"`
 	Range              *Range       `json:"range,omitempty"`
 	StandardError      float64      `json:"standard_error"`
+	Errors             *Errors      `json:"errors,omitempty"`
 	StandardDeviation  float64      `json:"standard_deviation"`
 	Losses             []PeriodLoss `json:"losses"`
 	Difference         *Difference  `json:"difference,omitempty"`
@@ -115,6 +116,7 @@ type PeriodLoss struct {
 	Loss          float64 `json:"loss"`
 	Range         *Range  `json:"range,omitempty"`
 	StandardError float64 `json:"standard_error"`
+	Errors        *Errors `json:"errors,omitempty"`
 }
 
 // Difference is a scenario's average annual loss minus that of the one which it is against, with its
@@ -131,6 +133,7 @@ type Difference struct {
 	Low           float64 `json:"low"`
 	High          float64 `json:"high"`
 	Range         *Range  `json:"range,omitempty"`
+	Errors        *Errors `json:"errors,omitempty"`
 }
 
 // Year is one simulated year. Its flow is in the study's unit, or is a return period in a study of maps.
@@ -205,6 +208,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	}
 	addDifferences(s, r.Scenarios)
 	r.withholdUnsureChanges(plan)
+	r.addErrors(plan)
 	if s.Precision != 0 {
 		r.Precision = precisionOf(s.Precision, r.Scenarios)
 	}

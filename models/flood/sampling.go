@@ -62,9 +62,6 @@ func (s *Scenario) periodError(flooded ord.Ranking, period float64) float64 {
 			standardError = max(standardError, math.Abs(lossAtChance(flooded, rank/float64(len(flooded)))-loss)/z95)
 		}
 	}
-	if 2*period > years {
-		return max(standardError, s.rare.worstYearError(period))
-	}
 	return standardError
 }
 

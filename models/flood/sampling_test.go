@@ -119,3 +119,19 @@ func TestTheErrorOfTheWorstYearHoldsTheTruth(t *testing.T) {
 		t.Errorf("the 95%% interval held the truth in %d of %d seeds", held, studies)
 	}
 }
+
+func TestAShortStudysLongestPeriodHasNoBias(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	dir, site, mean := t.TempDir(), oneHouse(275, 0, "years = 100"), 0.0
+	hundredYear := func(adjust func(*study.File)) float64 {
+		return run(t, load(t, site, adjust), dir, nil).Scenarios[0].Losses[slices.Index(headlinePeriods, 100)].Loss
+	}
+	const studies = 20
+	for seed := range int64(studies) {
+		mean += hundredYear(func(f *study.File) { f.Seed = seed }) / studies
+	}
+	if truth := hundredYear(study.WithYears(100_000)); math.Abs(mean/truth-1) > 0.02 {
+		t.Errorf("studies of 100 years give a 100-year loss of %.0f on average, for %.0f", mean, truth)
+	}
+}

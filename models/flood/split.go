@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// splitFloods are solved on cells of half the size, where each takes as long as splitCost others.
-	splitFloods, splitCost = 3, 8
+	splitFloods, splitCost = 4, 8
 	// leastChance stands for that of a flood beyond a distribution's end.
 	leastChance = 1e-6
 )
@@ -35,29 +36,67 @@ func (p planner) measureSplit(ctx context.Context, plan *Plan, baselineSolved fu
 	maps.DeleteFunc(outputs, func(name string, _ output) bool { return name != sim.DepthsOutput && name != sim.TilesOutput })
 	file := jobFile{Args: []string{sim.Split}, Seed: "none", Shards: uint64(len(sim.SplitPeriods)), site: holding(baseline.Site), Outputs: outputs}
 	job, err := p.writeAndRun(ctx, "split", file, map[string][]byte{sim.PeaksInput: sim.Encode(&baseline.Peaks)})
+	var common []*Job
+	if first := slices.Index(sim.LikeliestPeriods(sim.Full), sim.SplitPeriods[0]); err == nil && p.study.Mode == sim.Fast { // whose maps lack so common a flood
+		common, err = p.solveReferences(ctx, "unsplit", sim.Full, holding(baseline.Site), &baseline.Peaks, first, first+1)
+	}
 	if err == nil {
 		err = baselineSolved()
 	}
 	if err != nil {
 		return err
 	}
-	ladder, references := priceLadder(floodsOf(jobs.ladder()), &baseline.Portfolio), floodsOf(jobs.Maps)
+	ladder, references := priceLadder(floodsOf(jobs.ladder()), &baseline.Portfolio), floodsOf(slices.Concat(common, jobs.Maps))
+	// The solver's error halves with the cells, so all further halvings together do as much again.
+	twice := func(factor float64) float64 { return math.Abs(float64(factor*factor) - 1) }
 	// The loss may move in two ways. The same flood may do other damage. Or it may hold the water of a rarer
 	// or a commoner one, which changes how often a levee is topped even where that changes no damage.
+	// Floods that move opposite ways are not set against each other: so few cannot show where between them the sign changes.
 	var byDamage, byWater float64
 	for row, near := range ladder.nearEach(sim.SplitPeriods) {
 		depths, tiles := job.Result.Outputs[sim.DepthsOutput].Floats(row), job.Result.Outputs[sim.TilesOutput].Floats(row)
-		whole, damaged := references[slices.Index(sim.LikeliestPeriods(p.study.Mode), sim.SplitPeriods[row])], 1.0
-		// A flood that barely does damage may do many times as much on split cells, which says little of the costly ones near it.
-		if loss := roughLoss(whole.depths[1:], &baseline.Portfolio); loss+near.meanLoss > 0 {
-			damaged += (roughLoss(depths[1:], &baseline.Portfolio) - loss) / max(loss, near.meanLoss)
-		}
-		byDamage += float64(near.share * damaged)
-		byWater += float64(near.share * ladder.withChancesTimes(ladder.chanceOfWater(total(whole.tiles))/ladder.chanceOfWater(total(tiles))))
+		whole := references[len(common)+slices.Index(sim.LikeliestPeriods(p.study.Mode), sim.SplitPeriods[row])]
+		byDamage += float64(near.share * twice(1+near.moved(whole.depths, depths, &baseline.Portfolio)))
+		byWater += float64(near.share * twice(ladder.withChancesTimes(ladder.chanceOfWater(total(whole.tiles))/ladder.chanceOfWater(total(tiles)))))
 	}
-	// The solver's error halves with the cells, so all further halvings together do as much again.
-	share := func(factor float64) float64 { return math.Abs(float64(factor*factor) - 1) }
-	plan.Trials, plan.Cells.SplitError = append(plan.Trials, job), new(max(share(byDamage), share(byWater)))
+	plan.Trials, plan.Cells.SplitError = slices.Concat(plan.Trials, []*Job{job}, common), new(max(byDamage, byWater))
+	return nil
+}
+
+// measureSubgrid solves the same few floods on a scenario's sub-grid and on the finest cells, if it has had pilots. Those look at
+// the flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
+func (p planner) measureSubgrid(ctx context.Context, plan *Plan, index int, prepare func() error) error {
+	scenario, asRead, jobs, finest := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Scenarios[index], plan.Cells.Subgrid.Against
+	if finest == 0 || index > 0 && jobs.subgrid == nil {
+		return nil
+	}
+	fine := subgrid.New(&asRead.River, finest).Site(asRead)
+	fine.River.Settings.Tuning = subgrid.Untuned(finest).Tuning
+	for _, side := range []struct {
+		suffix string
+		site   *sim.Site
+	}{{"-finest", holding(fine)}, {"-coarse", holding(scenario.Site)}} {
+		var pilots sim.Pilots
+		for _, period := range sim.SplitPeriods {
+			pilots = append(pilots, sim.Pilot{Reference: sim.Reference{Period: period}, Tuning: side.site.River.Settings.Tuning})
+		}
+		job, err := p.solvePilots(ctx, scenario.Name+side.suffix, side.site, &scenario.Peaks, pilots)
+		if err != nil {
+			return err
+		}
+		jobs.subgridTrials = append(jobs.subgridTrials, job)
+	}
+	if err := prepare(); err != nil {
+		return err
+	}
+	onFine, onCoarse := jobs.subgridTrials[0].Result.Outputs[sim.DepthsOutput], jobs.subgridTrials[1].Result.Outputs[sim.DepthsOutput]
+	byPilots := cmp.Or(jobs.subgrid, &plan.Cells.Subgrid).Error
+	for row, near := range priceLadder(floodsOf(jobs.ladder()), &scenario.Portfolio).nearEach(sim.SplitPeriods) {
+		const unseen = 2 // the floods near it may differ by more
+		moved := float64(unseen * near.share * near.moved(onCoarse.Floats(row), onFine.Floats(row), &scenario.Portfolio))
+		jobs.subgridMoves, byPilots = append(jobs.subgridMoves, moved), byPilots-math.Abs(moved)
+	}
+	jobs.subgridMoves = append(jobs.subgridMoves, max(byPilots, 0))
 	return nil
 }
 
@@ -89,6 +128,16 @@ func (l pricedLadder) parts(factor float64) []float64 {
 type nearFloods struct {
 	share    float64 // of the average loss
 	meanLoss float64 // in the years in which they do any damage
+}
+
+// moved returns the share by which their loss changes, given two rows of sim.DepthsOutput for the flood that stands for them.
+// One that barely does damage may do many times as much on other cells, which says little of the costly ones near it.
+func (n nearFloods) moved(from, to []float64, portfolio *damage.Portfolio) float64 {
+	loss := roughLoss(from[1:], portfolio)
+	if loss+n.meanLoss == 0 {
+		return 0
+	}
+	return (roughLoss(to[1:], portfolio) - loss) / max(loss, n.meanLoss)
 }
 
 // nearEach gives each flood to the nearest of some periods. If none does damage, as behind levees that hold, the first has the whole share.

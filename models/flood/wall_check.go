@@ -22,6 +22,7 @@ import (
 var wallPeriods = []float64{1.5, 2.5, 5, 10, 25, 50, 100, 300, 1500, 10_000}
 
 const (
+	halvedFloods = 3
 	// The two changes may differ by these shares of the larger, of the loss of the buildings that they touch, and of the whole loss.
 	// The second is for a wall that saves on one bank about what it adds on the other.
 	ofChange, ofTouched, ofWhole = 0.2, 0.04, 0.001
@@ -38,6 +39,8 @@ type WallCheck struct {
 	Holds bool `json:"holds"`
 	// Floods has a comparison with the levees that can fail holding, and another with them at their weakest if there are any.
 	Floods []HalvedChange `json:"floods,omitempty"`
+	// Topping is how far the change moves there because the levees are topped more or less often.
+	Topping float64 `json:"topping,omitempty"`
 }
 
 // HalvedChange is a change in the average annual loss, roughly, from a few floods on the study's cells and on halved ones.
@@ -64,7 +67,7 @@ func (w *WallCheck) cellError(loss float64) (most float64) {
 		}
 		most = max(most, moved)
 	}
-	return most
+	return most + float64(2*w.Topping)
 }
 
 // A wallTrial is a scenario's check, and the jobs that it took.
@@ -134,7 +137,10 @@ func (c wallChecker) run(ctx context.Context, prepare []func() error) error {
 		change.Breached = kind == sim.Breached
 		c.check.Floods, c.check.Holds = append(c.check.Floods, change), c.check.Holds && change.holds()
 	}
-	return nil
+	for side := 0; side < len(c.pair) && c.check.Holds && err == nil; side++ {
+		err = c.checkTopping(ctx, side, whole[:len(wallPeriods)])
+	}
+	return err
 }
 
 // halve returns a scenario's site on cells of half the size. If those would need a far larger machine than the study, it has a sub-grid.
@@ -149,11 +155,13 @@ func (c wallChecker) halve(index int) sim.Site {
 	return subgrid.New(&site.River, size).Site(site)
 }
 
+var sideSuffixes = [...]string{"_before", "_after"}
+
 // solve runs some floods in both scenarios.
 func (c wallChecker) solve(ctx context.Context, label string, floods sim.Pilots, siteOf func(scenario int) sim.Site) ([]*Job, error) {
 	jobs := make([]*Job, 2)
 	group, ctx := errgroup.WithContext(ctx)
-	for side, suffix := range [...]string{"_before", "_after"} {
+	for side, suffix := range sideSuffixes {
 		site, floods := siteOf(c.pair[side]), slices.Clone(floods) // in turn, since halving takes much memory
 		for i := range floods {
 			floods[i].Tuning = site.River.Settings.Tuning
@@ -217,11 +225,11 @@ func typicalFloods(floods []lossPair) (chosen []sample) {
 	for i := range parts {
 		parts[i] = parts[i]/cmp.Or(loss, 1) + changes[i]/cmp.Or(change, 1)
 	}
-	for _, i := range equalParts(parts, splitFloods) {
+	for _, i := range equalParts(parts, halvedFloods) {
 		if len(chosen) == 0 || chosen[len(chosen)-1].whole != i {
 			chosen = append(chosen, sample{whole: i})
 		}
-		chosen[len(chosen)-1].years += years[i] * total(parts) / (splitFloods * parts[i])
+		chosen[len(chosen)-1].years += years[i] * total(parts) / (halvedFloods * parts[i])
 	}
 	return chosen
 }

@@ -140,9 +140,15 @@ func (w *weightedYears) weightsByChance() func(chance float64) float64 {
 	return func(chance float64) float64 { return -lightestFirst.At(chance) }
 }
 
-// periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the chance of passing
-// the loss, and read the ranking so far to each side. The further side counts, since the curve may jump on one of them.
+// periodError returns the standard error of a return period's loss. The further side of its interval counts, since the curve may jump on one of them.
 func (w *weightedYears) periodError(period float64) float64 {
+	low, high := w.periodInterval(period)
+	loss := w.ranking.Loss(period)
+	return max(high-loss, loss-low) / z95
+}
+
+// periodInterval returns its 95% interval, by Woodruff's method: find that of the chance of passing the loss, and read the ranking at its ends.
+func (w *weightedYears) periodInterval(period float64) (low, high float64) {
 	years, loss, passed := float64(len(w.years)), w.ranking.Loss(period), make([]float64, len(w.years))
 	for _, flood := range w.floods {
 		if flood.loss >= loss && flood.loss > 0 {
@@ -154,7 +160,7 @@ func (w *weightedYears) periodError(period float64) float64 {
 		deviation = together(deviation, typicalOf(passed)/years)
 	}
 	margin := float64(z95 * deviation)
-	return max(w.ranking.At(1/period-margin)-loss, loss-w.ranking.At(1/period+margin)) / z95
+	return w.ranking.At(1/period + margin), w.ranking.At(1/period - margin)
 }
 
 // yearsPastAPeriod is how many must pass a return period for its loss or its map to be more than noise.

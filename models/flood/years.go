@@ -111,7 +111,11 @@ func (s *Scenario) setStratified(seed [32]byte, losses []float64, rare rareYears
 			break
 		}
 		loss := PeriodLoss{ReturnPeriod: period, Loss: s.Curve.Loss(float64(period))}
-		if leap == nil || float64(period) >= leap.period {
+		switch {
+		case leap != nil && float64(period) < leap.period:
+		case yearsPastAPeriod*period > len(losses):
+			loss = rare.periodLoss(period, leap)
+		default:
 			loss.StandardError = s.periodError(flooded, float64(period))
 		}
 		s.Losses = append(s.Losses, loss)
@@ -162,12 +166,9 @@ func (s *Scenario) changeError(from *Scenario, years float64) float64 {
 	if w := s.weighted; w != nil {
 		return w.standardError(func(year int) float64 { return w.years[year].value - from.weighted.years[year].value })
 	}
-	changes, rare := slices.Clone(s.yearLoss), rareYears{s.rare.chances, slices.Clone(s.rare.values)}
+	changes, rare := slices.Clone(s.yearLoss), s.rare.less(from.rare)
 	for year, loss := range from.yearLoss {
 		changes[year] -= loss
-	}
-	for i, value := range from.rare.values {
-		rare.values[i] -= value
 	}
 	return together(s.strata.standardError(changes, years), rare.unseenError(changes, years))
 }

@@ -105,7 +105,7 @@ func (r *River) Flood(size float64) *Flood {
 // start returns a flood before its first step. The river is the flood's own, and has its sea.
 func (r *River) start(size float64) *Flood {
 	s := newSolver(r.Terrain, r.Settings)
-	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{front: 1}}
+	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s, size), pace: pace{front: 1}}
 	if !r.Steady {
 		f.highest = make([]float32, len(s.depth))
 	}

@@ -34,7 +34,7 @@ func TestTheHeadlineSaysWhatIsNotPriced(t *testing.T) {
 		Append("study.toml", "[[scenario]]\nname = 'higher'\nsea_rise = 1\n")
 	file := write(t, run(t, site))
 	headline, _, _ := strings.Cut(file("report.html"), "10-year loss")
-	for _, want := range []string{"leaves out 1 building (barge), worth $300,000", "Deductible of buildings.csv", "In higher, an ordinary tide also reaches"} {
+	for _, want := range []string{"leaves out 1 building (barge), worth $300,000", "Deductible of buildings.csv", "The measured errors of the average annual loss add up to", "In higher, an ordinary tide also reaches"} {
 		if !strings.Contains(headline, want) {
 			t.Errorf("it lacks %q", want)
 		}

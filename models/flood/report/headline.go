@@ -20,7 +20,7 @@ func Headline(results *flood.Results) []Fact {
 	if results.Scenarios[0].AverageAnnualLoss == 0 {
 		rarest = describeRarest(results)
 	}
-	return slices.Concat(describePrecision(results), rarest, []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
+	return slices.Concat(describeErrors(results), describePrecision(results), rarest, []Fact{describeCalibration(results.Calibration)}, describeInTheWater(results), describeUnread(results.Unread), DescribeCells(results))
 }
 
 // HeadlineFacts stand beside the range.
@@ -38,7 +38,11 @@ func describeInTheWater(results *flood.Results) (facts []Fact) {
 		if out.Loss > 0 { // which an earlier method's results do not give
 			text += fmt.Sprintf("That takes about %s off the average annual loss. ", money.Short(out.Loss))
 		}
-		facts = append(facts, Fact{"Left out", text + "To price such a building, correct its place, ground or floor."})
+		facts = append(facts, Fact{"Left out", text + "To price such a building, correct its place, ground or floor, or give a stream that is usually dry a calm_flow of 0."})
+	}
+	if errors := results.Scenarios[0].Errors; errors != nil && errors.Calm > 0 {
+		facts = append(facts, Fact{"Calm day", fmt.Sprintf("Buildings that may stand in the water on a calm day are priced, and make %s of the average annual loss. "+
+			"To settle that, give each inflow's usual flow as its calm_flow, and any sea's tide or calm_level. A fixed flow is otherwise taken for a flood.", Money(results.Currency).Short(errors.Calm))})
 	}
 	for _, s := range results.Scenarios {
 		if s.NewlyInTheSea > 0 {

@@ -230,7 +230,7 @@ func TestAChangeIsStatedOnlyAsFarAsItHoldsOnSmallerCells(t *testing.T) {
 		want   string
 	}{
 		{func() {}, "Saves"},
-		{func() { dyke.Difference.CellError = -dyke.Difference.Mean }, "No clear difference"},
+		{func() { dyke.Difference.Errors.Total -= dyke.Difference.Mean }, "No clear difference"},
 		{func() { dyke.Difference, dyke.Walls.Holds = nil, false }, "The study cannot tell what dyke changes"},
 	} {
 		step.change()

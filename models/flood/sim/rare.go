@@ -9,7 +9,7 @@ import (
 
 // The scatter of fast mode's years says nothing of a flood that none of them met, such as one that tops a
 // levee. So it also prices rare years, which reach far further into the tail and are each weighted by the
-// chance that they stand for. They enter no loss, only its standard error and its range. Every scenario has the same ones.
+// chance that they stand for. They give the average its error and its range, and the loss of any period that few years pass. Every scenario has the same ones.
 
 const (
 	// RareLength is the length of a row of RareOutput.

@@ -2,8 +2,8 @@ package sim
 
 import "slices"
 
-// SplitPeriods are those of the references that a split job solves. They are among the LikeliestPeriods of both modes.
-var SplitPeriods = []float64{10, 50, 500}
+// SplitPeriods are those of the references that a split job solves. They are among the LikeliestPeriods of full mode, and all but the first of fast mode too.
+var SplitPeriods = []float64{2, 10, 50, 500}
 
 // SolveSplit floods a site with each cell cut into four, and returns rows of DepthsOutput and TilesOutput.
 // A building has the mean of the depths in its cell's quarters.

@@ -23,52 +23,60 @@ type Calm struct {
 	Low, High CalmDay
 	// Keys would make those the same. There are none if they are.
 	Keys []string
+	// Beyond those lie two less likely readings of the inflows: that they are usually Dry, and that one which never falls is not in flood at all.
+	Dry, Steady []hydro.Point
 }
 
 func (l *loader) calm(river *hydro.River) error {
+	c := &l.Calm
 	for i, inflow := range l.file.inflows() {
-		low, high, err := l.calmFlow(inflow, river.Inflows[i].Flow)
+		flows, err := l.calmFlows(inflow, river.Inflows[i].Flow)
 		if err != nil {
 			return err
 		}
-		l.Calm.Low.Flows, l.Calm.High.Flows = append(l.Calm.Low.Flows, low), append(l.Calm.High.Flows, high)
+		for reading, day := range []*[]hydro.Point{&c.Dry, &c.Low.Flows, &c.High.Flows, &c.Steady} {
+			*day = append(*day, flows[reading])
+		}
 	}
-	if !slices.Equal(l.Calm.Low.Flows, l.Calm.High.Flows) {
-		l.Calm.Keys = append(l.Calm.Keys, "each inflow's usual flow as its calm_flow")
+	if !slices.Equal(c.Low.Flows, c.High.Flows) {
+		c.Keys = append(c.Keys, "each inflow's usual flow as its calm_flow")
 	}
 	if l.file.Sea == nil {
 		return nil
 	}
 	low, high, err := l.calmSea(&river.Sea)
 	l.Calm.Low.Sea, l.Calm.High.Sea = ebbing(low), ebbing(high)
-	if !slices.Equal(low, high) {
-		if l.file.seaDrives() { // a tide that its column shows may make nearly all of the yearly level
-			l.Calm.High.Sea, l.Calm.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
-		}
+	hidesItsTide := l.file.seaDrives() && l.file.Sea.Tide == "" && l.file.Sea.CalmLevel == nil
+	if hidesItsTide { // which may make nearly all of the yearly level
+		l.Calm.High.Sea, l.Calm.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
+	}
+	if hidesItsTide || !slices.Equal(low, high) {
 		l.Calm.Keys = append(l.Calm.Keys, "the level of an ordinary high tide as sea.calm_level")
 	}
 	return err
 }
 
-func (l *loader) calmFlow(f inflowFile, flood hydro.Series) (low, high hydro.Point, err error) {
+// calmFlows returns an inflow's on the dry, the low, the high and the steady day.
+func (l *loader) calmFlows(f inflowFile, flood hydro.Series) ([]hydro.Point, error) {
+	always := func(flow float64) []hydro.Point { return slices.Repeat([]hydro.Point{{Base: flow}}, 4) }
 	if f.CalmFlow != nil {
 		unit, err := flowUnit(l.file.Flows.Unit)
 		if err != nil {
-			return low, high, fmt.Errorf("calm_flow: %w", err)
+			return nil, fmt.Errorf("calm_flow: %w", err)
 		}
-		stated := hydro.Point{Base: unit.toSI(*f.CalmFlow)}
-		return stated, stated, checkBounds(bound{"calm_flow", *f.CalmFlow, 0, maxFlow / unit.SI})
+		return always(unit.toSI(*f.CalmFlow)), checkBounds(bound{"calm_flow", *f.CalmFlow, 0, maxFlow / unit.SI})
 	}
 	flow := extremesOf(flood)
 	least, most := leastCalmShare*flow.most, mostCalmShare*flow.most
 	switch {
 	case f.Flow == nil:
-		return hydro.Point{PerSize: least}, hydro.Point{PerSize: most}, nil
+		return []hydro.Point{{}, {PerSize: least}, {PerSize: most}, {PerSize: most}}, nil
+	case f.ramps():
+		flow.least = flow.most
 	case flow.least > 0 && flow.least <= most: // the column shows the river before or after its flood
-		base := hydro.Point{Base: max(flow.least, least)}
-		return base, base, nil
+		return always(max(flow.least, least)), nil
 	}
-	return hydro.Point{Base: least}, hydro.Point{Base: most}, nil
+	return []hydro.Point{{}, {Base: least}, {Base: most}, {Base: max(flow.least, most)}}, nil
 }
 
 func (l *loader) calmSea(sea *hydro.Sea) (low, high hydro.Series, err error) {
@@ -83,7 +91,7 @@ func (l *loader) calmSea(sea *hydro.Sea) (low, high hydro.Series, err error) {
 		return stated, stated, checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
 	}
 	if l.file.seaDrives() { // its column holds a storm, whose lull could pass for an ebb
-		return peakingAt(storm, storm[0].Base), peakingAt(storm, highTideOf(storm)), nil
+		return peakingAt(storm, storm[0].Base), storm, nil
 	}
 	return peakingAt(storm, highTideOf(storm)), storm, nil
 }

@@ -81,7 +81,7 @@ func TestKnownBug_lowland_tile_in_metres(t *testing.T) {
 	sound := muncieLoss(t, func(g *grid.Grid, cell int) float64 { return g.Values[cell] - lowered })
 	loss := muncieLoss(t, func(g *grid.Grid, cell int) float64 {
 		across, down := cell%g.Columns-g.Columns/2, cell/g.Columns-g.Rows/2
-		inside := min(max(float64(g.Rows/4-max(across, -across)-max(down, -down))/2, 0), 1)
+		inside := min(max(float64(g.Rows/4-max(across, -across)-max(down, -down))/4, 0), 1)
 		return (g.Values[cell] - lowered) * (1 - inside + inside*0.3048)
 	})
 	if loss > 2*sound || loss < sound/2 {

@@ -25,24 +25,37 @@ type flank struct {
 	line, place, outward int
 }
 
+func (s seam) fitsClosely() bool { return s.misfitSquared <= closeFit*closeFit*s.stepSquared }
+
 // partsTwoUnits reports whether the land beside a seam is alike but for its unit. The seam has come to the edge before a place.
 func (s sweep) partsTwoUnits(m *seam, line, place, smallSide int) bool {
-	if m.cells < longSeam*s.shortestSeam() || m.misfitSquared > closeFit*closeFit*m.stepSquared || !m.variesTogether() {
+	if m.cells < longSeam*s.shortestSeam() || !m.fitsClosely() || !m.variesTogether() {
 		return false
 	}
-	var sides [2][sideLines]flank
-	for i := range sideLines {
-		back := i * (longSeam*s.shortestSeam() - 1) / (sideLines - 1)
-		edge := place - back*m.aside/m.along
-		sides[0][i], sides[1][i] = flank{line - back, edge - 2, -1}, flank{line - back, edge + s.blur + 1, 1} // a slanting seam may be a cell off
-	}
-	small, large := sides[smallSide][:], sides[1-smallSide][:]
+	small, large := s.flanks(m, longSeam*s.shortestSeam(), line, place, smallSide)
 	for belt := range 2 {
-		if ratio := s.roughness(small, belt) / foot.SI / s.roughness(large, belt); !(ratio > 1/likeRoughness && ratio < likeRoughness) {
+		if !s.alikeInOneUnit(small, large, belt, likeRoughness) {
 			return false
 		}
 	}
 	return !s.isNarrow(small, large) && !s.isNarrow(large, small)
+}
+
+// flanks returns the two sides of a seam's last cells.
+func (s sweep) flanks(m *seam, cells, line, place, smallSide int) (small, large []flank) {
+	var sides [2][sideLines]flank
+	for i := range sideLines {
+		back := i * (cells - 1) / (sideLines - 1)
+		edge := place - back*m.aside/m.along
+		sides[0][i], sides[1][i] = flank{line - back, edge - 2, -1}, flank{line - back, edge + s.blur + 1, 1} // a slanting seam may be a cell off
+	}
+	return sides[smallSide][:], sides[1-smallSide][:]
+}
+
+// alikeInOneUnit reports whether a belt on one side is as rough as that on the other, within a factor.
+func (s sweep) alikeInOneUnit(small, large []flank, belt int, factor float64) bool {
+	ratio := s.roughness(small, belt) / foot.SI / s.roughness(large, belt)
+	return ratio > 1/factor && ratio < factor
 }
 
 // height returns that of the land so many cells from a flank, or NaN beyond the grid.

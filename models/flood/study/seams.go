@@ -55,14 +55,22 @@ func (s surface) checkSeams() error {
 	for blur := range 1 + widestBlur {
 		sweeps = append(sweeps, sweep{s, s.Rows, s.Columns, s.Columns, 1, blur}, sweep{s, s.Columns, s.Rows, 1, s.Columns, blur})
 	}
+	likely := likelySeams{}
 	for _, sweep := range sweeps {
-		if first, last, found := sweep.findSeam(); found {
-			return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
-				"as if a tile were in metres and the next in feet; "+
-				"list the tiles in terrain.tiles, each with its elevation_unit, or this grid alone if the land is really so", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
+		if first, last, found := sweep.findSeam(likely); found {
+			return s.seamError(first, last)
 		}
 	}
+	if first, found := likely.corner(s); found {
+		return s.seamError(first, likely[first])
+	}
 	return nil
+}
+
+func (s surface) seamError(first, last int) error {
+	return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
+		"as if a tile were in metres and the next in feet; "+
+		"list the tiles in terrain.tiles, each with its elevation_unit, or this grid alone if the land is really so", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
 }
 
 // A sweep goes through the rows or the columns, and follows the seams that cross them.
@@ -77,7 +85,8 @@ func (s surface) shortestSeam() int {
 	return max(shortestSeamCells, int(shortestSeamMetres/s.cellMetres))
 }
 
-func (s sweep) findSeam() (first, last int, found bool) {
+// findSeam returns one that is sure by itself, and notes any that are only likely.
+func (s sweep) findSeam(likely likelySeams) (first, last int, found bool) {
 	// The edge before each place may have its small side before it or after it.
 	before, now := make([][2]seam, s.width), make([][2]seam, s.width)
 	for line := range s.lines {
@@ -99,6 +108,9 @@ func (s sweep) findSeam() (first, last int, found bool) {
 				next.add(step, misfit)
 				if s.blur == 0 && next.cells >= s.shortestSeam() && next.fitsUnit() || s.partsTwoUnits(next, line, place, side) {
 					return next.first, cell, true
+				}
+				if s.isLikely(next, line, place, side) {
+					likely[next.first] = max(likely[next.first], cell)
 				}
 			}
 		}

@@ -123,3 +123,24 @@ func TestAChannelOrATerraceOnAnEvenSlopeIsNoTile(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallTileWithBlurredEdgesIsFoundByItsCorner(t *testing.T) {
+	const side = 60
+	for seed := range uint64(10) {
+		for name, patch := range map[string]func(height, noise float64) float64{
+			"tile":  func(height, noise float64) float64 { return 0.3048 * (height + noise) },
+			"basin": func(_, noise float64) float64 { return 0.3048 * (10 + noise) },
+			"pit":   func(height, noise float64) float64 { return height + noise - 7 },
+		} {
+			random, g := rand.New(rand.NewPCG(seed, 5)), &grid.Grid{Frame: grid.Frame{Columns: side, Rows: side}}
+			for cell := range side * side {
+				x, y := float64(cell%side-side/2), float64(cell/side-side/2)
+				height, noise, inside := 10+0.04*x+0.04*y, 0.05*random.NormFloat64(), min(max((11-max(x, -x, y, -y))/2, 0), 1)
+				g.Values = append(g.Values, (1-inside)*(height+noise)+inside*patch(height, noise))
+			}
+			if err := (surface{g, metre, 20}).checkSeams(); (err != nil) != (name == "tile") {
+				t.Errorf("seed %d, %s: %v", seed, name, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,27 @@
+# One list of errors, and one test of them
+
+A study stated its error of sampling, and left out biases that were often larger: from [the ladder](bug-fast-mode-misplaces-a-jump.md), [cut floods](bug-cut-floods-pass-too-low.md), [a sub-grid](bug-subgrid-misses-narrow-openings.md) and [a wall's topping](bug-walls-check-misses-topping.md).
+
+| Option | Against it |
+|---|---|
+| Tighten each limit | It refuses sound studies, and what is under the limit stays silent. |
+| Put the biases in the standard error | More years do not shrink them, so a `precision` would never be reached. |
+| Add them as squares | Biases need not be independent. |
+| **List them beside each figure, with their plain sum** | The sum is on the high side. |
+
+Only the last was built.
+
+## The test
+
+`TestEveryStatedErrorHoldsTheTruth` runs whole studies of seven small sites: rivers, coasts and rain, with a dike, a breach, drawn floors, factors and roughness, and correlated gauges. Their right values share only the solver, the distributions and the refitted records with a study. They come from 51,200 floods at Halton's points, which the test prices itself. Both modes must hold the same values. The error of the cells is left out, since both have the same ones.
+
+Over 200 seeds, every average, difference, return period and map held in at least 90% at the first try. Ranges did not. An end counts as held if it falls short by under a twentieth of the true width.
+
+| Range | Held in | Cause | Fix |
+|---|---|---|---|
+| A difference with a drawn `flow_factor`, in fast mode | 64 to 82% | The rare years draw the factor only 500 times. | Each end moves out by their margin. |
+| A nearly dry river's average, with 256 weighted years | 66% | Its top rests on the three rarest years, which shared one factor. | Their own factors gave 77%. The margin under that end's own refit then gave 99%. |
+
+## A lead that was no bug
+
+An inner dike was seen to fail in 3.3% of years, where still water gives 2.9%. That study was not at hand. In a made-up polder, the wave from the outer breach runs 0.28 m up the inner dike. It is 0.28 m with a seventh of the time step, and on cells a quarter of the size. So the load is that of the equations, and still water is the wrong reference.
