@@ -70,8 +70,9 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 		return quorum.Finding{}
 	}
 	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed(), SlowToBlame: counter.RulesVersion() >= 6}
-	if isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First]); isChallenged && !isUpheldByArbiter {
-		trial.Sealed = b.Winner
+	if j.Sealed() && counter.RulesVersion() >= 6 {
+		isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First])
+		trial.Sealed, trial.TriesChallenges = b.Winner, isChallenged && !isUpheldByArbiter
 	}
 	for i, v := range b.Votes {
 		trial.Votes[i].Worker, trial.Votes[i].Engine = v.Worker, v.Engine

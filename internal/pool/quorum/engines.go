@@ -77,8 +77,9 @@ type Trial struct {
 	Closed [len(engines)]uint64
 	// Terms are those of the interpreter's quorum.
 	Terms Terms
-	// Sealed is one more than the sealed answer, if a challenge to that must be tried.
-	Sealed uint32
+	// Sealed is one more than the sealed answer, or zero. TriesChallenges says that a challenge to that must be tried.
+	Sealed          uint32
+	TriesChallenges bool
 	// SlowToBlame asks for [RepeatsToBlame].
 	SlowToBlame bool
 }
@@ -99,7 +100,7 @@ type Finding struct {
 
 // Try holds the trial for the answer that leads among the ordinary votes.
 func (t *Trial) Try(leading uint32) Finding {
-	if f := t.tryDissent(leading); f.Next != NoEngine || f.Decided || t.Sealed == 0 {
+	if f := t.tryDissent(leading); f.Next != NoEngine || f.Decided || !t.TriesChallenges {
 		return f
 	}
 	return t.tryChallenge()
@@ -110,7 +111,8 @@ func (t *Trial) tryChallenge() (f Finding) {
 		other, isCompiled := otherCompiler[first.Engine]
 		agrees := func(v Vote) bool { return !v.Void && v.Answer == first.Answer }
 		isShared := slices.ContainsFunc(t.Votes, func(v Vote) bool { return agrees(v) && v.Owner != first.Owner })
-		isOnBoth := slices.ContainsFunc(t.Votes, func(v Vote) bool { return agrees(v) && v.Engine == other })
+		// A miscompile never shows on both, so one such run leaves the quarrel to the votes.
+		isOnBoth := slices.ContainsFunc(slices.Concat(t.Votes, t.Runs), func(v Vote) bool { return agrees(v) && v.Engine == other })
 		if first.Void || first.Answer+1 == t.Sealed || first.Index <= t.Dismissed || !isCompiled || !isShared || isOnBoth {
 			continue
 		}
@@ -133,10 +135,12 @@ func (t *Trial) tryChallenge() (f Finding) {
 var otherCompiler = map[Engine]Engine{Wasmtime: Wazero, Wazero: Wasmtime}
 
 func (t *Trial) tryDissent(leading uint32) (f Finding) {
+	// No run for the sealed answer opens a trial. Two who sealed a lie could win that in a small pool, by answering first.
+	openers := Trial{Votes: t.Votes, Runs: slices.DeleteFunc(slices.Clone(t.Runs), func(v Vote) bool { return v.Answer+1 == t.Sealed })}
 	rival := leading
 	for _, e := range Engines() {
-		dissent := t.firstAgainst(leading, e, t.Dismissed)
-		if dissent == nil || t.isOrdinary(leading, e) {
+		dissent := openers.firstAgainst(leading, e, t.Dismissed)
+		if dissent == nil || openers.isOrdinary(leading, e) {
 			continue
 		}
 		answer, has := t.ask(dissent, Repeats, &f)
