@@ -2,16 +2,16 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
 	"strings"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/web/folder"
 )
 
 // Proxy passes requests to a gateway over the pinned connection, so that a
@@ -24,10 +24,6 @@ func (c *Client) Proxy() http.Handler {
 // PageHeader marks the requests of the pool's web page that change something.
 const PageHeader = "Tidepool-Page"
 
-// A browser gives one host's cookies to the servers on all its ports, but only for the paths under a cookie's own.
-// So the page's cookie is for a folder with a random name, which only the page is told. Its name has the port too.
-var sessionFolder = regexp.MustCompile(`^/session-\w+`)
-
 const (
 	// proxySilence lets a far pool answer before it is asked whether it lives, and finds a frozen one before the page gives up.
 	proxySilence = 3 * time.Second
@@ -37,7 +33,7 @@ const (
 
 func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 	_, port, _ := net.SplitHostPort(r.Host)
-	gateway, ownCookies, folder := c.gateway.Load(), "_"+port, sessionFolder.FindString(r.URL.Path)
+	gateway, ownCookies, session := c.gateway.Load(), "_"+port, folder.Of(r)
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	silence := proxySilence
@@ -51,7 +47,7 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 	proxy := httputil.ReverseProxy{
 		Transport: c.http.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
-			p.Out.URL.Path, p.Out.URL.RawPath = strings.TrimPrefix(p.In.URL.Path, folder), strings.TrimPrefix(p.In.URL.RawPath, folder)
+			p.Out.URL.Path, p.Out.URL.RawPath = strings.TrimPrefix(p.In.URL.Path, session), strings.TrimPrefix(p.In.URL.RawPath, session)
 			p.Out.URL.RawQuery = p.In.URL.RawQuery // the proxy drops what is malformed, which the API must refuse
 			p.SetURL(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
 			if p.Out.Body != nil {
@@ -73,10 +69,10 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
 				return ErrNeedsChunks
 			}
-			if r.URL.Path == folder+Prefix+"/diagnosis" && folder != "" && response.StatusCode == http.StatusOK {
+			if r.URL.Path == session+Prefix+"/diagnosis" && session != "" && response.StatusCode == http.StatusOK {
 				return c.addGateways(response)
 			}
-			localizeCookies(response, r, ownCookies, folder)
+			localizeCookies(response, r, ownCookies)
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
@@ -102,17 +98,14 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 }
 
 // localizeCookies makes an answer's cookies those of this port and session alone.
-func localizeCookies(response *http.Response, r *http.Request, ownCookies, folder string) {
+func localizeCookies(response *http.Response, r *http.Request, ownCookies string) {
 	cookies := response.Cookies()
 	response.Header.Del("Set-Cookie")
 	for _, cookie := range cookies {
 		// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
 		cookie.Name, cookie.Secure = cookie.Name+ownCookies, r.TLS != nil
 		if r.Header.Get(PageHeader) != "" {
-			if cookie.Path = folder; cookie.Value != "" {
-				cookie.Path = "/session-" + rand.Text()
-				response.Header.Set("Tidepool-Folder", cookie.Path)
-			}
+			folder.Confine(cookie, r, response.Header)
 		}
 		response.Header.Add("Set-Cookie", cookie.String())
 	}

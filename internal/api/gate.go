@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/web/folder"
 )
 
 var (
@@ -138,15 +139,18 @@ func sessionAccount(l *ledger.Ledger, cookie string, now time.Time) *schema.Acco
 	return account
 }
 
-func (c *call) setSession(value string, maxAge int) {
-	http.SetCookie(c.response, &http.Cookie{
-		Name: sessionCookie, Value: value, MaxAge: maxAge, HttpOnly: true, Secure: true, SameSite: http.SameSiteStrictMode,
-	})
+func (c *call) setSession(value string, maxAge int, inFolder bool) {
+	cookie := &http.Cookie{Name: sessionCookie, Value: value, MaxAge: maxAge, HttpOnly: true, Secure: true, SameSite: http.SameSiteStrictMode}
+	if inFolder {
+		folder.Confine(cookie, c.Request, c.response.Header())
+	}
+	http.SetCookie(c.response, cookie)
 }
 
 func (s *server) signIn(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger) (any, error) {
-		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()))
+		inFolder := c.Header.Get(pageHeader) != "" && l.RulesVersion() >= 6 // or the next leader might serve no folder
+		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()), inFolder)
 		return viewAccount(c.account), nil
 	})
 }
@@ -156,7 +160,7 @@ func (s *server) signOut(c *call) (any, error) {
 	if _, err := s.do(c, &schema.Command{Op: &schema.Command_SignOut{SignOut: c.account.Name}}); err != nil {
 		return nil, err
 	}
-	c.setSession("", -1)
+	c.setSession("", -1, true)
 	return struct{}{}, nil
 }
 

@@ -124,8 +124,12 @@ type reply struct {
 
 // send makes one bare request. headers are names and values in turn, after the user's own token.
 func (u user) send(method, path, body string, headers ...string) reply {
+	return u.sendTo(method, client.Prefix+path, body, headers...)
+}
+
+func (u user) sendTo(method, path, body string, headers ...string) reply {
 	config := u.Config()
-	request := must(http.NewRequestWithContext(u.t.Context(), method, "https://"+config.Gateways[0]+client.Prefix+path, strings.NewReader(body)))
+	request := must(http.NewRequestWithContext(u.t.Context(), method, "https://"+config.Gateways[0]+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+config.Token)
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])

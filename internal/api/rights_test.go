@@ -195,3 +195,17 @@ func TestNoTokenIsStored(t *testing.T) {
 		t.Fatalf("the search did not reach the account's record: %v", err)
 	}
 }
+
+func TestThePagesCookieHasAFolderOfItsOwnAtAGatewayToo(t *testing.T) {
+	u := startPool(t, smallPool(0)).analyst
+	signedIn := u.send(http.MethodPost, "/session", "", client.PageHeader, "yes")
+	cookie := signedIn.Cookies()[0]
+	if len(cookie.Path) < 26 || cookie.Path != signedIn.Header.Get("Tidepool-Folder") {
+		t.Fatalf("the cookie is for the path %q, and the page is told %q", cookie.Path, signedIn.Header.Get("Tidepool-Folder"))
+	}
+	fromPage := []string{"Authorization", "", "Cookie", cookie.Name + "=" + cookie.Value, client.PageHeader, "yes"}
+	contains(t, u.sendTo(http.MethodGet, cookie.Path+client.Prefix+"/me", "", fromPage...).body, `"role":"analyst"`)
+	if ended := u.sendTo(http.MethodDelete, cookie.Path+client.Prefix+"/session", "", fromPage...).Cookies(); len(ended) != 1 || ended[0].Path != cookie.Path {
+		t.Errorf("signing out sets %v", ended)
+	}
+}

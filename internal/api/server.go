@@ -24,6 +24,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
+	"github.com/tidepool-compute/tidepool/internal/web/folder"
 )
 
 // Options configure the API.
@@ -102,7 +103,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
-		timed.ServeHTTP(w, r)
+		http.StripPrefix(folder.Of(r), timed).ServeHTTP(w, r)
 	}), s.witnessRoutes()
 }
 
