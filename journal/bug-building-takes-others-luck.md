@@ -10,4 +10,4 @@ My first version kept both floods whole, and a terrain of 3.4 million cells then
 
 **Cost.** The luck of a second peak or a range is no longer taken out. With [the rare years](bug-precision-stops-before-levee.md), the standard error of `flood init --basin` went from $3,850 to $14,731 at 1,000 years, so the same precision takes up to 15 times as many there. On the small estuary, where the sea decides the loss, the control saved 29 times the years of a plain average, and this saves 1.2 times. Its 95% interval held the truth in 95.5% of 200 seeds. The basin's baseline solves 1,235 floods for its years, where it solved 938.
 
-**Test.** `TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss`, and `TestStrengthsGivenAFailureHaveTheirConditionalChances` for the draw.
+**Test.** `TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss`, and `TestWaysToFailGiveEachReachItsChance` for the draw.

@@ -10,6 +10,6 @@
 
 **Cost.** A thin or small ring that passes the middle of the channel is now taken for a dam, as other such walls are. A dam that bends sharply at a joint on the lowest way still needs `hydraulics.highest_dam`, or the joint's point in both sections.
 
-**Test.** Both dams failed in `TestAWallThatFillsANarrowChannelIsRefusedAndADamIsNot` without the fix. It also has a ring levee, a bank wall's outline and two banks' walls, which stay refused.
+**Test.** Both dams failed in `TestAWallBesideANarrowChannelLeavesItOpenAndADamDoesNot` without the fix. It also has a ring levee, a bank wall's outline and two banks' walls, which stay refused.
 
 **Since.** [Walls now lie on the faces between cells](flood-walls.md). No wall is refused for filling a channel, so these rules are gone, and both dams are in `TestAWallBesideANarrowChannelLeavesItOpenAndADamDoesNot`.

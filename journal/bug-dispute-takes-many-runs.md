@@ -8,6 +8,6 @@
 
 **Cost.** One request for each job, when a run fails.
 
-**Test.** `TestADisputeStopsAStudyOnceHoweverManyJobsItReaches`.
+**Test.** `TestAResultThatStoppedTheLastRunIsComputedAfresh`.
 
 The script that first showed it later stopped at its first run: the stand-in liars added a row to every `concat`, which a study now refuses. They change a value instead, and the script passes as it was written.

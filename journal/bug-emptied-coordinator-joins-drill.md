@@ -18,4 +18,4 @@ The same mistake let an emptied coordinator of a restored pool join the hosts th
 
 **Cost.** A drill needs a line in each `node.toml`, and a restore onto other hosts a flag. Commands and agents of 0.4.0 cannot open a tunnel to a drill. A gateway that was off while a coordinator was replaced, and until after a restore with no word, refuses that restore until a file is deleted, as it says.
 
-**Test.** In `internal/node`: `TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill`, `TestNodesThatKnowOfLaterCoordinatorsShunARestoreWithoutThem` and `TestAnEmptiedCoordinatorDoesNotJoinThePoolThatARestoreReplaced`. The tester's script is in `scenarios/`, and now does what the refusal says.
+**Test.** In `internal/node`: `TestAnEmptiedCoordinatorOfThePoolTakesNoSeatInADrill`, `TestNodesThatKnowOfLaterCoordinatorsHoldBackARestoreWithoutThem` and `TestAnEmptiedCoordinatorDoesNotJoinThePoolThatARestoreReplaced`. The tester's script is in `scenarios/`, and now does what the refusal says.

@@ -12,4 +12,4 @@ Gateways that saw the first restore still refuse the second until `founded.v1` i
 
 **Cost.** One field in a command and one in the pool's record, under version 4 of the rules. The pool halts once for each still later epoch that a client shows.
 
-**Test.** `TestANewEpochVoidsTheReceiptsOfARestoreWhoseClockWasAhead`, in `internal/node`, and `scenarios/future-epoch-halts-for-good.py`.
+**Test.** `TestANewEpochVoidsTheReceiptsOfARestoreThatNoServerRemembers`, in `internal/node`, and `scenarios/future-epoch-halts-for-good.py`.

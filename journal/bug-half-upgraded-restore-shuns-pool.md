@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatHasForgottenItsRestore`, in `internal/replica`, and the tester's script.
+**Test.** `TestAnEmptiedMemberRejoinsItsOwnGroupThoughThatTellsOfNoTimeline`, in `internal/replica`, and the tester's script.

@@ -12,4 +12,4 @@ Before version 4 of the rules nothing can remember a key. The client then repeat
 
 **Cost.** A refused change takes one commit. Every coordinator keeps a record for each change of the last week, at least 10,000 and at most 250,000. A command's first repeat may take one more round trip. Clients of 0.4.0 send no id, and keep the bug.
 
-**Test.** `TestALateCopyOfARequestUndoesNothingEvenUnderAnotherLeader` and `TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken` in `internal/api`, and `TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart` in `client`.
+**Test.** `TestALateCopyOfARequestUndoesNothingEvenUnderAnotherLeader` and `TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken` in `internal/api`, and `TestASettingIsSentAgainWithItsID` in `client`.

@@ -10,6 +10,6 @@
 
 **Cost.** A bucket that denies all writes for long passes the lead once to each coordinator. Such a key still shows only once its coordinator has tried to write.
 
-**Test.** `TestALeaderThatMayNotWriteIsCutOffUntilItMay`, in `internal/objects`, and `scenarios/leader-that-cannot-write-bucket-stays.py`.
+**Test.** `TestALeaderThatMayNotWriteFailsUntilItMay`, in `internal/objects`, and `scenarios/leader-that-cannot-write-bucket-stays.py`.
 
 [One rule for all failing work](judging-a-leader.md) has since replaced the probe that writes. The test is now `TestALeaderThatMayNotWriteFailsUntilItMay`.

@@ -11,4 +11,4 @@
 
 **Cost.** A slanting levee raises up to twice as many cells.
 
-**Test.** `TestALeveeRaisesTheCellsOfItsLineAndPartsTheBuildings`, on 40 seeded lines, failed without the fix. Both of the tester's scripts pass.
+**Test.** `TestALeveeTakesNoCellAndPartsTheBuildings`, on 40 seeded lines, failed without the fix. Both of the tester's scripts pass.

@@ -10,4 +10,4 @@
 
 **Cost.** A wrong receipt costs one check of a signature for each key.
 
-**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` and `TestARetiredKeysReceiptsCountOnlyForEpochsBeforeItsEnd`, in `internal/api`.
+**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` and `TestARetiredKeysReceiptsCountUntilTheNextEpoch`, in `internal/api`.

@@ -10,6 +10,6 @@
 
 **Cost.** That removal waits for the reading, which is not slowed down as the daily one is.
 
-**Test.** `TestACoordinatorWithADamagedLogIsNotLeftAlone` failed without the fix. `TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart` flips each byte. The tester's script passes, with and without its control. The store was at first [read from its cache](bug-removal-reads-store-from-cache.md).
+**Test.** `TestACoordinatorIsLeftAloneOnlyOnceItsDamagedLogIsMended` failed without the fix. `TestAnOpenLogFindsEachFlipThatWouldSpoilItsNextStart` flips each byte. The tester's script passes, with and without its control. The store was at first [read from its cache](bug-removal-reads-store-from-cache.md).
 
 The check now [mends the log](damage-keeps-its-vote.md), after which the removal goes on. The test is `TestACoordinatorIsLeftAloneOnlyOnceItsDamagedLogIsMended`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestASweepIsCutAfterAnExtensionButOnlyOnce` has that case again.
+**Test.** `TestStoppingASweepKeepsTheWorkOfTheExtensionThatHasComeFurthest` has that case again.

@@ -10,4 +10,4 @@
 
 **Cost.** One more header, until that coordinator restarts. One that restarts and leads again within a command's few seconds of the raise may not know of it.
 
-**Test.** `TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart` in `client`, and `TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem` in `internal/coordinator`.
+**Test.** `TestASettingIsSentAgainWithItsID` in `client`, and `TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem` in `internal/coordinator`.

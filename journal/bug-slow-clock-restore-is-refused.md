@@ -12,4 +12,4 @@ A host without that note, or one whose clock is behind the last `pool new-epoch`
 
 **Cost.** The audit log may date a restore later than its host's clock did.
 
-**Test.** `TestARestoreIsLaterThanTheLastThoughItsHostsClockIsBehind`, in `internal/node`.
+**Test.** `TestARestoreSupersedesWhatAnyNodeHasSeen`, in `internal/node`.

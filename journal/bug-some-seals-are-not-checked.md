@@ -10,7 +10,7 @@ The project's own work found four gaps: see [keepers](keepers.md) and [results-o
 Merged values cannot be checked so, as their parts are gone, so such a job waits and says why. When the rules rise, every sum without a hash is dropped and made again.
 If only the leader is upgraded it computes twice itself, as a lone coordinator does. What a leader of 0.3.0 signs, no later release can prevent. Nor does any ledger check the last command under those rules.
 
-We first held every seal until the rules had risen. `TestAPoolOfEachReleaseIsUpgradedInMidJob` rightly refused that.
+We first held every seal until the rules had risen. `TestAPoolOfARecentReleaseIsUpgradedInMidJob` rightly refused that.
 
 **Cost.** Small values are added up twice as often during such an upgrade. A job of large values that 0.3.0 began runs its merged shards once more.
 

@@ -12,4 +12,4 @@
 
 **Not changed.** A raised `pool.timeout` does not reach a job that is still running, since the pool changes the limit only of one that is paused or out of time. If it runs out, its work is kept, and the next run gives it the new limit. The manual now says so.
 
-**Test.** `TestAStudyThatMovesToAGroupLeavesNoJobRunningOutsideIt` failed without the fix.
+**Test.** `TestAStudyThatGetsAGroupLeavesNoJobThatCouldRunOutsideIt` failed without the fix.

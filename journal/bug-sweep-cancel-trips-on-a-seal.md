@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestCancellingASweepGoesOnPastAVariantThatHasJustEnded` failed without the fix.
+**Test.** `TestOneCommandPausesCancelsAndDeletesAStudy` failed without the fix.

@@ -11,7 +11,7 @@ Three limits lie within the spread of the seeds, in 0.4.0 too, so there the test
 
 | Test | What the seeds give | The first replacement |
 |---|---|---|
-| `TestRisingCostsEndInTime…` | A stretch of 2.16 to 2.21 on eight classes, against 2.2 | Steady growth on five seeds, and 2.2 for their median |
+| `TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily…` | A stretch of 2.16 to 2.21 on eight classes, against 2.2 | Steady growth on five seeds, and 2.2 for their median |
 | `TestUpsetsCostLittle` | Up to 3.4 when liars spend the job's risk budget, against 2.6 | 2.6 for the median of seven seeds with liars, and for each of two without |
 | `TestALeaderThatKeepsUpCutsNoLargerBlocks` | On some, the last votes take four fifths of the leader's time, so it does not keep up | As it was on its seed. Two of those others have a leader that is a tenth faster. |
 
@@ -26,7 +26,7 @@ A tester who wrote none of this judged four replacements looser than the tests o
 
 | Test | What we measured | The test now |
 |---|---|---|
-| `TestRisingCostsEndInTime…` | The case of 0.4.0 gives 2.08 to 2.10 on 16 seeds. Eight classes take 0.07 more runs a shard, and pass 2.2 on 1 seed of 12 here and on 2 in 0.4.0. | That case and its limit of 2.2, on its seed and two more. Eight classes keep 2.2 for their median, and 2.27 for each seed. |
+| `TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily…` | The case of 0.4.0 gives 2.08 to 2.10 on 16 seeds. Eight classes take 0.07 more runs a shard, and pass 2.2 on 1 seed of 12 here and on 2 in 0.4.0. | That case and its limit of 2.2, on its seed and two more. Eight classes keep 2.2 for their median, and 2.27 for each seed. |
 | `TestUpsetsCostLittle` | The case of 0.4.0 gives 2.25 to 2.34. On eight classes without an upset, 2 warm jobs of 24 pass 2.6 here and 7 in 0.4.0, each after a catch. | That case, seed and limit. On eight classes each seed keeps 2.6, or 3.6 if a liar was caught in the job. That held on 25 seeds, and 7 are run. |
 | `TestPlottersConfirmNoMoreThanTheirShareOfLooks` | It too had moved to eight classes. | The case of 0.4.0 runs beside that one, with its seeds and limit. |
 | The noisy fleet's row | Three machines that are wrong on one run in five now often end a job rightly, which is better than the failure that 0.4.0 wanted. | On ten seeds at that noise, each job ends rightly or fails with that cause. That held on 40. |

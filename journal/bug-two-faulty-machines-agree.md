@@ -27,6 +27,6 @@ In a larger pool of one class, a third owner must still run every shard, so two 
 
 **Tests.** `TestTwoMachinesOfOneClassWithOneBugSealNothingWrong` had 5 wrong jobs of 400 before the fix. Also `one-class.txt`, `one-class-vouched.txt`, and cases in package `quorum`.
 
-These tests are about pairs, and so moved from one class to eight: `TestStretchOfASmallFleet`, `TestUpsetsCostLittle`, `TestRisingCostsEndInTime…`, `TestPlottersWinNoMoreThanTheAllowance` and `TestPlottersConfirmNoMoreThanTheirShareOfLooks`.
+These tests are about pairs, and so moved from one class to eight: `TestStretchOfASmallFleet`, `TestUpsetsCostLittle`, `TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily…`, `TestPlottersWinNoMoreThanTheAllowance` and `TestPlottersConfirmNoMoreThanTheirShareOfLooks`.
 So did the control of `TestPlottersWinNothingAgainstVouchedVotes`, whose checks run on both. The workers of `TestALargeOwnerConfirmsOnlyItsShare`, and the referee's `strangers`, each have a class of their own.
 `TestAnotherMakerConfirmsAndIsPaidFor` casts a third vote, and `TestSealingALargeJobDrawsForFewBlocksAtOnce` allows a third run.

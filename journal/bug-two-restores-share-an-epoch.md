@@ -13,4 +13,4 @@ Two copies can still meet in one epoch if the bucket cannot be listed, if the fi
 
 **Cost.** One listing for each restore. The audit log may date a restore later than its host's clock did.
 
-**Test.** `TestARestoreIsDatedAfterEveryFolderThatAPoolHasUsed`, in `internal/coordinator/backup`.
+**Test.** `TestARestoreSupersedesWhatAnyNodeHasSeen`, in `internal/coordinator/backup`.

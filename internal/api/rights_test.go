@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,6 +109,7 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	ctx, other := t.Context(), p.addAccount("rival")
+	p.operator.run("pool", "idle-checks", "off") // which would change the job
 	secret := []byte("confidential terrain")
 	job := p.analyst.finish(kernels.Job{Shards: 8, Input: secret})
 	job = must(p.analyst.AttachReport(ctx, job.ID, []byte("<p>report")))
@@ -161,9 +163,7 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	p.analyst.run("job", "unshare", keeping.ID, "rival")
 	hidden()
 	now := must(p.analyst.Status(ctx, job.ID))
-	// Idle machines change the first three, and any command the receipt.
-	now.Runs, now.TwoVoteShards, now.SecondEngine, now.Receipt = job.Runs, job.TwoVoteShards, job.SecondEngine, job.Receipt
-	if fmt.Sprint(now) != fmt.Sprint(job) {
+	if !reflect.DeepEqual(now, job) {
 		t.Errorf("the job went from %+v to %+v", job, now)
 	}
 

@@ -2,5 +2,18 @@
 //
 // [Of] returns a text that is the same for as long as a folder stays on its file system, under whatever name, and differs
 // for every copy. [WrittenAt] returns when a file was last written or copied, which no program can set.
-// [MadeAt] returns when a folder came to be.
 package folderid
+
+import "time"
+
+// MadeBefore reports whether a folder is known to have been there at some time.
+func MadeBefore(folder string, then time.Time) bool {
+	made, known := madeAt(folder)
+	return known && made.Before(then)
+}
+
+// MadeAfter reports whether a folder is known to have come later than some time.
+func MadeAfter(folder string, then time.Time) bool {
+	made, known := madeAt(folder)
+	return known && made.After(then)
+}

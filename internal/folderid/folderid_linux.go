@@ -18,11 +18,8 @@ func Of(folder string) (string, error) {
 	return fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
 }
 
-// MadeAt returns when a folder was made. One whose file system does not say counts as new.
-func MadeAt(folder string) time.Time {
+func madeAt(folder string) (made time.Time, known bool) {
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return time.Now()
-	}
-	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+	err := unix.Statx(unix.AT_FDCWD, folder, 0, unix.STATX_BTIME, &stat)
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), err == nil && stat.Mask&unix.STATX_BTIME != 0
 }

@@ -18,5 +18,5 @@ func Of(folder string) (string, error) {
 	return fmt.Sprint(stat.Ino), nil
 }
 
-// MadeAt takes every folder for a new one, since a copy can keep that date here.
-func MadeAt(string) time.Time { return time.Now() }
+// madeAt knows nothing, since a copy can keep that date here.
+func madeAt(string) (made time.Time, known bool) { return made, false }

@@ -25,5 +25,5 @@ func Of(folder string) (string, error) {
 // WrittenAt takes every file for a new one, since a copy can keep all of its dates here.
 func WrittenAt(string) time.Time { return time.Now() }
 
-// MadeAt takes every folder for a new one, since a copy can keep that date here.
-func MadeAt(string) time.Time { return time.Now() }
+// madeAt knows nothing, since a copy can keep that date here.
+func madeAt(string) (made time.Time, known bool) { return made, false }

@@ -59,7 +59,7 @@ func TestEndingASourceCostsNoLaterJobItsShards(t *testing.T) {
 	for _, beingSealed := range []bool{false, true} {
 		r := newSetRig(t)
 		floods := r.mustComplete(r.add("", "a", 1, assured(screening)), "depths")
-		losses := r.mustComplete(r.add("", "b", 1, assured(screening), reading(floods, "depths")), "losses")
+		losses := r.mustComplete(r.add("", "b", 1, assured(screening), reading(floods, "depths"), byColleague), "losses")
 		own, others := r.add("", "c", 3, reading(losses, "losses")), r.add("", "d", 3, reading(losses, "losses"), byColleague)
 		r.compute(own, 3, "right")
 		r.compute(others, 2, "right")
@@ -68,7 +68,7 @@ func TestEndingASourceCostsNoLaterJobItsShards(t *testing.T) {
 			r.does(r.seal(floods))
 			end = r.cancel
 		}
-		r.refuses(end(floods), ledger.JobName(own))
+		r.refuses(end(floods), ledger.JobName(own)+" waits for job")
 		r.does(r.cancel(own))
 		r.does(end(floods))
 		r.failed(others, "can no longer be sealed")

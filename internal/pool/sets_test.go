@@ -316,9 +316,10 @@ func TestAJobDoesNotWaitForASealThatCannotCome(t *testing.T) {
 	screened := r.mustComplete(r.add("screened", "b", 1, reading(flows, "depths")), "")
 	toSeal := func(s *schema.Submit) { s.Order.Assurance = standard }
 	waiting, running := r.add("waiting", "c", 1, reading(flows, "depths"), toSeal), r.add("running", "d", 1, reading(flows, "depths"))
-	r.refuses(r.remove(flows), "waits for job")
+	r.refuses(r.remove(flows), "could never be sealed")
 	r.does(r.seal(flows))
-	r.does(r.cancel(flows))
+	r.must(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "boss", Role: schema.Role_ROLE_OPERATOR, TokenHash: testKernel[:]}}})
+	r.must(&schema.Command{Actor: "boss", Op: &schema.Command_Cancel{Cancel: flows}})
 	r.failed(waiting, "can no longer be sealed")
 	r.refuses(r.seal(screened), "can no longer be sealed")
 	r.refuses(r.seal(r.set), "can no longer be sealed")
@@ -468,4 +469,26 @@ func BenchmarkStoppingASweep(b *testing.B) {
 		b.StartTimer()
 		r.does(r.ledger.Apply(r.ledger.Pool().Applied+1, stop, discard{}).Err)
 	}
+}
+
+func TestAJobBeyondASweepsPlacesMakesUpForNoOther(t *testing.T) {
+	r, _, _ := sealedSweep(t)
+	r.add("3", "c", 2)
+	wider := r.ledger.Set(r.set).Record().Places
+	r.add("4", "d", 2, func(s *schema.Submit) { s.Settings = &schema.Settings{Labels: []string{"variant:4/6"}} })
+	if widest := r.ledger.Set(r.set).Record().Places; wider != 3 || widest != 6 {
+		t.Errorf("it had %d places with its third job, and %d with the fourth of six", wider, widest)
+	}
+}
+
+func TestAScreenedJobIsNotDeletedWhileItsReaderCouldBeSealed(t *testing.T) {
+	r := newSetRig(t)
+	screens := func(s *schema.Submit) { s.Order.Assurance = screening }
+	source := r.screen(r.add("", "source", 2, screens), "root")
+	reader := r.screen(r.add("", "reader", 2, screens, reading(source, "root")), "other")
+	r.refuses(r.remove(source), ledger.JobName(reader))
+	r.does(r.seal(source))
+	r.refuses(r.cancel(source), ledger.JobName(reader))
+	r.does(r.remove(reader))
+	r.does(r.cancel(source))
 }

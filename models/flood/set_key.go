@@ -23,7 +23,7 @@ const keyNoteFile = "set.key"
 // original's set, the copy would be shown to all who may read that, and deleting either would delete both.
 type keyNote struct {
 	Key string `json:"key"`
-	// A note of release 0.6.0 has its Host and the path of its Folder in place of a FolderID.
+	// Release 0.6.0 writes no FolderID, and goes by the Host and the path of the Folder.
 	FolderID string `json:"folder_id"`
 	Host     string `json:"host,omitempty"`
 	Folder   string `json:"folder,omitempty"`
@@ -39,7 +39,9 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 		return saved, err
 	}
 	note := keyNote{Key: rand.Text(), FolderID: here}
-	if saved.FolderID == "" && !saved.hasOriginalBeside(here) {
+	note.Host, _ = os.Hostname()
+	note.Folder, _ = filepath.Abs(folder)
+	if saved.FolderID == "" && !saved.hasOriginalBeside(folder, here) {
 		if err := note.inherit(ctx, pool, folder, saved); err != nil {
 			return note, err
 		}
@@ -49,10 +51,11 @@ func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, 
 }
 
 // hasOriginalBeside reports whether the note's path leads to another folder than one, which has the same key.
-func (n *keyNote) hasOriginalBeside(folderID string) bool {
+// An original is older than any copy of its note.
+func (n *keyNote) hasOriginalBeside(folder, folderID string) bool {
 	there, err := folderid.Of(n.Folder)
 	original, _ := readKeyNote(n.Folder)
-	return err == nil && there != folderID && original.Key == n.Key
+	return err == nil && there != folderID && original.Key == n.Key && !folderid.MadeAfter(n.Folder, folderid.WrittenAt(filepath.Join(folder, keyNoteFile)))
 }
 
 // wasWrittenIn reports whether the note names this very folder, and that is older than the run which it began.
@@ -60,7 +63,7 @@ func (n *keyNote) hasOriginalBeside(folderID string) bool {
 func (n *keyNote) wasWrittenIn(folderID string, runBegan time.Time) bool {
 	there, _ := folderid.Of(n.Folder)
 	host, _ := os.Hostname()
-	return there == folderID && n.Host == host && folderid.MadeAt(n.Folder).Before(runBegan.Add(noteSlack))
+	return there == folderID && n.Host == host && folderid.MadeBefore(n.Folder, runBegan.Add(noteSlack))
 }
 
 // noteSlack lies between a note and what it names: the pool gives whole seconds, and a request takes time.
@@ -91,7 +94,7 @@ func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder strin
 			switch at, exists := submitted(pool.Status(ctx, id)); {
 			case exists && isAsOld(note, at):
 				n.Jobs, earlier = append(append(n.Jobs, earlier...), id), nil
-			case exists && folderid.MadeAt(filepath.Dir(note)).Before(at.Add(noteSlack)): // or it came along in a copy
+			case exists && folderid.MadeBefore(filepath.Dir(note), at.Add(noteSlack)): // or it came along in a copy
 				earlier = append(earlier, id)
 			}
 		}

@@ -2,6 +2,7 @@ package flood
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -100,7 +101,7 @@ func TestAFolderThatIsOlderThanItsJobsKeepsThemThoughItsNotesAreYounger(t *testi
 		t.Fatal(err)
 	}
 	made := time.Now()
-	if time.Sleep(2 * noteSlack); folderid.MadeAt(folder).After(made) {
+	if time.Sleep(2 * noteSlack); !folderid.MadeBefore(folder, time.Now()) {
 		t.Skip("this file system does not date its folders")
 	}
 	if err := os.CopyFS(folder, stored); err != nil {
@@ -112,5 +113,30 @@ func TestAFolderThatIsOlderThanItsJobsKeepsThemThoughItsNotesAreYounger(t *testi
 	}))
 	if note, err := ownNote(t.Context(), pool, folder); err != nil || note.Key != "old" || !slices.Equal(note.Jobs, []string{"earlier", "last"}) {
 		t.Errorf("the folder owns %+v: %v", note, err)
+	}
+}
+
+func TestANoteNamesItsPathAndACopyAtThatPathIsNoOriginal(t *testing.T) {
+	t.Parallel()
+	folder, renamed := t.TempDir(), filepath.Join(t.TempDir(), "renamed")
+	own, err := ownNote(t.Context(), nil, folder)
+	if err != nil || own.Folder != folder {
+		t.Fatalf("release 0.6.0 would take %+v for a copy's note: %v", own, err)
+	}
+	if !folderid.MadeBefore(folder, time.Now()) {
+		t.Skip("this file system does not date its folders")
+	}
+	own.FolderID = "" // as that release writes it
+	text, _ := json.Marshal(own)
+	err = errors.Join(os.WriteFile(filepath.Join(folder, keyNoteFile), text, 0o644), os.Rename(folder, renamed))
+	time.Sleep(20 * time.Millisecond) // the file system dates its folders by the kernel's tick
+	if err = errors.Join(err, os.CopyFS(folder, os.DirFS(renamed))); err != nil {
+		t.Fatal(err)
+	}
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: folderid.WrittenAt(filepath.Join(renamed, keyNoteFile))})
+	}))
+	if note, err := ownNote(t.Context(), pool, renamed); err != nil || note.Key != own.Key {
+		t.Errorf("the original owns %+v: %v", note, err)
 	}
 }

@@ -83,7 +83,7 @@ func (c *clerk) hasDroppedItsFiles(j *Job) bool {
 	return j.Deleted() && j.record.CratedShards == 0 && c.RulesVersion() >= 6
 }
 
-// checkWaiters refuses to cancel or delete a job while another of its analyst's could then never end.
+// checkWaiters refuses to cancel or delete a job while another of its analyst's could then never end, or never be sealed.
 // The members of a set that goes as a whole do not count.
 //
 // A colleague's job does not count either, or anybody who may read a job could keep its analyst from ending it.
@@ -94,11 +94,14 @@ func (book *jobBook) checkWaiters(j *Job, going *Set) error {
 	}
 	for _, other := range book.dependantsOf(j) {
 		order := other.record.Order
-		waits := !other.Screening() || j.Result() == nil && other.readsFilesOf(j)
+		waits := (!other.Screening() || j.Result() == nil && other.readsFilesOf(j)) && book.NeedsOf(other).Work
+		maySeal := other.Screening() && !other.Spoilt() && book.checkSealable(order) == nil
 		switch {
-		case !waits || !book.NeedsOf(other).Work || order.Analyst != j.record.Order.Analyst || order.Mends != 0:
+		case !waits && !maySeal || order.Analyst != j.record.Order.Analyst || order.Mends != 0:
 		case going != nil && book.SetOf(other) == going || book.checkStranded(other) != nil:
 		case j.Unfinished() && other.Blank(): // it has nothing to lose by a cancellation
+		case !waits:
+			return refuse("job %s could never be sealed without job %s: seal or delete it first", JobName(other.ID()), JobName(j.ID()))
 		case other.Unfinished():
 			return refuse("job %s waits for job %s to be sealed: cancel it first", JobName(other.ID()), JobName(j.ID()))
 		default:

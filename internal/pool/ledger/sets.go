@@ -149,8 +149,19 @@ func (book *jobBook) takePlace(j *Job) {
 	book.holdProgress(j)
 	j.record.PlacedAt = book.index
 	book.saveJob(j)
+	book.widen(s, j)
 	if r := s.record; r.MoreToCome && r.Places > 0 && len(s.places) >= int(r.Places) && len(s.Current()) >= int(r.Places) {
 		r.MoreToCome = false
+		book.saveSet(s)
+	}
+}
+
+// widen gives a set more places if a job has come beyond them, as when a sweep is submitted again with more values.
+// Otherwise that job would make up for one that is missing.
+func (book *jobBook) widen(s *Set, j *Job) {
+	if r := s.record; book.RulesVersion() >= termsRules && r.Places > 0 && len(s.places) > int(r.Places) {
+		variant, _ := readVariant(j.record.Settings.Labels)
+		r.Places = max(r.Places, uint32(len(s.Current())), variant.places)
 		book.saveSet(s)
 	}
 }
