@@ -119,6 +119,9 @@ func newReplaceKeysCommand() *cobra.Command {
 				return err
 			}
 			keys, replacing := plan.Keys()
+			if replacing == finish {
+				return fmt.Errorf("the last step had been cut short, and only that is now done: copy *.pem, *.key and %s from %s to each host, restart the nodes, and run this again", pki.HistoryFile, args[0])
+			}
 			return cli.Print(cmd, map[string]any{"keys": keys, "replacing": replacing}, func(w io.Writer) {
 				fmt.Fprintf(w, "Copy *.pem, *.key and %s from each host's folder in %s into its %s, and restart the nodes one at a time.\n",
 					pki.HistoryFile, args[0], defaultNodeConfig)

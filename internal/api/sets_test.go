@@ -163,7 +163,11 @@ func TestAStudyCanBeSealedOnceARunHasReplacedItsDeletedJob(t *testing.T) {
 	tier.Long(t)
 	p, ctx := startPool(t, smallPool(0)), t.Context()
 	p.join(fleet.Profile{Agents: 3}, "")
+	colleague := p.addAccount("colleague") // whose deletion is not refused for the study's sake
 	run := func() (set string, jobs []jobfile.Source) {
+		first := colleague.job("submit", writeJob(t, kernels.Job{Shards: 2, Assurance: "paired"}), "--wait")
+		colleague.run("job", "share", first.ID, "analyst")
+		jobs = append(jobs, first.AsSource())
 		set = must(p.analyst.OpenSet(ctx, client.NewSet{Kind: client.Study, Key: "river", Assurance: "paired"})).ID
 		for _, place := range []string{"flows", "years"} {
 			file := must(jobfile.Load(writeJob(t, kernels.Job{Seed: place, Shards: 2, Assurance: "paired"})))
@@ -174,10 +178,13 @@ func TestAStudyCanBeSealedOnceARunHasReplacedItsDeletedJob(t *testing.T) {
 		return set, jobs
 	}
 	set, jobs := run()
-	p.analyst.run("job", "delete", jobs[0].Job)
+	p.analyst.refused("could never be sealed", "job", "delete", jobs[1].Job)
+	colleague.run("job", "delete", jobs[0].Job)
+	p.analyst.run("job", "delete", jobs[1].Job)
 	p.analyst.refused("can no longer be sealed", "seal", set)
 
-	run()
+	_, jobs = run()
+	colleague.run("seal", jobs[0].Job)
 	p.analyst.run("seal", set)
 	if study := p.analyst.job("wait", set); study.State != client.Sealed {
 		t.Errorf("the study is %+v", study)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -18,14 +19,14 @@ const revocationPoll = 200 * time.Millisecond
 // forKeepers lets in coordinators, and added keepers that the leader has not revoked.
 func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
 	coordinators := pki.Only(pki.Coordinator, next)
-	added := pki.Only(pki.Keeper, untilRefused(next, func(ctx context.Context, name string) (int, error) {
+	added := pki.Only(pki.Keeper, untilRefused(next, func(r *http.Request, name string) (int, error) {
 		if c.GatewayRevoked(name) {
 			return http.StatusForbidden, errors.New("keeper " + name + " is revoked")
 		}
-		if err := isReady(c.Replica().Status()); err != nil {
+		if err := servesKeeper(c.Replica().Status(), r.Method); err != nil {
 			return http.StatusServiceUnavailable, err
 		}
-		return http.StatusServiceUnavailable, c.ConfirmKeeper(ctx, name)
+		return http.StatusServiceUnavailable, c.ConfirmKeeper(r.Context(), name)
 	}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if pki.PeerOf(r).Role == pki.Keeper {
@@ -36,9 +37,17 @@ func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
 	})
 }
 
+// servesKeeper lets a learner take new objects. It gets its vote only at a moment when it lacks none, which on a busy pool would otherwise never come.
+func servesKeeper(status replica.Status, method string) error {
+	if status.Role == replica.Learner && method == http.MethodPut {
+		return nil
+	}
+	return isReady(status)
+}
+
 // forGateways lets in those that are not revoked. Only a serving leader gives them anything, so its own ledger decides.
 func forGateways(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	return pki.Only(pki.Gateway, untilRefused(next, func(_ context.Context, name string) (int, error) {
+	return pki.Only(pki.Gateway, untilRefused(next, func(_ *http.Request, name string) (int, error) {
 		if c.GatewayRevoked(name) {
 			// To an analyst this is one more gateway that cannot help, and so a reason to try the next.
 			return http.StatusServiceUnavailable, errors.New("gateway " + name + " is revoked")
@@ -48,10 +57,10 @@ func forGateways(c *coordinator.Coordinator, next http.Handler) http.Handler {
 }
 
 // untilRefused checks a node before each request, and again while that is under way, as a link or a download is.
-func untilRefused(next http.Handler, check func(ctx context.Context, name string) (status int, refusal error)) http.Handler {
+func untilRefused(next http.Handler, check func(r *http.Request, name string) (status int, refusal error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := pki.PeerOf(r).Name
-		if status, err := check(r.Context(), name); err != nil {
+		if status, err := check(r, name); err != nil {
 			http.Error(w, err.Error(), status)
 			return
 		}
@@ -62,7 +71,7 @@ func untilRefused(next http.Handler, check func(ctx context.Context, name string
 		checking.Go(func() {
 			defer end()
 			for wait.For(ctx, revocationPoll) {
-				if _, err := check(ctx, name); err != nil && ctx.Err() == nil {
+				if _, err := check(r.WithContext(ctx), name); err != nil && ctx.Err() == nil {
 					control := http.NewResponseController(w) // a read or a write heeds no context
 					_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now())
 					return
