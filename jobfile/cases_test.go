@@ -69,6 +69,8 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"rain\n12k\n40\n":                                "is no number",
 		"rain\n12a\n4.5\n":                               "is no number",
 		"rain\nwet\n\ufeffrain\ndry\n":                   "row 3 repeats the header",
+		"id,rain\na,7\nb,5\nc,9\nd,6\ne,8\nSum,36\n":     "row 7 looks like a row of totals",
+		"id,area,rain\na,north,40\nb,all,60\nSum,,100\n": "row 4 looks like a row of totals",
 		"rain,id\n1,a\n2,b\n3,Total\n":                   "row 4 looks like a row of totals",
 		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n":  "row 4 looks like a row of totals",
 		"id,rain\n1,40\n2,60\n,100\n":                    "row 4 looks like a row of totals",
@@ -94,6 +96,7 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 	for _, cell := range []string{
 		"12 500", "1.250.000", "12,5%", "5 %", "1.250,00 €", "1,250 m3", "$12", "R$ 5", "EUR 1.250,00", "(40)", "40-", "−3", "1'250", "1,25,000",
+		"CHF 500.00", "$1.2M", "500k", "1.2E−03",
 		"#NV", "#N/B", "#¡DIV/0!", "#ЗНАЧ!", "Err:502", "Fehler:502", "####",
 	} {
 		for _, separator := range []string{",", ";", "\t"} {
@@ -114,7 +117,7 @@ func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 	for _, cells := range []string{
 		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "1|2|3|6|12|24", "5|10|15|30|60|120", "10|20|30", "24|48|72|144", "12.5|37.5|25|75", "123|456|579", "1e308|1e-9|1.7e308",
-		"10 min|6h", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north",
+		"10 min|6h", "1|2|3|6|12|24|48|96|192", "10m|30m", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north",
 	} {
 		text, want := "id,x\n", contract.Encoder{}
 		for cell := range strings.SplitSeq(cells, "|") {

@@ -40,6 +40,8 @@ var (
 	idPattern    = regexp.MustCompile(`^(\d+[-_]?[^\PLkKmM]|\p{Lu}\pL*[-_]?\d[\w-]*)$`)
 	markedAmount = regexp.MustCompile(beforeAmount + markedDigits + afterAmount)
 	signedAmount = regexp.MustCompile(`^(\pL{0,3}\p{Sc}|[-+]?[` + amountMarks + `])[-\pZ\p{Sc}]*[\d.]*\d[\pZ` + amountMarks + `]*$|^[-+]?[\d.]*\d\pZ?[-\p{Sc}%‰]$`)
+	// letteredAmount matches CHF 500.00, $1.2M, 500k, and an exponent with a typeset minus. RCP 8.5 is a name.
+	letteredAmount = regexp.MustCompile(`^([A-Z]{3}\pZ-?\d+\.\d\d|-?\d+\.\d\d\pZ[A-Z]{3}|-?\p{Sc}?\d+(\.\d+)?([kKM]|bn|[eE][−–]\d+)|\p{Sc}\d+(\.\d+)?[mB])$`)
 	// Spreadsheets' errors have these forms in every language. A colour or a rank, such as #FFF or #1, is none.
 	formulaError = regexp.MustCompile(`^(#[^\p{Ll}\d]\P{Ll}+|#\pL+[!?]|\p{Lu}\pL+\pZ?:\pZ?5\d\d)$`)
 	colour       = regexp.MustCompile(`^#([0-9A-F]{3}|[0-9A-F]{6}|[0-9A-F]{8})$`)
@@ -66,7 +68,8 @@ func readCell(cell string, decimalComma bool) (string, cellKind) {
 		return cell, textCell
 	case idPattern.MatchString(cell):
 		return cell, idCell
-	case markedAmount.MatchString(cell), signedAmount.MatchString(cell), formulaError.MatchString(cell) && !colour.MatchString(cell):
+	case markedAmount.MatchString(cell), signedAmount.MatchString(cell), letteredAmount.MatchString(cell),
+		formulaError.MatchString(cell) && !colour.MatchString(cell):
 		return cell, figureCell
 	}
 	return cell, textCell

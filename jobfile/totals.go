@@ -44,6 +44,8 @@ const (
 	manyAddends = 5
 	// Fewer addends are enough if their sum has manyGrains, as that of 41.3, 92.7 and 50.2 does, and that of 24, 48 and 72 does not.
 	manyGrains = 100
+	// Cells that were saved as they are shown may add up to mostRounding more or less than their total.
+	mostRounding = 0.05
 	// longestStep bounds a step of such a series, as a factor.
 	longestStep = 4
 )
@@ -58,19 +60,31 @@ func (t *totals) add(line int, row, used []string) error {
 			t.addValue(&t.sums[i], value)
 		}
 	}
-	if t.isNear && slices.ContainsFunc(row, totalWord.MatchString) && !slices.ContainsFunc(t.before, totalWord.MatchString) {
+	if t.isNear && t.bringsATotalWord() {
 		return errTotals(line)
 	}
 	return nil
 }
 
+// bringsATotalWord reports whether the latest row has one in a column where the row before has none.
+func (t *totals) bringsATotalWord() bool {
+	for i, cell := range t.latest {
+		if totalWord.MatchString(cell) && (i >= len(t.before) || !totalWord.MatchString(t.before[i])) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *totals) addValue(above *runningSum, value float64) {
 	size := math.Abs(value)
 	if gap := math.Abs(value-above.sum) / size; above.addends >= fewestAddends {
-		t.isNear = t.isNear || gap < 0.01
+		rounding := float64(above.addends) / 2 * min(above.grain/1e6, 1) / size
+		t.isNear = t.isNear || gap < 0.01 || size > above.largest && gap <= min(rounding, mostRounding)
 		if gap < 1e-9 && size > above.largest {
 			isStep := !above.hasFallen && size <= longestStep*above.largest
-			isExact := above.addends > fewestAddends && above.grain > 0 && millionths(size) >= manyGrains*above.grain
+			doubles := millionths(size) == 2*millionths(above.largest)
+			isExact := !doubles && above.addends > fewestAddends && above.grain > 0 && millionths(size) >= manyGrains*above.grain
 			t.isSum, t.isNoChance = true, t.isNoChance || isExact || above.addends >= manyAddends && !isStep
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shirou/gopsutil/v4/disk"
+
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -130,5 +132,15 @@ func TestAChainWithNoRoomForItsFilesSaysSo(t *testing.T) {
 	err := Check(t.Context(), w.reader, export.Subtrees, nil)
 	if err == nil || !strings.Contains(err.Error(), "temporary folder") || strings.Contains(err.Error(), "MISMATCH") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestFilesThatMayNeverBeReadLeaveHalfOfTheTemporaryFolder(t *testing.T) {
+	export := exporttest.Chain(t, 3, 4, 4).Open(t)
+	w := watch(t, export, 1)
+	w.files.disk.limit = 1 << 62
+	err := Check(t.Context(), w.reader, export.Subtrees, nil)
+	if room, unknown := disk.Usage(w.files.folder); err != nil || unknown != nil || w.files.disk.limit > room.Total/2 {
+		t.Errorf("they may take %d bytes of %+v: %v, %v", w.files.disk.limit, room, err, unknown)
 	}
 }

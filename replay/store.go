@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/shirou/gopsutil/v4/disk"
+
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
@@ -139,6 +141,10 @@ func (f *fileStore) write(made *madeShard) (err error) {
 	if f.folder == "" {
 		if f.folder, err = os.MkdirTemp("", "tidepool-replay-"); err != nil {
 			return err
+		}
+		// The engines need that folder too, and most of these files may never be read.
+		if room, unknown := disk.Usage(f.folder); unknown == nil {
+			f.disk.limit = min(f.disk.limit, room.Free/2)
 		}
 	}
 	written := *made

@@ -1,5 +1,5 @@
 // Where the sources' files stay once they are made again. Nothing here decides a verdict.
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { hexHash } from "./bytes.js";
@@ -27,7 +27,12 @@ export async function withTemporaryFolder(use) {
   }
   const remove = (/** @type {string | undefined} */ signal) => {
     process.off("SIGINT", remove).off("SIGTERM", remove);
-    rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
+    try {
+      renameSync(folder, `${folder}-spent`); // so that threads which still run can add no file
+      rmSync(`${folder}-spent`, { recursive: true, force: true, maxRetries: 5 });
+    } catch {
+      // A folder that stays changes no verdict.
+    }
     if (signal) process.kill(process.pid, signal);
   };
   process.on("SIGINT", remove).on("SIGTERM", remove);

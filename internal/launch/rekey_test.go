@@ -116,3 +116,19 @@ func impostor(t *testing.T, identity *pki.Identity) (address string) {
 	go func() { _ = http.Serve(listener, http.NotFoundHandler()) }()
 	return listener.Addr().String()
 }
+
+func TestFinishingFailsIfItOnlyEndsAFirstStepThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "pool")
+	run := func(args ...string) pooltest.Result { return pooltest.Run(t, "", args...) }
+	if made := run("init", dir, "--coordinator", "c1=127.0.0.1:1", "--gateway", "g1=127.0.0.1:2"); made.Code != 0 {
+		t.Fatalf("%+v", made)
+	}
+	host, aside := filepath.Join(dir, "g1"), filepath.Join(t.TempDir(), "g1")
+	must(0, errors.Join(os.Rename(host, aside), os.WriteFile(host, nil, 0o600)))
+	first := run("replace-keys", dir)
+	must(0, errors.Join(os.Remove(host), os.Rename(aside, host)))
+	if second := run("replace-keys", dir, "--finish"); first.Code == 0 || second.Code == 0 || !strings.Contains(second.Stderr, "cut short") {
+		t.Errorf("the steps gave %+v and %+v", first, second)
+	}
+}
