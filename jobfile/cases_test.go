@@ -66,7 +66,7 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"rain\n4 cm\nabout 50\n60\n":                     "is no number",
 		"rain, mm;storm\n12,5;Ada\n":                     `names only ["rain, mm" "storm"]`,
 		"no,id,rain\n1,a,4\n2,Total,\n":                  "row 3 looks like a row of totals",
-		"rain\n12k\n40\n":                                "is no number",
+		"rain\n12k\n40\n":                                "could misread",
 		"rain\n12a\n4.5\n":                               "is no number",
 		"rain\nwet\n\ufeffrain\ndry\n":                   "row 3 repeats the header",
 		"id,rain\na,7\nb,5\nc,9\nd,6\ne,8\nSum,36\n":     "row 7 looks like a row of totals",
