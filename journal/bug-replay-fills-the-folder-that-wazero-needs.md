@@ -6,8 +6,8 @@
 
 **Cause.** Files that would never be read again took up to 8 GiB there, and wazero writes each step's code there too.
 
-**Fix.** They take at most half of the free room, until one of them is really missed.
+**Fix.** They leave a quarter of the free room, up to 1 GiB. A lower first bound did not do, since each file that is made again raises it.
 
 **Cost.** None.
 
-**Test.** `TestFilesThatMayNeverBeReadLeaveHalfOfTheTemporaryFolder`, in `replay`.
+**Test.** `TestKeptFilesLeaveTheEnginesRoomInTheTemporaryFolder`, in `replay`.

@@ -135,12 +135,15 @@ func TestAChainWithNoRoomForItsFilesSaysSo(t *testing.T) {
 	}
 }
 
-func TestFilesThatMayNeverBeReadLeaveHalfOfTheTemporaryFolder(t *testing.T) {
+func TestKeptFilesLeaveTheEnginesRoomInTheTemporaryFolder(t *testing.T) {
 	export := exporttest.Chain(t, 3, 4, 4).Open(t)
 	w := watch(t, export, 1)
-	w.files.disk.limit = 1 << 62
 	err := Check(t.Context(), w.reader, export.Subtrees, nil)
-	if room, unknown := disk.Usage(w.files.folder); err != nil || unknown != nil || w.files.disk.limit > room.Total/2 {
-		t.Errorf("they may take %d bytes of %+v: %v, %v", w.files.disk.limit, room, err, unknown)
+	if room, unknown := disk.Usage(w.files.folder); err != nil || unknown != nil || w.files.room >= room.Total {
+		t.Errorf("they may take %d bytes of %+v: %v, %v", w.files.room, room, err, unknown)
+	}
+	w.files.room = w.files.disk.bytes / 2
+	if w.files.spill(w.files.memory.takeOldest()); w.files.disk.bytes > w.files.room+shardBytesOnDisk {
+		t.Errorf("they take %d bytes of %d", w.files.disk.bytes, w.files.room)
 	}
 }

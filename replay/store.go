@@ -3,9 +3,11 @@ package replay
 import (
 	"container/list"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/shirou/gopsutil/v4/disk"
 
@@ -18,6 +20,8 @@ const (
 	shardBytesInMemory, shardBytesOnDisk = 512, 32 << 10
 	// mostRepeats is how often the average shard may run again for want of a disk. In a chain, each step multiplies that.
 	mostRepeats = 3
+	// The engines load each step's code through the temporary folder, so they keep a quarter of its room, up to enginesBytes.
+	enginesBytes = 1 << 30
 )
 
 // A fileStore has the kept files that were used last, in memory and then in a temporary folder. Nobody can tell
@@ -27,6 +31,7 @@ type fileStore struct {
 	mu            sync.Mutex
 	memory, disk  level
 	folder        string
+	room          uint64
 	diskFault     error
 	made          bitSet
 	firsts, again int
@@ -62,6 +67,7 @@ func newFileStore() *fileStore {
 		memory: level{places: map[sourceShard]*list.Element{}, limit: memoryBytes, extra: shardBytesInMemory},
 		disk:   level{places: map[sourceShard]*list.Element{}, limit: firstDiskBytes, extra: shardBytesOnDisk},
 		made:   bitSet{},
+		room:   math.MaxUint64,
 	}
 }
 
@@ -142,10 +148,12 @@ func (f *fileStore) write(made *madeShard) (err error) {
 		if f.folder, err = os.MkdirTemp("", "tidepool-replay-"); err != nil {
 			return err
 		}
-		// The engines need that folder too, and most of these files may never be read.
-		if room, unknown := disk.Usage(f.folder); unknown == nil {
-			f.disk.limit = min(f.disk.limit, room.Free/2)
+		if usage, unknown := disk.Usage(f.folder); unknown == nil {
+			f.room = usage.Free - min(usage.Free/4, enginesBytes)
 		}
+	}
+	if f.disk.bytes+made.bytes > f.room {
+		return syscall.ENOSPC
 	}
 	written := *made
 	written.files, written.path = nil, filepath.Join(f.folder, fmt.Sprint(filepath.Base(made.source.Folder), "-", made.shard, "-"))
