@@ -1,11 +1,14 @@
 package pool
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // Two of those who sealed a lie are left, and are asked on the other compiler too. They must not win by answering first.
@@ -29,5 +32,27 @@ func TestLiarsCannotDefendTheirSealOnTheOtherCompiler(t *testing.T) {
 		if j := s.ledger.Job(1); j.Dispute() == nil || j.DistrustsAnEngine() || slices.ContainsFunc(sound, isCaught) {
 			t.Errorf("seed %d: the job is %q, and a sound machine is caught: %v", seed, describeJob(j), slices.ContainsFunc(sound, isCaught))
 		}
+	}
+}
+
+func TestALargeDisputeIsLiftedFromAFailedReaderToo(t *testing.T) {
+	const shards = 1100
+	s := scriptOf(t, fmt.Sprint("trusted ann bob eve mal\nsubmit ", shards))
+	voteOnAll := func(value string, names ...string) {
+		for shard := range uint64(shards) {
+			for _, name := range names {
+				s.vote(name, reduce.Block{Start: shard}, value, []string{"drawn", "owners=4"})
+			}
+		}
+	}
+	voteOnAll("right", "ann", "bob")
+	s.steps("finish\nsubmit 2 rests-on\nvote ann 0 right\nvote bob 0 right drawn\nvote ann 1 fails=1\nvote bob 1 fails=1 drawn\njob 1")
+	if voteOnAll("wrong", "eve", "mal"); len(s.ledger.DisputedJobs()) != 2 {
+		t.Fatalf("%d jobs are disputed", len(s.ledger.DisputedJobs()))
+	}
+	s.reload()
+	s.steps("ban eve\nban mal\nvouch ann" + strings.Repeat("\nrecount", 10))
+	if err := s.stop(2, 1); err != nil || len(s.ledger.DisputedJobs()) > 0 {
+		t.Errorf("%d jobs are still disputed, and the reader's stop got: %v", len(s.ledger.DisputedJobs()), err)
 	}
 }

@@ -157,7 +157,7 @@ func (s *script) step(verb string, args []string) {
 		confirmed, left := s.ledger.Job(s.job).SecondEngineShards()
 		s.say("a second engine has confirmed %d shards, and %d are left", confirmed, left)
 	case "dissenters":
-		s.say("workers %v", s.ledger.Job(s.job).Dissenters())
+		s.say("workers %v", s.ledger.Dissenters(s.ledger.Job(s.job)))
 	case "pairs":
 		s.say("%d shards rest on two votes", s.twoVoteShards(s.job))
 	case "show":

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,65 +12,74 @@ import (
 // It takes the operator, who can replay the job. Each contradicted block must have all its dissenters banned, and
 // then a quorum for the sealed answer that is more than the old one: a vouched one, or one that overturns the block again.
 
-// A dispute is for good once more than mostContradictions blocks have given another answer.
-const mostContradictions = 1024
+// A job names up to mostDissenters at a time.
+const mostDissenters = 256
 
-// isDisputedForGood is also true of a dispute from before version 6, or by a mender, since nothing lists its blocks.
+// isDisputedForGood is true of a dispute from before version 6, or by a mender, since nothing marks its blocks.
 func (j *Job) isDisputedForGood() bool {
-	return j.Dispute() != nil && j.Dispute().Job == j.ID() && len(j.record.Contradictions) == 0
-}
-
-func (j *Job) placeOfContradiction(b *block) int {
-	return slices.IndexFunc(j.record.Contradictions, func(c *schema.Contradiction) bool { return c.Verdict.Start == b.Start })
+	return j.Dispute() != nil && j.Dispute().Job == j.ID() && j.record.Contradictions == nil
 }
 
 // mayListContradiction reports whether one of the block would be news to its sealed job.
 func (c *clerk) mayListContradiction(j *Job, b *block) bool {
-	return c.RulesVersion() >= 6 && !j.isDisputedForGood() && j.placeOfContradiction(b) < 0
+	return c.RulesVersion() >= 6 && !j.isDisputedForGood() && b.Trial.GetContradiction() == nil
 }
 
 // listContradiction comes while the block's winner is still its sealed answer. A mender's block has none.
 func (book *jobBook) listContradiction(j *Job, b *block, verdict *schema.Verdict) {
-	switch r := j.record; {
-	case book.RulesVersion() < 6 || j.isDisputedForGood():
-	case b.Winner == 0 || len(r.Contradictions) == mostContradictions:
+	if !book.mayListContradiction(j, b) {
+		return
+	}
+	r := j.record
+	book.saveJob(j)
+	if b.Winner == 0 {
 		if r.Contradictions = nil; r.Dispute != nil && r.Dispute.Job != j.ID() {
 			r.Dispute = verdict
 		}
-		book.saveJob(j)
-	case book.mayListContradiction(j, b):
-		r.Contradictions = append(r.Contradictions, &schema.Contradiction{Verdict: verdict, Sealed: b.Winner})
-		book.saveJob(j)
+		return
 	}
+	r.Contradictions, b.Trial = cmp.Or(r.Contradictions, &schema.Contradictions{First: verdict}), cmp.Or(b.Trial, &schema.Trial{})
+	r.Contradictions.Blocks++
+	b.Trial.Contradiction = &schema.Contradiction{Sealed: b.Winner}
 }
 
 // vindicateIfUpheld follows each count of a block.
 func (book *voteBook) vindicateIfUpheld(j *Job, b *block, t tally) {
-	at := j.placeOfContradiction(b)
-	if at < 0 {
+	c, all := b.Trial.GetContradiction(), j.record.Contradictions
+	if c == nil || all == nil {
 		return
-	}
-	c := j.record.Contradictions[at]
-	c.Overturned, c.Dissenters = c.Overturned || b.Winner != c.Sealed, nil
-	for _, v := range b.Votes {
-		if v.Answer+1 != c.Sealed && v.Index > book.voter(v).record.BannedAt {
-			c.Dissenters = append(c.Dissenters, v.Worker)
-		}
 	}
 	book.saveJob(j)
+	c.Overturned = c.Overturned || b.Winner != c.Sealed
 	isUpheld := t.Reached() && b.Winner == c.Sealed && (t.Vouched || c.Overturned)
-	if !isUpheld || len(c.Dissenters) > 0 {
+	for _, v := range b.Votes {
+		if v.Answer+1 != c.Sealed && v.Index > book.voter(v).record.BannedAt {
+			isUpheld = false
+			book.nameDissenter(all, v.Worker)
+		}
+	}
+	if !isUpheld {
 		return
 	}
-	j.record.Contradictions = slices.Delete(j.record.Contradictions, at, at+1)
-	if len(j.record.Contradictions) > 0 {
+	if b.Trial.Contradiction, all.Blocks = nil, all.Blocks-1; all.Blocks > 0 {
 		return
 	}
+	j.record.Contradictions = nil
 	for _, marked := range append([]*Job{j}, book.dependantsOf(j)...) {
-		// One that has lost its votes meanwhile can no longer be rechecked, and one that has failed stays so.
-		if marked.Dispute() != nil && marked.Dispute().Job == j.ID() && (marked.hasVotes() || marked.isScreened()) {
+		// A seal that has lost its votes meanwhile can no longer be rechecked.
+		if marked.Dispute() != nil && marked.Dispute().Job == j.ID() && (marked.hasVotes() || !marked.hasBeenSealed()) {
 			book.liftDispute(marked)
 		}
+	}
+}
+
+func (book *workerBook) nameDissenter(all *schema.Contradictions, id uint32) {
+	if slices.Contains(all.Dissenters, id) {
+		return
+	}
+	all.Dissenters = slices.DeleteFunc(all.Dissenters, func(other uint32) bool { return book.Worker(WorkerID(other)).Banned() })
+	if len(all.Dissenters) < mostDissenters {
+		all.Dissenters = append(all.Dissenters, id)
 	}
 }
 
@@ -81,8 +91,8 @@ func (book *jobBook) liftDispute(j *Job) {
 			j.record.Dispute = other
 		}
 	}
-	if len(j.record.Contradictions) > 0 {
-		j.record.Dispute = j.record.Contradictions[0].Verdict
+	if j.record.Contradictions != nil {
+		j.record.Dispute = j.record.Contradictions.First
 	}
 	if book.announce(j); j.Dispute() != nil {
 		return
@@ -92,13 +102,12 @@ func (book *jobBook) liftDispute(j *Job) {
 	book.auditJob(j, book.time, fmt.Sprintf("lifted the dispute of job %s of %s: all who gave another answer are banned", JobName(j.ID()), j.record.Order.Analyst))
 }
 
-// Dissenters returns the workers whose bans it would take to lift a dispute of the job's own.
-func (j *Job) Dissenters() (ids []WorkerID) {
-	for _, c := range j.record.Contradictions {
-		for _, id := range c.Dissenters {
+// Dissenters returns workers whose bans it would take to lift a dispute of the job's own.
+func (book *workerBook) Dissenters(j *Job) (ids []WorkerID) {
+	for _, id := range slices.Sorted(slices.Values(j.record.Contradictions.GetDissenters())) {
+		if !book.Worker(WorkerID(id)).Banned() {
 			ids = append(ids, WorkerID(id))
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	return ids
 }

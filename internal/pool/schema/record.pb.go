@@ -3200,7 +3200,7 @@ type Job struct {
 	// The shards of its sample that a second engine has contradicted, in trials that could not be held.
 	UntriedShards uint64 `protobuf:"varint,421,opt,name=untried_shards,json=untriedShards,proto3" json:"untried_shards,omitempty"`
 	// The blocks behind its own dispute, while that can be lifted.
-	Contradictions []*Contradiction `protobuf:"bytes,430,rep,name=contradictions,proto3" json:"contradictions,omitempty"`
+	Contradictions *Contradictions `protobuf:"bytes,430,opt,name=contradictions,proto3" json:"contradictions,omitempty"`
 	// Version 4 has archived it, and did not note which blocks rest on two votes.
 	PairsUnknown bool `protobuf:"varint,431,opt,name=pairs_unknown,json=pairsUnknown,proto3" json:"pairs_unknown,omitempty"`
 	// A machine that had been right has been outvoted in it, so its seal is owed fourth votes.
@@ -3614,7 +3614,7 @@ func (x *Job) GetUntriedShards() uint64 {
 	return 0
 }
 
-func (x *Job) GetContradictions() []*Contradiction {
+func (x *Job) GetContradictions() *Contradictions {
 	if x != nil {
 		return x.Contradictions
 	}
@@ -3976,14 +3976,11 @@ func (x *Lapse) GetIndex() uint64 {
 
 // A block of a sealed job that has given another answer.
 type Contradiction struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Verdict *Verdict               `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block's winner at the seal.
-	Sealed uint32 `protobuf:"varint,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed uint32 `protobuf:"varint,1,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Another answer has since had a quorum.
-	Overturned bool `protobuf:"varint,3,opt,name=overturned,proto3" json:"overturned,omitempty"`
-	// The workers who gave another answer, and have not been banned since.
-	Dissenters    []uint32 `protobuf:"varint,4,rep,packed,name=dissenters,proto3" json:"dissenters,omitempty"`
+	Overturned    bool `protobuf:"varint,2,opt,name=overturned,proto3" json:"overturned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4018,13 +4015,6 @@ func (*Contradiction) Descriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
-func (x *Contradiction) GetVerdict() *Verdict {
-	if x != nil {
-		return x.Verdict
-	}
-	return nil
-}
-
 func (x *Contradiction) GetSealed() uint32 {
 	if x != nil {
 		return x.Sealed
@@ -4039,7 +4029,62 @@ func (x *Contradiction) GetOverturned() bool {
 	return false
 }
 
-func (x *Contradiction) GetDissenters() []uint32 {
+// Sums up a job's contradicted blocks.
+type Contradictions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	First  *Verdict               `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Blocks uint64                 `protobuf:"varint,2,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// Some of the workers who gave another answer.
+	Dissenters    []uint32 `protobuf:"varint,3,rep,packed,name=dissenters,proto3" json:"dissenters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contradictions) Reset() {
+	*x = Contradictions{}
+	mi := &file_record_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contradictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contradictions) ProtoMessage() {}
+
+func (x *Contradictions) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
+func (*Contradictions) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Contradictions) GetFirst() *Verdict {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Contradictions) GetBlocks() uint64 {
+	if x != nil {
+		return x.Blocks
+	}
+	return 0
+}
+
+func (x *Contradictions) GetDissenters() []uint32 {
 	if x != nil {
 		return x.Dissenters
 	}
@@ -4069,7 +4114,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4126,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4139,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4158,7 +4203,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4215,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4228,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4213,7 +4258,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4270,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4283,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4273,7 +4318,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4330,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4343,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4331,7 +4376,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4388,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4401,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4416,7 +4461,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4473,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4486,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4565,14 +4610,15 @@ type Trial struct {
 	// No dissent up to this log index is tried.
 	Dismissed uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	// The block's checkers who were caught or banned. The index of voters still has them, and is made from the blocks at a start.
-	FormerCheckers []uint32 `protobuf:"varint,430,rep,packed,name=former_checkers,json=formerCheckers,proto3" json:"former_checkers,omitempty"`
+	FormerCheckers []uint32       `protobuf:"varint,430,rep,packed,name=former_checkers,json=formerCheckers,proto3" json:"former_checkers,omitempty"`
+	Contradiction  *Contradiction `protobuf:"bytes,431,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4630,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4643,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4628,6 +4674,13 @@ func (x *Trial) GetFormerCheckers() []uint32 {
 	return nil
 }
 
+func (x *Trial) GetContradiction() *Contradiction {
+	if x != nil {
+		return x.Contradiction
+	}
+	return nil
+}
+
 type TrialRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -4643,7 +4696,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4708,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4721,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4726,7 +4779,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4791,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4804,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4798,7 +4851,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4863,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4876,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4885,7 +4938,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +4950,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +4963,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5013,7 +5066,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5078,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5091,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5185,7 +5238,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5197,7 +5250,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5210,7 +5263,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5513,7 +5566,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb6\x12\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xb7\x12\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5572,8 +5625,8 @@ const file_record_proto_rawDesc = "" +
 	"\rengine_sample\x18\xe8\x01 \x01(\v2\x1d.tidepool.schema.EngineSampleR\fengineSample\x12&\n" +
 	"\x0efaulty_engines\x18\xe9\x01 \x01(\rR\rfaultyEngines\x12(\n" +
 	"\x0favoided_engines\x18\xa4\x03 \x01(\rR\x0eavoidedEngines\x12&\n" +
-	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x12G\n" +
-	"\x0econtradictions\x18\xae\x03 \x03(\v2\x1e.tidepool.schema.ContradictionR\x0econtradictions\x12$\n" +
+	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x12H\n" +
+	"\x0econtradictions\x18\xae\x03 \x01(\v2\x1f.tidepool.schema.ContradictionsR\x0econtradictions\x12$\n" +
 	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
 	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
@@ -5605,15 +5658,17 @@ const file_record_proto_rawDesc = "" +
 	"\x06lapses\x18\xae\x03 \x03(\v2\x16.tidepool.schema.LapseR\x06lapses\"1\n" +
 	"\x05Lapse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9b\x01\n" +
-	"\rContradiction\x122\n" +
-	"\averdict\x18\x01 \x01(\v2\x18.tidepool.schema.VerdictR\averdict\x12\x16\n" +
-	"\x06sealed\x18\x02 \x01(\rR\x06sealed\x12\x1e\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"G\n" +
+	"\rContradiction\x12\x16\n" +
+	"\x06sealed\x18\x01 \x01(\rR\x06sealed\x12\x1e\n" +
 	"\n" +
-	"overturned\x18\x03 \x01(\bR\n" +
-	"overturned\x12\x1e\n" +
+	"overturned\x18\x02 \x01(\bR\n" +
+	"overturned\"x\n" +
+	"\x0eContradictions\x12.\n" +
+	"\x05first\x18\x01 \x01(\v2\x18.tidepool.schema.VerdictR\x05first\x12\x16\n" +
+	"\x06blocks\x18\x02 \x01(\x04R\x06blocks\x12\x1e\n" +
 	"\n" +
-	"dissenters\x18\x04 \x03(\rR\n" +
+	"dissenters\x18\x03 \x03(\rR\n" +
 	"dissenters\"\xd6\x01\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
@@ -5658,12 +5713,13 @@ const file_record_proto_rawDesc = "" +
 	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
 	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\x12-\n" +
-	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xb9\x01\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\x80\x02\n" +
 	"\x05Trial\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
 	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\x12(\n" +
-	"\x0fformer_checkers\x18\xae\x03 \x03(\rR\x0eformerCheckers\"\x94\x01\n" +
+	"\x0fformer_checkers\x18\xae\x03 \x03(\rR\x0eformerCheckers\x12E\n" +
+	"\rcontradiction\x18\xaf\x03 \x01(\v2\x1e.tidepool.schema.ContradictionR\rcontradiction\"\x94\x01\n" +
 	"\bTrialRun\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\rR\x06engine\x12\x12\n" +
@@ -5758,59 +5814,60 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_record_proto_goTypes = []any{
-	(Role)(0),             // 0: tidepool.schema.Role
-	(Assurance)(0),        // 1: tidepool.schema.Assurance
-	(State)(0),            // 2: tidepool.schema.State
-	(SetKind)(0),          // 3: tidepool.schema.SetKind
-	(CheckKind)(0),        // 4: tidepool.schema.CheckKind
-	(*Pool)(nil),          // 5: tidepool.schema.Pool
-	(*Cells)(nil),         // 6: tidepool.schema.Cells
-	(*Cell)(nil),          // 7: tidepool.schema.Cell
-	(*KeeperFault)(nil),   // 8: tidepool.schema.KeeperFault
-	(*EngineFault)(nil),   // 9: tidepool.schema.EngineFault
-	(*Period)(nil),        // 10: tidepool.schema.Period
-	(*Account)(nil),       // 11: tidepool.schema.Account
-	(*Request)(nil),       // 12: tidepool.schema.Request
-	(*Invitation)(nil),    // 13: tidepool.schema.Invitation
-	(*Owner)(nil),         // 14: tidepool.schema.Owner
-	(*Census)(nil),        // 15: tidepool.schema.Census
-	(*Worker)(nil),        // 16: tidepool.schema.Worker
-	(*Doubt)(nil),         // 17: tidepool.schema.Doubt
-	(*Verdict)(nil),       // 18: tidepool.schema.Verdict
-	(*Blob)(nil),          // 19: tidepool.schema.Blob
-	(*Pack)(nil),          // 20: tidepool.schema.Pack
-	(*Extent)(nil),        // 21: tidepool.schema.Extent
-	(*Object)(nil),        // 22: tidepool.schema.Object
-	(*Batch)(nil),         // 23: tidepool.schema.Batch
-	(*Crate)(nil),         // 24: tidepool.schema.Crate
-	(*Subtree)(nil),       // 25: tidepool.schema.Subtree
-	(*Upload)(nil),        // 26: tidepool.schema.Upload
-	(*Order)(nil),         // 27: tidepool.schema.Order
-	(*Reading)(nil),       // 28: tidepool.schema.Reading
-	(*Set)(nil),           // 29: tidepool.schema.Set
-	(*Settings)(nil),      // 30: tidepool.schema.Settings
-	(*Columns)(nil),       // 31: tidepool.schema.Columns
-	(*Job)(nil),           // 32: tidepool.schema.Job
-	(*EngineSample)(nil),  // 33: tidepool.schema.EngineSample
-	(*Recount)(nil),       // 34: tidepool.schema.Recount
-	(*Checks)(nil),        // 35: tidepool.schema.Checks
-	(*Lapse)(nil),         // 36: tidepool.schema.Lapse
-	(*Contradiction)(nil), // 37: tidepool.schema.Contradiction
-	(*ArchivePart)(nil),   // 38: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil), // 39: tidepool.schema.ArchivedVotes
-	(*Result)(nil),        // 40: tidepool.schema.Result
-	(*Failure)(nil),       // 41: tidepool.schema.Failure
-	(*Page)(nil),          // 42: tidepool.schema.Page
-	(*PageBlock)(nil),     // 43: tidepool.schema.PageBlock
-	(*Trial)(nil),         // 44: tidepool.schema.Trial
-	(*TrialRun)(nil),      // 45: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),  // 46: tidepool.schema.TrialClosing
-	(*Closing)(nil),       // 47: tidepool.schema.Closing
-	(*PageAnswer)(nil),    // 48: tidepool.schema.PageAnswer
-	(*PageVote)(nil),      // 49: tidepool.schema.PageVote
-	(*AuditEntry)(nil),    // 50: tidepool.schema.AuditEntry
+	(Role)(0),              // 0: tidepool.schema.Role
+	(Assurance)(0),         // 1: tidepool.schema.Assurance
+	(State)(0),             // 2: tidepool.schema.State
+	(SetKind)(0),           // 3: tidepool.schema.SetKind
+	(CheckKind)(0),         // 4: tidepool.schema.CheckKind
+	(*Pool)(nil),           // 5: tidepool.schema.Pool
+	(*Cells)(nil),          // 6: tidepool.schema.Cells
+	(*Cell)(nil),           // 7: tidepool.schema.Cell
+	(*KeeperFault)(nil),    // 8: tidepool.schema.KeeperFault
+	(*EngineFault)(nil),    // 9: tidepool.schema.EngineFault
+	(*Period)(nil),         // 10: tidepool.schema.Period
+	(*Account)(nil),        // 11: tidepool.schema.Account
+	(*Request)(nil),        // 12: tidepool.schema.Request
+	(*Invitation)(nil),     // 13: tidepool.schema.Invitation
+	(*Owner)(nil),          // 14: tidepool.schema.Owner
+	(*Census)(nil),         // 15: tidepool.schema.Census
+	(*Worker)(nil),         // 16: tidepool.schema.Worker
+	(*Doubt)(nil),          // 17: tidepool.schema.Doubt
+	(*Verdict)(nil),        // 18: tidepool.schema.Verdict
+	(*Blob)(nil),           // 19: tidepool.schema.Blob
+	(*Pack)(nil),           // 20: tidepool.schema.Pack
+	(*Extent)(nil),         // 21: tidepool.schema.Extent
+	(*Object)(nil),         // 22: tidepool.schema.Object
+	(*Batch)(nil),          // 23: tidepool.schema.Batch
+	(*Crate)(nil),          // 24: tidepool.schema.Crate
+	(*Subtree)(nil),        // 25: tidepool.schema.Subtree
+	(*Upload)(nil),         // 26: tidepool.schema.Upload
+	(*Order)(nil),          // 27: tidepool.schema.Order
+	(*Reading)(nil),        // 28: tidepool.schema.Reading
+	(*Set)(nil),            // 29: tidepool.schema.Set
+	(*Settings)(nil),       // 30: tidepool.schema.Settings
+	(*Columns)(nil),        // 31: tidepool.schema.Columns
+	(*Job)(nil),            // 32: tidepool.schema.Job
+	(*EngineSample)(nil),   // 33: tidepool.schema.EngineSample
+	(*Recount)(nil),        // 34: tidepool.schema.Recount
+	(*Checks)(nil),         // 35: tidepool.schema.Checks
+	(*Lapse)(nil),          // 36: tidepool.schema.Lapse
+	(*Contradiction)(nil),  // 37: tidepool.schema.Contradiction
+	(*Contradictions)(nil), // 38: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),    // 39: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),  // 40: tidepool.schema.ArchivedVotes
+	(*Result)(nil),         // 41: tidepool.schema.Result
+	(*Failure)(nil),        // 42: tidepool.schema.Failure
+	(*Page)(nil),           // 43: tidepool.schema.Page
+	(*PageBlock)(nil),      // 44: tidepool.schema.PageBlock
+	(*Trial)(nil),          // 45: tidepool.schema.Trial
+	(*TrialRun)(nil),       // 46: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),   // 47: tidepool.schema.TrialClosing
+	(*Closing)(nil),        // 48: tidepool.schema.Closing
+	(*PageAnswer)(nil),     // 49: tidepool.schema.PageAnswer
+	(*PageVote)(nil),       // 50: tidepool.schema.PageVote
+	(*AuditEntry)(nil),     // 51: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5836,31 +5893,32 @@ var file_record_proto_depIdxs = []int32{
 	27, // 20: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
 	30, // 21: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 22: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	40, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	41, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	41, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	42, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	18, // 25: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
 	34, // 26: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
 	33, // 27: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	37, // 28: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradiction
+	38, // 28: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
 	35, // 29: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
 	4,  // 30: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
 	36, // 31: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	18, // 32: tidepool.schema.Contradiction.verdict:type_name -> tidepool.schema.Verdict
-	43, // 33: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	48, // 34: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	49, // 35: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	47, // 36: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	39, // 37: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	44, // 38: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	45, // 39: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	46, // 40: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	41, // 41: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	22, // 42: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	18, // 32: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	44, // 33: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	49, // 34: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	50, // 35: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	48, // 36: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	40, // 37: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
+	45, // 38: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	46, // 39: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	47, // 40: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	37, // 41: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	42, // 42: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	22, // 43: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -5869,14 +5927,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[27].OneofWrappers = []any{}
-	file_record_proto_msgTypes[36].OneofWrappers = []any{}
+	file_record_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
