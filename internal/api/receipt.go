@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
@@ -164,14 +162,8 @@ func (s *server) lostChange(r changeReceipt) (lost string, err error) {
 }
 
 func (s *server) lacksAuditEntry(mark ledger.AuditMark) (bool, error) {
-	var entry schema.AuditEntry
-	stored, err := s.node.Replica().Store().Get(mark.Key())
-	if errors.Is(err, replica.ErrNotFound) {
-		return mark.Index != 0, nil
-	} else if err == nil {
-		err = entry.UnmarshalVT(stored)
-	}
-	return err == nil && entry.Time != mark.Time, err
+	found, err := mark.IsIn(s.node.Replica().Store())
+	return err == nil && !found && mark.Index != 0, err
 }
 
 // giveChangeReceipt is for the answer to a request that has changed something.

@@ -50,8 +50,16 @@ func LastAuditIn(store Reader) (last AuditMark, err error) {
 	return last, nil
 }
 
-// Key returns where the entry is stored.
-func (m AuditMark) Key() []byte { return auditKey(m.Index) }
+// IsIn reports whether a store has the entry. The key of one that the pool wrote by itself goes on after its index.
+func (m AuditMark) IsIn(store Reader) (found bool, err error) {
+	err = store.ScanFrom(auditKey(m.Index), auditKey(m.Index), func(_, stored []byte) error {
+		var entry schema.AuditEntry
+		err := entry.UnmarshalVT(stored)
+		found = found || entry.Time == m.Time
+		return err
+	})
+	return found, err
+}
 
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -54,5 +55,19 @@ func TestALargeDisputeIsLiftedFromAFailedReaderToo(t *testing.T) {
 	s.steps("ban eve\nban mal\nvouch ann" + strings.Repeat("\nrecount", 10))
 	if err := s.stop(2, 1); err != nil || len(s.ledger.DisputedJobs()) > 0 {
 		t.Errorf("%d jobs are still disputed, and the reader's stop got: %v", len(s.ledger.DisputedJobs()), err)
+	}
+}
+
+func TestTheAuditLineOfADisputeIsFoundByItsMark(t *testing.T) {
+	s := scriptOf(t, "trusted ann bob eve mal\nsubmit 1\nvote ann 0 right\nvote bob 0 right drawn\nfinish\nvote eve 0 wrong drawn\nvote mal 0 wrong drawn")
+	mark, err := ledger.LastAuditIn(s.store)
+	if err != nil || mark.Index != s.ledger.Job(1).Dispute().GetIndex() {
+		t.Fatalf("the last line is at %v: %v", mark, err)
+	}
+	for _, want := range []bool{true, false} {
+		if found, err := mark.IsIn(s.store); found != want || err != nil {
+			t.Errorf("%v is found: %v, %v", mark, found, err)
+		}
+		mark.Time++
 	}
 }
