@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -90,6 +92,9 @@ func (c *call) decode(limit int64, into any) error {
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return invalid("the body goes on after its JSON object")
+	}
+	if !jsontext.Value(body.Bytes()).IsValid() { // package json would take the last of two, and replace such bytes
+		return invalid("the body has a name twice in one object, or text that is not UTF-8")
 	}
 	if key := misspeltField(body.Bytes(), reflect.TypeOf(into)); key != "" {
 		return invalid("the body has the unknown field %.100q: names are in lower case", key)
