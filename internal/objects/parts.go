@@ -2,6 +2,8 @@ package objects
 
 import (
 	"context"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Part is a range of an object.
@@ -40,13 +42,26 @@ func (s *Store) ReadParts(ctx context.Context, parts []Part) [][]byte {
 
 func (s *Store) readOwnParts(ctx context.Context, parts []Part) [][]byte {
 	found := make([][]byte, len(parts))
+	var reads errgroup.Group
+	if s.Bucket == nil {
+		reads.SetLimit(0)
+	} else {
+		reads.SetLimit(copiesAtOnce) // each takes a round trip, and a listing of kept files may need thousands
+	}
 	for i, part := range parts {
-		if part.Range.within(part.Name) && s.Inventory.isHeld(part.Name) {
-			_ = s.reads.unlessHung(patienceFor(part.Range.Length), func() (err error) {
+		read := func() error {
+			return s.reads.unlessHung(patienceFor(part.Range.Length), func() (err error) {
 				found[i], err = s.home.Read(ctx, part.Name, part.Range)
-				return err // and the part is nil
+				return err
 			})
 		}
+		if !part.Range.within(part.Name) || !s.Inventory.isHeld(part.Name) {
+			continue
+		}
+		if started := reads.TryGo(read); !started {
+			_ = read()
+		}
 	}
+	_ = reads.Wait() // a part that has failed is nil
 	return found
 }

@@ -1,8 +1,11 @@
 package objects
 
 import (
+	"context"
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestASparedCoordinatorIsSentAnObjectOnlyIfAnotherFails(t *testing.T) {
@@ -39,4 +42,28 @@ func TestASparedCoordinatorMissesNothingAndStillReads(t *testing.T) {
 	if !leader.has(name) {
 		t.Error("one of two coordinators is left with the only copy")
 	}
+}
+
+type offsetShelf struct{ Shelf }
+
+func (offsetShelf) Read(_ context.Context, _ Name, part Range) ([]byte, error) {
+	time.Sleep(200 * time.Millisecond)
+	return []byte{byte(part.Offset)}, nil
+}
+
+func TestPartsInADistantBucketAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, name := &Store{home: offsetShelf{}}, Name{Size: 1500}
+		s.Bucket, s.Inventory = new(Bucket), NewInventory()
+		s.Inventory.SetHeld(true, name)
+		var parts []Part
+		var want [][]byte
+		for offset := range name.Size {
+			parts, want = append(parts, Part{Name: name, Range: Range{Offset: offset, Length: 1}}), append(want, []byte{byte(offset)})
+		}
+		began := time.Now()
+		if got := s.readOwnParts(t.Context(), parts); !reflect.DeepEqual(got, want) || time.Since(began) > 30*time.Second {
+			t.Errorf("the parts are wrong, or took %v, for which no client waits", time.Since(began))
+		}
+	})
 }
