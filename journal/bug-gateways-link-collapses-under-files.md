@@ -8,6 +8,6 @@
 
 **Fix.** A gateway ships for eight chores at once. A shipment may take any time while 8 KiB come in each 20 s. The keeper tells the gateway and the leader that it moves, so their fixed limits are gone too. [Slow links](slow-links.md) has the figures.
 
-**Cost.** A gateway starts at most eight shipments in a round trip to the leader. One that freezes in the middle of a small shipment is noticed after 20 s, where it was 5 s. One that trickles on purpose looks like a slow link, and can hold a crate up for hours.
+**Cost.** A gateway starts at most eight shipments in a round trip to the leader. One that freezes in the middle of a small shipment is noticed after 20 s, where it was 5 s.
 
 **Test.** `TestAGatewayShipsForOnlyAFewChoresAtOnce` and `TestAShipmentIsCutOnlyIfItStands`.

@@ -17,7 +17,8 @@ type Chore struct {
 	permit  *permit
 	verdict keeper.Verdict
 	// turns has the gateways that still ship parcels for it, and to how many of the keepers that are asked first.
-	turns map[uint64]int
+	turns          map[uint64]int
+	hasLeftAKeeper bool
 	// finish gets the outcomes of the task's first plans. It must propose at once whatever names a new object.
 	finish func([]keeper.Agreed)
 }

@@ -34,9 +34,10 @@ const (
 	lossReview = 2 * time.Second
 )
 
-// A load is the cargoes of one job that have come, and are not yet with a keeper.
+// A load is the cargoes of one job that have come to one gateway, and are not yet with a keeper. So none waits for another gateway's link.
 type load struct {
-	job *ledger.Job
+	job     *ledger.Job
+	gateway uint64
 	// began is when the job's first cargo came, and since when the first of these did.
 	began, since  time.Duration
 	cargoes       []*gathering // each of one value
@@ -82,9 +83,10 @@ func (r *valueFetcher) unclog(now time.Duration, h *holder) {
 // addToLoad takes a cargo that has come, unless its load waits for a gateway's turn. It returns a chore if the load is now full.
 func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) (chores []*Chore, taken bool) {
 	v, all := g.values[0], &r.fetching.crating
-	at := slices.IndexFunc(all.loads, func(l *load) bool { return l.job == v.job })
+	gateway := v.parcels[0].Gateway
+	at := slices.IndexFunc(all.loads, func(l *load) bool { return l.job == v.job && l.gateway == gateway })
 	if at < 0 {
-		at, all.loads = len(all.loads), append(all.loads, &load{job: v.job, began: now})
+		at, all.loads = len(all.loads), append(all.loads, &load{job: v.job, gateway: gateway, began: now})
 	}
 	l := all.loads[at]
 	if l.isFull() {
@@ -134,7 +136,7 @@ func (r *valueFetcher) cratingChores() (chores []*Chore) {
 func (r *valueFetcher) crate(l *load) []*Chore {
 	j := l.job
 	cargoes := slices.DeleteFunc(l.cargoes, func(g *gathering) bool { return g.values[0].gathering != g || r.lostParcels(g.values[0]) })
-	if *l = (load{job: j, began: l.began}); len(cargoes) == 0 {
+	if *l = (load{job: j, gateway: l.gateway, began: l.began}); len(cargoes) == 0 {
 		return nil
 	}
 	slices.SortStableFunc(cargoes, func(a, b *gathering) int { return cmp.Compare(a.span.Start, b.span.Start) })

@@ -45,7 +45,7 @@ type heldValue struct {
 	// counted says that its job has been given the room for countedBytes of rows or files.
 	counted      bool
 	countedBytes uint64
-	// since is when it came to be held.
+	// since is when it was last promised.
 	since time.Duration
 	// sizeDoubts counts the runs that were asked for to confirm its size.
 	sizeDoubts int
@@ -186,7 +186,7 @@ func (r *valueFetcher) hold(vote *schema.Vote) {
 // renewPromise repeats the last request only if it seems lost. On a slow link, a window that came twice would halve the speed.
 func (r *valueFetcher) renewPromise(v *heldValue) {
 	h, now := v.holder, r.config.Uptime()
-	v.promised, h.began = true, now
+	v.promised, v.since, h.began = true, now, now
 	if sending := h.sending(); sending != nil && now-max(h.heard, sending.askedAt) > promisePatience {
 		h.heard = now
 		r.askForWindow(now, h)
@@ -264,6 +264,7 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		h.heard = now
 	}
 	silence, took := now-h.heard, now-h.began
+	isLate := sending != nil && took > promisePatience+sending.timeForFiles()
 	overdue, stalled := silence-2*h.windowTakes, h.stalled(now)
 	for _, v := range slices.Backward(h.values) {
 		others := r.rivalsOf(now, v)
@@ -281,7 +282,9 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		}
 		late := v == sending && took > others.stretch(promisePatience)+v.timeForFiles() || sending != nil && took > awayPatience
 		silent := overdue > others.stretch(promisePatience) || overdue > others.stretch(shortPatience) && h.holdsUp(v.job)
-		if v.promised && !v.whole() && (late || silent) && !r.standsBy(now, v) {
+		unsent := !v.whole() && !r.standsBy(now, v)
+		inLine := unsent && isLate && v != sending
+		if v.promised && (unsent && (late || silent) || r.hasWaitedLong(now, v, inLine)) {
 			v.promised = false
 			r.withdrawPromise(v.job, v.span())
 		}

@@ -29,7 +29,10 @@ type rivals struct {
 func (r *valueFetcher) rivalsOf(now time.Duration, v *heldValue) (all rivals) {
 	for _, other := range r.held.copies[v.place()] {
 		isComing := other.have > 0 && now-other.holder.heard <= rivalSilence && r.sessionOf(other.holder.worker) != nil
-		if other != v && (isComing || other.whole()) {
+		if other == v || r.waitsForSlowGateway(now, other) && !r.waitsForSlowGateway(now, v) {
+			continue
+		}
+		if isComing || other.whole() {
 			all = rivals{all.count + 1, max(all.bytes, other.have), all.whole || other.whole()}
 		}
 	}
@@ -39,6 +42,13 @@ func (r *valueFetcher) rivalsOf(now time.Duration, v *heldValue) (all rivals) {
 // stretch backs off from running a block again, with each copy that is on its way already.
 func (all rivals) stretch(patience time.Duration) time.Duration {
 	return patience << (2 * min(all.count, 2))
+}
+
+// hasWaitedLong is for a value that is in line behind a late one, or waits for a slow gateway.
+// It backs off with each copy that there is, since all their holders may be as slow.
+func (r *valueFetcher) hasWaitedLong(now time.Duration, v *heldValue, inLine bool) bool {
+	waits := inLine || r.waitsForSlowGateway(now, v)
+	return waits && now-v.since > promisePatience<<min(len(r.held.copies[v.place()])-1, 5)
 }
 
 // standsBy reports whether a parked value is left with its holder for its rivals' sake.

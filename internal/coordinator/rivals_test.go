@@ -84,3 +84,19 @@ func TestAFasterCopyOvertakesOneThatCrawls(t *testing.T) {
 		}
 	}
 }
+
+func TestAllThatASlowMachineHoldsIsRunAgainTogether(t *testing.T) {
+	t.Parallel()
+	f := newFilesRig(t, 1, 1, 2, 3, 4, 5)
+	f.fileBytes = 256 << 10
+	j := f.submit(400, &schema.Order{MaxBlock: 1})
+	f.overLinks(j, func(session uint64, _ int) float64 {
+		if session == 3 {
+			return 4000
+		}
+		return 1e8
+	})
+	if !j.Sealed() || f.now > 3*time.Minute {
+		t.Errorf("after %v the job is %v", f.now, j.State())
+	}
+}

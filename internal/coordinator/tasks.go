@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
@@ -66,20 +68,15 @@ func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.
 // run gives keepers more time from now on if no pair of them has had enough, as when many tasks share a slow link to the bucket.
 func (c *Coordinator) run(chore *Chore) {
 	usual := chore.task.Patience()
-	hear := func(news peer.News) {
-		if news != peer.Moved {
-			c.stepper.post(func() { chore.hear(news) })
-		}
-	}
 	c.pace.Do(c.running, usual, func(ctx context.Context) (tooSlow bool) {
 		chore.Run(func(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
-			return c.ask(name, objects.Stretch(ctx, usual), task, hear)
+			return c.ask(chore, name, objects.Stretch(ctx, usual), task)
 		})
 		return len(chore.verdict.Silent) > 0 && chore.verdict.Plans[0].Err() != nil
 	})
 }
 
-func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task, hear func(peer.News)) func() ([]keeper.Outcome, error) {
+func (c *Coordinator) ask(chore *Chore, name string, patience time.Duration, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	var outcomes []keeper.Outcome
 	var err error
 	if shipments := task.Shipments(); len(shipments) > 0 {
@@ -91,10 +88,15 @@ func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		ctx, stop := c.watchShipments(chore, name)
+		defer stop()
 		if name == c.objects.Name {
-			outcomes = c.keeper(peer.Listening(c.running, hear)).Do(task)
+			outcomes = c.keeper(ctx).Do(task)
 		} else {
-			outcomes, err = c.call(name, patience, task, hear)
+			outcomes, err = c.call(ctx, name, patience, task)
+		}
+		if errors.Is(context.Cause(ctx), errCrawls) {
+			err = errCrawls
 		}
 	}()
 	return func() ([]keeper.Outcome, error) {
@@ -103,18 +105,48 @@ func (c *Coordinator) ask(name string, patience time.Duration, task *keeper.Task
 	}
 }
 
+var errCrawls = errors.New("a gateway's values come to it too slowly")
+
+// watchShipments returns the context for one keeper's part in a chore. It ends if another keeper should take over.
+func (c *Coordinator) watchShipments(chore *Chore, name string) (_ context.Context, stop func()) {
+	ctx, leave := context.WithCancelCause(c.running)
+	coming := slices.Sorted(maps.Keys(chore.task.Shipments())) // guarded as the core is
+	review := time.AfterFunc(crawlsAfter(chore.task), func() {
+		c.stepper.post(func() {
+			if chore.noteCrawl(name, coming) {
+				leave(errCrawls)
+			}
+		})
+	})
+	hear := func(news peer.News) {
+		if news == peer.Moved {
+			return
+		}
+		c.stepper.post(func() {
+			coming = slices.DeleteFunc(coming, func(gateway uint64) bool { return news == keeper.Shipped(gateway) })
+			if !errors.Is(context.Cause(ctx), errCrawls) { // or the next keeper needs the turn
+				chore.hear(news)
+			}
+		})
+	}
+	return peer.Listening(ctx, hear), func() {
+		review.Stop()
+		leave(nil)
+	}
+}
+
 // call gives up as soon as the keeper is no longer heard, or has given no news for patience.
-func (c *Coordinator) call(name string, patience time.Duration, task *keeper.Task, hear func(peer.News)) (outcomes []keeper.Outcome, err error) {
+func (c *Coordinator) call(asking context.Context, name string, patience time.Duration, task *keeper.Task) (outcomes []keeper.Outcome, err error) {
 	const poll = 100 * time.Millisecond
 	address := c.addressOf(name)
 	if address == "" {
 		return nil, fmt.Errorf("%s is down", name)
 	}
-	ctx, moved, stop := wait.WhileItMoves(c.running, patience)
+	ctx, moved, stop := wait.WhileItMoves(asking, patience)
 	defer stop()
 	ctx = peer.Listening(ctx, func(news peer.News) {
 		moved()
-		hear(news)
+		peer.Tell(asking, news)
 	})
 	go func() {
 		defer stop()

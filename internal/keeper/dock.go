@@ -28,7 +28,8 @@ type Dock struct {
 
 type awaited struct {
 	places [][]byte
-	moved  func()
+	// moved returns an error once the task has been given up.
+	moved  func() error
 	result chan<- error
 }
 
@@ -50,7 +51,7 @@ func (d *Dock) berth(ticket uint64) (berth chan awaited, leave func()) {
 }
 
 // receive is for [Keeper.Receive].
-func (d *Dock) receive(ticket uint64, places [][]byte, moved func()) error {
+func (d *Dock) receive(ticket uint64, places [][]byte, moved func() error) error {
 	berth, leave := d.berth(ticket)
 	defer leave()
 	result := make(chan error, 1)
@@ -70,7 +71,9 @@ func (d *Dock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case task := <-berth:
 		peer.PassingNews(w, r, func(toGateway context.Context) {
 			task.result <- Fill(&steppedReader{from: r.Body, beforeStep: func() error {
-				task.moved()
+				if err := task.moved(); err != nil {
+					return err
+				}
 				peer.Tell(toGateway, peer.Moved)
 				return http.NewResponseController(w).SetReadDeadline(time.Now().Add(stepPatience))
 			}}, task.places)

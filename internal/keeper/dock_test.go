@@ -37,7 +37,7 @@ func TestAShipmentIsCutOnlyIfItStands(t *testing.T) {
 			var dock Dock
 			go dock.ServeHTTP(responseOn{httptest.NewRecorder(), near}, httptest.NewRequest(http.MethodPut, "/", near))
 			got, began := make([]byte, len(shipment)), time.Now()
-			err := dock.receive(0, [][]byte{got}, func() {})
+			err := dock.receive(0, [][]byte{got}, func() error { return nil })
 			if (err == nil) != arrives || bytes.Equal(got, shipment) != arrives || !arrives && time.Since(began) > time.Minute/2 {
 				t.Errorf("at %d bytes a second it ended after %v with the error %v", bytesPerSecond, time.Since(began), err)
 			}

@@ -67,7 +67,10 @@ func Shipped(gateway uint64) peer.News { return peer.News(fmt.Sprint("shipped ",
 func ForTask(ctx context.Context, store replica.Reader, stored Objects, dock *Dock) Keeper {
 	tell := func(news peer.News) { peer.Tell(ctx, news) }
 	receive := func(ticket uint64, places [][]byte) error {
-		return dock.receive(ticket, places, func() { tell(peer.Moved) })
+		return dock.receive(ticket, places, func() error {
+			tell(peer.Moved)
+			return ctx.Err()
+		})
 	}
 	return Keeper{Store: store, Objects: stored, Receive: receive, Goroutines: 2 * runtime.GOMAXPROCS(0), listener: tell}
 }

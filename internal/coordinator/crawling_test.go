@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// crawlingChore returns a chore that never ends, for the job's only value. That lies with the rig's gateway.
+func (m *mapsRig) crawlingChore() *Chore {
+	holder, ask := m.firstWindow()
+	m.send(&wire.Event{Session: holder, Pieces: []*wire.Piece{{Block: ask.Block, Size: 2000, Parcel: 1, ParcelBytes: 2000}}})
+	return m.core.Chores()[0]
+}
+
+func TestAChoreLeavesASlowKeeperOnlyForOneThatMayBeFaster(t *testing.T) {
+	m := newMapsRig(t, 1, 1, 2, 3)
+	chore, gateways := m.crawlingChore(), []uint64{m.link.number}
+	for i, names := range [][]string{{"a", "b", "c"}, {"b", "c", "a"}, {"c", "a", "b"}} {
+		chore.panel, chore.hasLeftAKeeper = keeper.Panel{Names: names}, false
+		if chore.noteCrawl(names[0], nil) {
+			t.Errorf("it left %s, which has all its parcels", names[0])
+		}
+		if left := chore.noteCrawl(names[0], gateways); left != (i < 2) {
+			t.Errorf("with %d others known to be slow, it left %s: %v", i, names[0], left)
+		}
+	}
+}
+
+func TestAValueAtASlowGatewayIsMadeAgainOnlyIfThereIsAnother(t *testing.T) {
+	m := newMapsRig(t, 1, 1, 2, 3)
+	chore := m.crawlingChore()
+	chore.noteCrawl(chore.panel.Names[0], []uint64{m.link.number})
+	runs := m.job().Runs()
+	if m.pass(time.Minute); m.job().Runs() != runs {
+		t.Fatalf("with one gateway it took %d more runs", m.job().Runs()-runs)
+	}
+	m.link, m.sessions = m.core.OpenLink(func() {}), nil
+	m.add(4, 5, 6)
+	if m.pass(3 * time.Minute); !m.job().Sealed() {
+		t.Error("the job still waits for the slow gateway")
+	}
+}
