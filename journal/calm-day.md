@@ -20,7 +20,7 @@ Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgem
 | The lowest high water | a storm with two peaks, and a ripple near low water |
 | **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks |
 
-A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day keeps the table's hours, cut off at that level, because a high tide that stands still [fills a lagoon](bug-large-basin-is-refused.md).
+A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day's tide turns between that level and the table's lowest, because one that stands still [fills a lagoon](bug-calm-level-fills-a-lagoon.md) or [keeps a flap shut](bug-still-tide-drowns-a-polder.md).
 
 ## What it costs
 

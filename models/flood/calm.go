@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -160,25 +161,42 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 	return rows, solved{depths: depths}, nil
 }
 
-// partByWater solves a calm day, to find which of some buildings it wets.
-// What the last such day leaves dry is priced, so its flow must have come all the way.
+// partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,
+// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water.
 func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
-	site := calmSite(p.study.Scenarios[0].Site, day)
-	if isLast && len(day.Flows) > 0 {
+	site, smallest := calmSite(p.study.Scenarios[0].Site, day), smallestShare(day.Flows, size)
+	mustComeThrough := isLast && smallest > 0
+	if mustComeThrough && !day.HasTide() {
 		site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
 	}
 	jobs, err := p.solveFlows(ctx, label, site, []float64{size})
 	if err != nil {
 		return nil, nil, err
 	}
-	if isLast && site.River.Steady && readBalances(jobs...)[0].Filling > 0.5 {
-		return nil, nil, fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
-			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)
-	}
 	plan.Trials = append(plan.Trials, jobs...)
 	depths := floodsOf(jobs)[0].later // a low flow takes longer than a flood to run down the river
 	wet, dry = partRows(rows, func(row int) bool { return depths[row] > damage.WetDepth })
+	switch balance := readBalances(jobs...)[0]; {
+	case !mustComeThrough || len(dry) == 0:
+	case day.HasTide():
+		inTheRiver, dry, err := p.partByWater(ctx, plan, label+"_river", day.AtLowWater(), size, dry, true)
+		return slices.Sorted(slices.Values(append(wet, inTheRiver...))), dry, err
+	case !balance.Settled() && balance.Filling > smallest/2:
+		return nil, nil, fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
+			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)
+	}
 	return wet, dry, nil
+}
+
+// smallestShare returns that of the least of some flows in their sum. It is zero only if all are.
+func smallestShare(flows []hydro.Point, size float64) float64 {
+	var least, sum float64
+	for _, p := range flows {
+		if flow := p.Base + float64(p.PerSize*size); flow > 0 {
+			least, sum = min(cmp.Or(least, flow), flow), sum+flow
+		}
+	}
+	return least / cmp.Or(sum, 1)
 }
 
 // describeBuildings takes some rows, and every building's average loss.
@@ -196,6 +214,8 @@ func calmSite(site sim.Site, day study.CalmDay) *sim.Site {
 	river := &site.River
 	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{Lead: site.Draws.Lead, Companions: site.Draws.Companions}, 0, false, nil, nil
 	river.Sea.Level, river.Sea.Surge = day.Sea, day.Surge
+	river.Steady, river.Seconds = !day.HasTide(), max(river.Seconds, study.TideSeconds)
+	river.MostSeconds = max(river.MostSeconds, river.Seconds)
 	river.Inflows = slices.Clone(river.Inflows)
 	for i, flow := range day.Flows {
 		flow.Seconds = calmRampSeconds

@@ -162,17 +162,18 @@ func TestBothModesLeaveOutTheSameBuildings(t *testing.T) {
 	}
 }
 
+func lakeAndRiver(x, y float64) float64 {
+	if x > 200 && x < 1000 && y > 100 {
+		return 4
+	}
+	return 10 - x/2000 + []float64{6, -1, 1, 2, 6}[int(y/100)]
+}
+
 func TestACalmFlowIsGivenTimeToFillALake(t *testing.T) {
 	t.Parallel()
 	tier.Numerical(t)
-	ground := func(x, y float64) float64 {
-		if x > 200 && x < 1000 && y > 100 {
-			return 4
-		}
-		return 10 - x/2000 + []float64{6, -1, 1, 2, 6}[int(y/100)]
-	}
 	for flow, want := range map[string]string{"2": "[pier]", "0.1": "has not come through"} {
-		site := madeUp(14, 5, 100, ground, "pier,1150,150,RES,0,500000,0\n", `years = 20
+		site := madeUp(14, 5, 100, lakeAndRiver, "pier,1150,150,RES,0,500000,0\n", `years = 20
 flows = { unit = "m3/s", log_mean = 1.8, log_sd = 0.16, log_skew = 0, sizes = 3, extra_sizes = 0 }
 outflow = [{ edge = "east", from = 100, to = 200, slope = 0.0005 }]
 inflow = { edge = "west", from = 100, to = 200, calm_flow = `+flow+" }")
@@ -219,6 +220,63 @@ inflow = { edge = "east", from = 100, to = 200, flow = `+flow+" }", "hours,storm
 	for flow, inDoubt := range map[string]float64{"1200": 1, "1200, calm_flow = 20": 0} {
 		if got := run(t, load(t, with(flow), nil), t.TempDir(), nil).Scenarios[0]; got.AverageAnnualLoss == 0 || got.Errors.Calm != inDoubt*got.BuildingLoss[0] {
 			t.Errorf("with flow = %s, the loss is %v, with the errors %+v", flow, got.AverageAnnualLoss, got.Errors)
+		}
+	}
+}
+
+func TestACalmFlowMustComeThroughALakeInAnyKindOfStudy(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	const outflow, series = "outflow = [{ edge = 'east', from = 100, to = 200, slope = 0.0005 }]\n", ", hydrograph = 'q_m3s' }\nhydraulics = { series = 's.csv' }\n"
+	for name, keys := range map[string]string{
+		"a hydrograph": series + outflow,
+		"a tributary":  " }\ntributary = [{ point = [1550, 150], share = 0.1, calm_flow = 0.6 }]\n" + outflow,
+		"a tide":       series + "sea = { edge = 'east', from = 100, to = 200, level = 'tide_m', calm_level = 8.3, cut_off = 'dry' }",
+	} {
+		site := madeUp(18, 5, 100, lakeAndRiver, "pier,1150,150,RES,0,500000,0\n", `years = 20
+flows = { unit = "m3/s", log_mean = 2.1, log_sd = 0.16, log_skew = 0, sizes = 3, extra_sizes = 0 }
+inflow = { edge = "west", from = 100, to = 200, calm_flow = 0.3`+keys).Append("s.csv", "hours,q_m3s,tide_m\n0,1,8.2\n12,100,8.3\n24,100,8.2\n48,1,8.3\n60,1,8.2\n")
+		if got := whoIsLeftOut(t, site, "fast"); !strings.Contains(got, "has not come through") {
+			t.Errorf("with %s: %s", name, got)
+		}
+	}
+}
+
+func hourly(heading string, hours int, row func(hour float64) string) string {
+	for hour := range hours + 1 {
+		heading += fmt.Sprintf("\n%d,%s", hour, row(float64(hour)))
+	}
+	return heading
+}
+
+func TestTheTideOfACalmDayKeepsTurning(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	behindADike := func(land ...float64) func(x, y float64) float64 {
+		return func(x, y float64) float64 {
+			return []float64{-4, -4, 6, land[int(y/100)] + x/20000}[min(int(x/100), 3)]
+		}
+	}
+	for name, site := range map[string]brook.Site{
+		"a lagoon, whose storm lifts low water for a day": madeUp(12, 7, 100, behindADike(6, -2, -2, -2, 0.6, 1.6, 6), "low,650,450,RES,0,500000,0\n", `years = 20
+hydraulics = { series = "s.csv" }
+culvert = [{ ends = [[350, 250], [150, 250]], width = 2, height = 2 }]
+sea = { edge = "west", level = "storm_m", cut_off = "wet", calm_level = 1, location = 2.6, scale = 0.15, shape = 0, sizes = 3, extra_sizes = 0 }
+`).Append("s.csv", hourly("hours,storm_m", 75, func(h float64) string {
+			return fmt.Sprintf("%.3f", 2*math.Exp(-(h-33)*(h-33)/144)-math.Sin(h*math.Pi/6))
+		})),
+		"a creek that drains by a flap, whose table ends at mid-tide": madeUp(10, 5, 100, behindADike(5, -2.5, -0.6, 0.8, 5), "low,650,250,RES,0,500000,0\n", `years = 20
+hydraulics = { series = "s.csv" }
+culvert = [{ ends = [[350, 150], [150, 150]], width = 4, height = 2, flap = true }]
+sea = { edge = "west", level = "tide_m", cut_off = "dry" }
+flows = { unit = "m3/s", log_mean = 1.1, log_sd = 0.1, log_skew = 0, sizes = 3, extra_sizes = 0 }
+inflow = { edge = "east", from = 100, to = 200, hydrograph = "q_m3s", calm_flow = 0.3 }
+`).Append("s.csv", hourly("hours,tide_m,q_m3s", 39, func(h float64) string {
+			return fmt.Sprintf("%.3f,%v", -2*math.Cos(h*math.Pi/6), max(1, 100-10*math.Abs(h-12)))
+		})),
+	} {
+		if got := whoIsLeftOut(t, site, "fast"); got != "nobody" {
+			t.Errorf("by %s: %s", name, got)
 		}
 	}
 }

@@ -44,16 +44,7 @@ func (l *loader) calm(river *hydro.River) error {
 	if l.file.Sea == nil {
 		return nil
 	}
-	low, high, err := l.calmSea(&river.Sea)
-	l.Calm.Low.Sea, l.Calm.High.Sea = ebbing(low), ebbing(high)
-	hidesItsTide := l.file.seaDrives() && l.file.Sea.Tide == "" && l.file.Sea.CalmLevel == nil
-	if hidesItsTide { // which may make nearly all of the yearly level
-		l.Calm.High.Sea, l.Calm.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
-	}
-	if hidesItsTide || !slices.Equal(low, high) {
-		l.Calm.Keys = append(l.Calm.Keys, "the level of an ordinary high tide as sea.calm_level")
-	}
-	return err
+	return l.calmSea(river)
 }
 
 // calmFlows returns an inflow's on the dry, the low, the high and the steady day.
@@ -79,49 +70,45 @@ func (l *loader) calmFlows(f inflowFile, flood hydro.Series) ([]hydro.Point, err
 	return []hydro.Point{{}, {Base: least}, {Base: most}, {Base: max(flow.least, most)}}, nil
 }
 
-func (l *loader) calmSea(sea *hydro.Sea) (low, high hydro.Series, err error) {
-	f, storm := l.file.Sea, l.levelsAsWritten(sea)
+func (l *loader) calmSea(river *hydro.River) (err error) {
+	f, c, storm := l.file.Sea, &l.Calm, l.levelsAsWritten(&river.Sea)
+	levels, high, known := storm, highTideOf(storm), true
 	switch {
 	case f.Tide != "" && f.CalmLevel != nil:
-		return nil, nil, errors.New("sea.tide is the sea of a calm day already; delete sea.calm_level")
+		return errors.New("sea.tide is the sea of a calm day already; delete sea.calm_level")
 	case f.Tide != "":
-		return sea.Level, sea.Level, nil
+		levels, high = river.Sea.Level, highestOf(river.Sea.Level)
 	case f.CalmLevel != nil:
-		stated := peakingAt(storm, l.elevation.toSI(*f.CalmLevel))
-		return stated, stated, checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
+		high, err = l.elevation.toSI(*f.CalmLevel), checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
+	case l.file.seaDrives(): // its column holds a storm, whose lull could pass for an ebb
+		high, known = storm[0].Base, false
+	default:
+		known = highestOf(storm)-high <= sameLevel
 	}
-	if l.file.seaDrives() { // its column holds a storm, whose lull could pass for an ebb
-		return peakingAt(storm, storm[0].Base), storm, nil
+	if err != nil {
+		return err
 	}
-	return peakingAt(storm, highTideOf(storm)), storm, nil
+	c.Low.Sea = ordinaryTide(levels, high, hydro.SettlingEnd(max(river.Seconds, river.MostSeconds)))
+	if c.High.Sea = c.Low.Sea; known {
+		return nil
+	}
+	c.High.Sea, c.Keys = ebbing(storm), append(c.Keys, "the level of an ordinary high tide as sea.calm_level")
+	if l.file.seaDrives() { // its tide may make nearly all of the yearly level
+		c.High.Sea, c.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
+	}
+	return nil
 }
 
-// highTideOf returns the high tide that a table of levels shows, or its first level if that is higher.
-// A surge lifts low water as much as high water, so the deepest ebb between two high waters is the tide's own range.
-func highTideOf(levels hydro.Series) float64 {
-	later := make([]float64, len(levels)) // the highest from each row on
-	highest := levels[len(levels)-1].Base
-	for i, p := range slices.Backward(levels) {
-		highest = max(highest, p.Base)
-		later[i] = highest
+// AtLowWater returns the day with a sea that stays there.
+func (d CalmDay) AtLowWater() CalmDay {
+	if len(d.Sea) > 0 {
+		d.Sea, d.Surge = hydro.Series{{Base: extremesOf(d.Sea).least}}, nil
 	}
-	earlier, ebb := levels[0].Base, 0.0
-	for i, p := range levels {
-		earlier = max(earlier, p.Base)
-		ebb = max(ebb, min(earlier, later[i])-p.Base)
-	}
-	return max(extremesOf(levels).least+ebb, levels[0].Base)
+	return d
 }
 
-// peakingAt cuts levels off at a high tide. They keep their hours, since a tide that stood still would fill a lagoon that no real one does.
-func peakingAt(levels hydro.Series, highTide float64) hydro.Series {
-	lift := max(highTide-highestOf(levels), 0)
-	levels = slices.Clone(levels)
-	for i := range levels {
-		levels[i].Base = min(levels[i].Base+lift, highTide)
-	}
-	return levels
-}
+// HasTide reports whether its sea moves.
+func (d CalmDay) HasTide() bool { return len(d.Sea) > 1 }
 
 // InTheSea counts the buildings whose ground an ordinary high tide can reach in a scenario.
 func (s *Study) InTheSea(scenario int) (buildings int) {
