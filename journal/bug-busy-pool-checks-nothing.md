@@ -8,6 +8,7 @@
 
 **Fix** (`dispatch/checkshare.go`). Once checks have been left for ten minutes, each second of the jobs' work earns half a second for third votes, and a sixth for the second engine.
 That credit makes the checks that have waited longest *firm*: they queue among their agent's leases, and none cancels them. The draw is as before, so the odds are too. Each kind has its own line and room.
+A new leader counts the ten minutes from the seals that it finds unchecked. At first it began them again, which a tester, a model, showed.
 
 | Option | Why, or why not |
 |---|---|
@@ -21,6 +22,6 @@ That credit makes the checks that have waited longest *firm*: they queue among t
 
 **Cost.** Jobs on a pool that is never idle keep at least 60% of the fleet. On 40 simulated machines, jobs of 3,000 shards followed each other at 38 minutes, where the first took 29. No forecast knows of a firm check, so a lease behind one can seem late.
 
-**What it leaves.** The samples of small jobs [can fall behind](bug-sample-can-fall-short.md). A new leader starts the ten minutes again.
+**What it leaves.** The samples of small jobs [can fall behind](bug-sample-can-fall-short.md). The shares are of the whole fleet, so a small group's own checks can take more of its machines.
 
 **Test.** `TestAPoolThatIsNeverIdleGivesThirdVotes`, `TestThirdVotesKeepUpWithAPoolThatIsNeverIdle` and `TestAPoolThatIsNeverIdleFindsAMiscompile`.

@@ -27,7 +27,7 @@ func describeObjections(l *ledger.Ledger) string {
 func describeDissenters(l *ledger.Ledger, j *ledger.Job) string {
 	const most = 32
 	var numbers []string
-	ids := l.Dissenters(j)
+	ids := l.Dissenters(l.Job(j.Dispute().Job))
 	for _, id := range ids[:min(len(ids), most)] {
 		numbers = append(numbers, fmt.Sprint(l.Worker(id).Number()))
 	}

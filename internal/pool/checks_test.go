@@ -80,7 +80,11 @@ func FuzzChecks(f *testing.F) {
 		random, rules := rand.New(rand.NewPCG(seed, 0)), ledger.DefaultRules()
 		rules.RecheckBlocks, rules.RecountBudget = 1+random.IntN(400), 1+random.IntN(40)
 		r, follower := pairRig(t, rules, workers), pairRig(t, rules, workers)
+		upheld, risen := map[uint64][]*schema.Upheld{}, map[uint64]uint64{}
 		r.onApply = func(command *schema.Command) {
+			if report := command.GetChecked(); report != nil {
+				upheld[report.Job] = append(upheld[report.Job], report.Upheld...)
+			}
 			switch random.IntN(30) {
 			case 0:
 				follower.reload()
@@ -107,13 +111,11 @@ func FuzzChecks(f *testing.F) {
 		}
 		r.leadWithAll()
 		for range 300 {
-			lastCatch := r.ledger.Pool().LastVoid
-			wasRecounting := r.ledger.Recounting()
 			r.workBeside(follower, 1)
-			mayLoseCheckers := wasRecounting || r.ledger.Pool().LastVoid != lastCatch
 			for id, pair := range liars {
 				now := r.twoVoteShards(id)
-				if now > left[id] && !mayLoseCheckers || pair == nil && r.ledger.Job(id).Unsettled() > 0 {
+				risen[id] += max(now, left[id]) - left[id]
+				if risen[id] > r.shardsOfLostChecks(id, upheld[id]) || pair == nil && r.ledger.Job(id).Unsettled() > 0 {
 					t.Fatalf("job %d went from %d to %d shards on two votes, and has %d in doubt", id, left[id], now, r.ledger.Job(id).Unsettled())
 				}
 				left[id] = now
@@ -121,6 +123,16 @@ func FuzzChecks(f *testing.F) {
 		}
 		r.wantJustTheLiesFound(liars)
 	})
+}
+
+// shardsOfLostChecks returns how far a job's count of shards on two votes may have risen: by a page for each check whose machine was caught.
+func (r *rig) shardsOfLostChecks(job uint64, checks []*schema.Upheld) (shards uint64) {
+	for _, check := range checks {
+		if isFound(r.ledger.Worker(ledger.WorkerID(check.Worker))) {
+			shards += r.ledger.Job(job).Page(0).Span().Size()
+		}
+	}
+	return shards
 }
 
 // wantJustTheLiesFound takes the pair of each job's wrong block, or nil for a job that has none.
@@ -268,14 +280,20 @@ func TestChecksStayInTheirJobsGroup(t *testing.T) {
 	}
 }
 
-func TestAPoolThatIsNeverIdleGivesThirdVotes(t *testing.T) {
+func TestAPoolThatIsNeverIdleGivesThirdVotes(t *testing.T) { wantThirdVotesOnABusyPool(t, 1000) }
+
+func TestChangesOfLeaderDoNotPutChecksOff(t *testing.T) { wantThirdVotesOnABusyPool(t, 8) }
+
+func wantThirdVotesOnABusyPool(t *testing.T, minutesPerLeader int) {
 	r := pairRig(t, ledger.DefaultRules(), 8)
 	sealed, onTwo, _ := r.sealOnPairs(rand.New(rand.NewPCG(1, 1)), 40, 40, r.ledger.Workers())
 	if err := r.submit(1_000_000, "takes-a-minute"); err != nil {
 		t.Fatal(err)
 	}
-	r.leadWithAll()
-	for range 120 {
+	for minute := range 120 {
+		if minute%minutesPerLeader == 0 {
+			r.leadWithAll()
+		}
 		r.wait(time.Minute)
 		for _, w := range r.ledger.Workers() {
 			if leases := r.holds[w.ID()]; len(leases) > 0 {

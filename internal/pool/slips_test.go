@@ -8,14 +8,19 @@ import (
 )
 
 func TestASlipThatRepeatsStartsASearch(t *testing.T) {
+	t.Run("as a catch does on a quiet fleet", func(t *testing.T) { wantSearchIfRepeated(t) })
+	wantSearchIfRepeated(t, "fay", "gil", "hal")
+}
+
+func wantSearchIfRepeated(t *testing.T, slippers ...string) {
 	for again, wantCaught := range map[string]bool{"wrong": true, "right": false} {
 		s := scriptOf(t, "rule SearchPercent 300\ntrusted bug twin@bug ann bob cy dee fay gil hal\nsubmit 3")
-		for shard, name := range []string{"fay", "gil", "hal"} {
+		for shard, name := range slippers {
 			s.steps(fmt.Sprintf("vote ann %[1]d right\nvote %[2]s %[1]d wrong drawn\nvote bob %[1]d right drawn\nvote cy %[1]d right drawn\nvote dee %[1]d right drawn", shard, name))
 		}
 		s.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: s.job}})
 		s.steps("submit 1\nlead\nattach bug\nstart\nwork bug=wrong\nattach ann bob cy dee\nwait 10\nattach twin\nwork twin=wrong bug=" + again)
-		if s.ledger.Job(2).Unsettled() > 0 || !s.ledger.Noisy() {
+		if s.ledger.Job(2).Unsettled() > 0 || s.ledger.Noisy() != (slippers != nil) {
 			t.Fatalf("the job is %q, and the fleet is noisy: %v", describeJob(s.ledger.Job(2)), s.ledger.Noisy())
 		}
 		twin := s.ledger.Worker(s.ids["twin"])

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -30,6 +31,17 @@ func payerOf(kind schema.CheckKind) schema.CheckKind {
 }
 
 func (d *Dispatcher) checksAreOverdue() bool { return d.checking.leftFor >= checkGrace }
+
+// takeOverWait goes on counting from the seals that earlier leaders left unchecked. It takes the date, in Unix seconds.
+func (d *Dispatcher) takeOverWait(date int64) {
+	s, jobs := &d.checking, d.ledger.JobsToCheck(math.MaxUint64, mostRounds)
+	if s.hasTakenOver = true; len(jobs) == mostRounds { // the oldest may be far behind these
+		s.leftFor = checkGrace
+	}
+	for _, j := range jobs {
+		s.leftFor = max(s.leftFor, float64(date-j.Ended()))
+	}
+}
 
 // fundChecks follows the answer to a lease. It saves no more than one answer from each slot would earn.
 func (d *Dispatcher) fundChecks(l *lease) {

@@ -45,8 +45,9 @@ type checking struct {
 	unlisted uint64
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
-	// leftFor counts the seconds since no check was left to do.
-	leftFor float64
+	// leftFor counts the seconds since no check was left to do. hasTakenOver says that it includes those of earlier leaders.
+	leftFor      float64
+	hasTakenOver bool
 	// paused says that only firm checks should start. calmFrom is when that ends, even if jobs still run.
 	paused   bool
 	calmFrom float64
@@ -146,6 +147,9 @@ func (d *Dispatcher) IsChecking(job uint64) bool {
 
 // observeChecks comes before all else that follows from a command, so that no check is sent of a job that it has deleted.
 func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outcome) {
+	if !d.checking.hasTakenOver && command.Time != 0 {
+		d.takeOverWait(command.Time)
+	}
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
 		d.followChecks(j)
 	}
