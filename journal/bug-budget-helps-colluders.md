@@ -27,9 +27,12 @@ With the command in the budget's entry, on 300 jobs from the fresh seed 4100000:
 | 0.6.0, on other seeds | 196 | 81 | 3.5 |
 | With this fix | 42 | 33 | 5.6 |
 | With [one more run after the seal](bug-colluders-win.md) too, from the fresh seed 6700000 | 46 | 5 | 5.5 |
+| After the last change to the dispatcher, from the fresh seed 7900000 | 59 | 15 | 5.3 |
+
+In the last count, the checks of two jobs outlasted the simulator's limit, and ended about a minute later. One was then disputed. In the other, the colluders had both compilers blamed.
 
 **Cost.** A job that is attacked so takes 5.6 runs a shard. Machines that are wrong alike can set the rule off too, and their job then takes just over four.
 
-**What it leaves.** It is no bound. Colluders who gamble one at a time mostly win or lose before it applies, so the stated odds take no credit for it. That is [colluders-win](bug-colluders-win.md). In 2 of the 300 jobs they still had a sound engine blamed, in both counts.
+**What it leaves.** It is no bound. Colluders who gamble one at a time mostly win or lose before it applies, so the stated odds take no credit for it. That is [colluders-win](bug-colluders-win.md). In 2 of the 300 jobs they still had a sound engine blamed, in the first two counts.
 
 **Tests.** `TestAWaveOfGamblesWinsNoMoreOnALeaderThatIsShortOfVotes` and the transcript `alarm.txt` fail without the fix. `TestTwoLiarsGetNoFourthVoteAskedOfAFewOffices` has the small pool.
