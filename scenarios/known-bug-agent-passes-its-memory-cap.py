@@ -46,8 +46,8 @@ need(until(30, lambda: all(agent_status(name).get("memory_bytes") == CAP_MIB << 
 idle = peak = largest_agent_mib()
 job, deadline = submit(WORK / "deep.toml"), time.monotonic() + 50
 while not analyst.fetch("GET", "/jobs/" + job).get("second_engine", {}).get("confirmed"):
-    if all("giving a lease back" in log_of(name) for name in MACHINES):
-        break
+    if time.monotonic() >= deadline - 1 and all("giving a lease back" in log_of(name) for name in MACHINES):
+        break  # no agent has the memory for the check
     need(time.monotonic() < deadline, "the second engine did not check the job")
     peak = max(peak, largest_agent_mib())
 verdict(peak - idle <= CAP_MIB + OWN_MIB, f"an agent with a cap of {CAP_MIB} MiB grew from {idle} to {peak} MiB")

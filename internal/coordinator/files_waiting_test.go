@@ -105,3 +105,16 @@ func TestAReaderOfLostFilesGetsNoLeaseUntilTheyAreBack(t *testing.T) {
 	f.delays = func(*wire.Lease) bool { return false }
 	f.wantEndedWithItsFiles(reader)
 }
+
+func TestOneSmallDiskDoesNotShrinkEveryBlock(t *testing.T) {
+	f, isLarge := newFilesRig(t, 1, 1, 2, 3, 4, 5), false
+	f.send(&wire.Event{Session: 5, Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: smallDisk, ContractVersion: wire.ContractVersion}})
+	f.delays = func(lease *wire.Lease) bool {
+		isLarge = isLarge || lease.Block.Level > 0
+		return false
+	}
+	j := f.submit(20_000, &schema.Order{})
+	if f.until("a large block was out", func() bool { return isLarge || !j.Running() }); !isLarge {
+		t.Error("every block had one shard")
+	}
+}

@@ -1,8 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -18,19 +18,22 @@ func (a *agent) shardsThatFit(w *work) uint64 {
 	return max(a.Offer().DiskBytes/blockDiskShare/w.contract.FileBytes(), 1)
 }
 
-// mostShardsForFiles suits the agents that may have to confirm the block too, since its first vote fixes its size.
-// While too few of those are here, nothing is known of their disks.
+// mostShardsForFiles suits those who must confirm the block too, since its first vote fixes its size. So it fits most agents, and
+// a quorum of owners. In a vouched job any one machine may be needed. While too few are here, nothing is known of their disks.
 func (w *work) mostShardsForFiles(first *agent) uint64 {
-	most, suitable := uint64(math.MaxUint64), 0
-	for _, a := range w.roster.census.panel {
-		if w.trust.Suits(&a.Machine) {
-			most, suitable = min(most, a.shardsThatFit(w)), suitable+1
-		}
-	}
-	if suitable < quorum.Full {
+	suitable := slices.DeleteFunc(slices.Clone(w.roster.census.panel), func(a *agent) bool { return !w.trust.Suits(&a.Machine) })
+	if len(suitable) < quorum.Full {
 		return 1
 	}
-	return min(most, first.shardsThatFit(w), w.job.MostShardsForFiles())
+	slices.SortFunc(suitable, func(a, b *agent) int { return cmp.Compare(b.Offer().DiskBytes, a.Offer().DiskBytes) })
+	smallest, owners := first, map[uint32]bool{}
+	for i, a := range suitable {
+		smallest, owners[a.Owner()] = a, true
+		if len(owners) >= quorum.Full && 2*i >= len(suitable) && !w.job.Order().Vouched {
+			break
+		}
+	}
+	return min(smallest.shardsThatFit(w), first.shardsThatFit(w), w.job.MostShardsForFiles())
 }
 
 // isTooLargeFor reports whether a task that an agent has given back should be cut again, as it can be until it has a vote.
