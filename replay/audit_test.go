@@ -117,11 +117,15 @@ func TestAForgeryInOneColumnCannotHideBehindAnother(t *testing.T) {
 
 // Honest rare losses in other columns take the places that the audit keeps for outliers.
 func TestForgeriesOfLikeSizeDoNotHideEachOther(t *testing.T) {
-	for _, forgeries := range []uint64{2, 3, 30} {
+	var thirty []uint64
+	for shard := range uint64(30) {
+		thirty = append(thirty, 7+13*shard)
+	}
+	for _, forgeries := range [][]uint64{{1, 201}, {0, 1, 2}, thirty} {
 		job, r := newJob(400, nil), rand.New(rand.NewPCG(1, 1))
 		for i := range job.Values {
 			sums := []int64{1e6 * int64(math.Exp(3*r.NormFloat64())), 1000 + r.Int64N(100), int64(i % 50 / 49 * 10)}
-			if uint64(i) < forgeries {
+			if slices.Contains(forgeries, uint64(i)) {
 				sums[2] += 50
 			}
 			job.Values[i] = encode(sums)
@@ -129,8 +133,12 @@ func TestForgeriesOfLikeSizeDoNotHideEachOther(t *testing.T) {
 		export := job.Open(t)
 		for seed := range 20 {
 			plan, err := replay.PlanAudit(export, fmt.Sprint(seed), 0.01)
-			if err != nil || plan.Outliers > 4 || plan.Subtrees[0].Start >= forgeries {
-				t.Fatalf("%d forgeries, seed %d: the sample has %d outliers, and starts with %v: %v", forgeries, seed, plan.Outliers, plan.Subtrees[0].Block, err)
+			isCaught := false
+			for _, subtree := range plan.Subtrees {
+				isCaught = isCaught || slices.Contains(forgeries, subtree.Start)
+			}
+			if err != nil || plan.Outliers > 4 || !isCaught {
+				t.Fatalf("forgeries at %v, seed %d: the sample has %d outliers, and starts with %v: %v", forgeries, seed, plan.Outliers, plan.Subtrees[0].Block, err)
 			}
 		}
 	}

@@ -149,7 +149,7 @@ export class FileStore {
 const nameOf = ({ source, shard, output, hash, size }) => `${source}-${shard}-${hash}-${size}-${output}`;
 
 /** Values in the order of their use. The oldest make room for a new one. @template T */
-class Recent {
+export class Recent {
   /** @type {Map<string, {value: T, bytes: number}>} */
   #entries = new Map();
   bytes = 0;

@@ -6,7 +6,7 @@ import { encodeValue } from "./encoding.js";
 import { openInputs } from "./inputs.js";
 import { fillKeptFolder } from "./kept.js";
 import { layOutInputs } from "./nodes.js";
-import { Workshop } from "./remake.js";
+import { Workshop, keepLayouts } from "./remake.js";
 import { runShard } from "./shard.js";
 import { FileStore } from "./store.js";
 import { Failure, Overflow, fold, leaf } from "./tree.js";
@@ -17,12 +17,8 @@ import { Failure, Overflow, fold, leaf } from "./tree.js";
  * @typedef {Omit<Program, "inputs"> & {inputs: import("./inputs.js").Stored[]}} Job
  */
 
-/** How many sources stay laid out, each with a node for every file of its inputs. */
-const KEPT_SOURCES = 16;
-
 const archive = openSync(workerData.path, "r");
-/** @type {Map<string, Program>} */
-const sources = new Map();
+const sourceOf = keepLayouts(workerData.sources, programOf);
 const workshop = new Workshop(new FileStore(workerData.folder, workerData.threads), runSource);
 const program = programOf(workerData.job);
 const { outputs } = program.contract;
@@ -40,8 +36,7 @@ function programOf({ contract, module, inputs: stored }) {
 
 /** @type {import("./remake.js").Run} */
 function runSource(hash, shard) {
-  const source = sources.get(hash) ?? programOf(workerData.sources.get(hash));
-  if (sources.set(hash, source).size > KEPT_SOURCES) sources.delete([...sources.keys()][0]);
+  const source = sourceOf(hash);
   const files = runShard(source, shard);
   leaf(source.contract.outputs, files); // any of its outputs may fail the shard
   return new Map(source.contract.outputs.flatMap(({ name, reduce }, i) => (reduce === "files" ? [[name, files[i]]] : [])));
