@@ -28,3 +28,14 @@ func TestKnownBug_far_client_fails_beside_a_dead_gateway(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestKnownBug_late_answer_delays_a_refusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := play(func(*http.Request) (int, io.Reader) { return 0, nil }).client("frozen")
+		c.greet(2 * time.Second)
+		began := time.Now()
+		if _, err := c.Me(t.Context()); time.Since(began) > 5*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
