@@ -1,15 +1,17 @@
 # A damaged record can make a whole store useless to a restore
 
-**This bug is open.** It is what the fix of [flawed-store-cannot-be-saved](bug-flawed-store-cannot-be-saved.md) has left.
+Part of this bug is open. It is what the fix of [flawed-store-cannot-be-saved](bug-flawed-store-cannot-be-saved.md) had left.
 
 **Found by** that fix's author, a model, with the seeded test of damage.
 
-**How it shows.** Damage hits a record other than values, votes, the index or the audit log, or the files that list a store's contents. No other store is of the same log index, and no log reaches back to a sound one or to the founding. The restore then takes an earlier ledger, and says so. Without one it fails. The same holds for a backup of such a store, and for one of format 2 whose snapshot is damaged there.
+**How it showed.** Damage hit a record such as an account or a job's settings, and no log reached back to a sound store. The restore then took an earlier ledger, or failed.
 
-**Cause.** Those records refer to each other, and the ledger cannot be loaded or run without any one of them.
+**Cause.** Those records refer to each other, and the ledger could not be loaded without any one of them.
 
-**What was tried.** Each kind that belongs to one job is done without: see [salvage.md](salvage.md).
+**Fix.** The restore takes lost records from any other source, deletes what belongs to those that are still lost, and names each job that suffers. The audit log names the jobs of which nothing is left. It gives back no right that may have ended: an account comes back without its token, and a job is shared with nobody. A lost machine counts as banned, so its votes are checked again. A job that lacks its set or an input never runs again.
 
-**Left to try.** Take the lost records from an earlier store, drop whatever then refers to nothing, and name those jobs. A backup of a flawed store could also carry the log.
+**Cost.** Such a restore reads each other source four times, and needs `--accept-loss`.
 
-**Test.** `TestKnownBug_damaged_record_voids_a_store`.
+**What stays.** A store is still useless without its checkpoint, the pool's record, an owner's record, or the files that list its contents. Without the first two, nothing says which entry of the log comes next, or under which rules. The store loses 32 KiB of records at a time, so in a very small pool most damage takes those too. Left to try: a second copy of both at the other end of the store, and mending a single bad byte from its block's checksum.
+
+**Tests.** `TestAJobSurvivesAnyRunOfLostRecordsOrIsNamed`, in `internal/coordinator/backup`. `TestKnownBug_damaged_record_voids_a_store` fails on what stays.

@@ -11,3 +11,5 @@ This bug is open, and no fix has been tried here.
 **A fix to try.** Fetch the entries again.
 
 **Test.** `TestKnownBug_fresh_hole_costs_a_vote`, in `internal/replica`, is expected to fail.
+
+**What was tried.** The member took a peer's checkpoint that its log holds, and voted as one with a broken store does. A test of damaged logs and the pool simulator then failed, so it was left out.

@@ -1,13 +1,17 @@
-# New pool takes over members
+# A new pool takes over members
 
-This bug is open, and no fix has been tried here.
+Part of this bug is open.
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-join-takes-two-pools-for-one.md).
 
-**How it shows.** With `web-pki`, another pool at the same address takes over a machine that is given its invitation.
+**How it showed.** With `web-pki`, another pool at the same address took over a machine that was given its invitation.
 
-**Cause.** Pools are told apart by their pins, and `web-pki` equals itself.
+**Cause.** Pools were told apart by their pins, and `web-pki` equals itself.
 
-**A fix to try.** Put the pool's identity in such invitations too.
+**Fix.** An invitation's secret ends with four bytes that follow from the pool's first keys. A machine keeps those that it joined with. Earlier agents take the longer secret as it is, whereas they would refuse a new field.
 
-**Test.** `TestKnownBug_new_pool_takes_over_members`, in `internal/agent/volunteer`, is expected to fail.
+**Cost.** An invitation is about seven letters longer.
+
+**What stays.** A machine that joined with an earlier release has no mark. Asking whether the pool knows its key would shut it out of its own pool after a restore.
+
+**Tests.** `TestAnotherPoolAtTheSameProxyTakesOverNoMember`, in `internal/agent/volunteer`. `TestKnownBug_new_pool_takes_over_members` fails on what stays.

@@ -18,7 +18,8 @@ Only the last was built. The other figures are computed.
 
 1. A store of the same log index gives any record.
 2. Any other store of the pool gives values that cannot differ: those of a job with the same result, or with the right hash.
-3. The index is made anew. A job gives up its votes if it has lost any.
+3. Any other store gives an earlier state of a lost job, file or account.
+4. The index is made anew. A job gives up its votes if it has lost any.
 
 If a job is then harmed, the restore tries the other stores first. If the ledger cannot be loaded, it gives that store up, which is [a known bug](bug-damaged-record-voids-a-store.md).
 

@@ -65,7 +65,7 @@ func checkInvitation(terms client.NewInvitation, invite pki.Invite) error {
 }
 
 func (s *server) addInvitation(c *call, terms client.NewInvitation) (any, error) {
-	invite := pki.Invite{Gateways: terms.Gateways, CAPin: pki.Pin(terms.CAPin), Secret: pki.NewSecret(), Cache: terms.Cache}
+	invite := pki.Invite{Gateways: terms.Gateways, CAPin: pki.Pin(terms.CAPin), Secret: pki.NewSecretOf(s.FirstPin), Cache: terms.Cache}
 	if err := checkInvitation(terms, invite); err != nil {
 		return nil, err
 	}

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 // accepts waits for an answer that says whether a token counts.
@@ -114,6 +116,7 @@ func TestADrillKnowsNoneOfThePoolsRevokedGateways(t *testing.T) {
 
 // A leader restarts for new keys, and a witness then needs a receipt under those though nothing changes.
 func TestALeaderThatHasRestartedGivesAReceiptForItsLastChange(t *testing.T) {
+	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1", "g2")
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -122,7 +125,7 @@ func TestALeaderThatHasRestartedGivesAReceiptForItsLastChange(t *testing.T) {
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 	must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
-	p.backUp() // so that the store has it
+	time.Sleep(15 * time.Second) // until the store is flushed, so that no start applies the change again
 	p.stop("c1", "g1")
 	p.start("c1", "g2")
 	p.eventually("g2 has a receipt", func() bool { return len(strings.Fields(p.noteOf("g2"))) == 5 })

@@ -227,3 +227,35 @@ func TestAnObjectOutlivesItsHeadingInABackup(t *testing.T) {
 		t.Errorf("the backup has only %d objects", len(headings))
 	}
 }
+
+func TestARestoredPoolsLogContinuesTheBackupThatItCameFrom(t *testing.T) {
+	tier.Long(t)
+	p := newStockedPool(t, onDisks)
+	p.finish("before", kernels.Job{Shards: 1})
+	first := p.backUp()
+	p.stop("g1", "c1")
+	must(p.salvage(first))
+	p.resume()
+	p.finish("since", kernels.Job{Shards: 2})
+	s := p.takeStock()
+	p.check(os.RemoveAll(must(filepath.Glob(filepath.Join(s.folder, "store-*")))[0]))
+	if restored := must(p.salvage(s.folder, first)); len(restored.Losses) > 0 {
+		t.Errorf("%q", restored.Losses)
+	}
+	p.resume()
+	p.wantContents(s)
+}
+
+func TestAPoolThatWasRestoredWithoutSomeValuesReplacesNoBackupThatHasThem(t *testing.T) {
+	tier.Long(t)
+	p, s := storedJobs(t)
+	p.flip(filepath.Join(s.folder, "store-*", "*.blob"), 0.1)
+	must(p.salvage(s.folder))
+	p.resume()
+	var head backup.Head
+	since := p.backUp()
+	must(io.Copy(&head, bytes.NewReader(must(os.ReadFile(p.backUp())))))
+	if !head.MayLack(s.backup) || head.MayLack(since) {
+		t.Errorf("it may lack what the earlier backup has: %v, and what its own has: %v", head.MayLack(s.backup), head.MayLack(since))
+	}
+}

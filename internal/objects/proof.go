@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pagecache"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -82,6 +83,7 @@ func (s *Store) proveObjects(ctx context.Context) error {
 		return err
 	}
 	for _, name := range s.Inventory.Held() {
+		pagecache.Drop(s.Folder.fs, s.Folder.path(name))
 		if _, err := s.readHome(ctx, name, name.Whole()); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil && !lacks(err) { // one that cannot be read is no copy either

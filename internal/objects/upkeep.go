@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidepool-compute/tidepool/internal/pagecache"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -208,6 +209,7 @@ func (s *Store) scrub(ctx context.Context) {
 	)
 	for pause := firstAfter; wait.For(ctx, pause); pause = interval {
 		for _, name := range s.Inventory.Held() {
+			pagecache.Drop(s.Folder.fs, s.Folder.path(name))
 			data, _ := s.readHome(ctx, name, name.Whole()) // which deals with damage
 			if !wait.For(ctx, time.Duration(len(data))*time.Second/bytesPerSecond) {
 				return

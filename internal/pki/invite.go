@@ -3,6 +3,7 @@ package pki
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
 	"encoding/hex"
@@ -19,6 +20,8 @@ const (
 	invitePrefix = "tidepool1"
 	// secretBytes is beyond guessing, and keeps an invitation short.
 	secretBytes = 16
+	// poolMarkBytes follow those. They keep pools apart, but prove nothing.
+	poolMarkBytes = 4
 )
 
 // Lower-case letters and digits survive shells, chat programs and a double click.
@@ -40,6 +43,20 @@ func NewSecret() []byte {
 	secret := make([]byte, secretBytes)
 	rand.Read(secret)
 	return secret
+}
+
+// NewSecretOf returns one that also says which pool it is from, by that pool's first pin.
+func NewSecretOf(first Pin) []byte {
+	mark := sha256.Sum256([]byte(first))
+	return append(NewSecret(), mark[:poolMarkBytes]...)
+}
+
+// PoolMark is the same in all of a pool's invitations. It is empty if a release before 0.7.0 made this one.
+func (i Invite) PoolMark() []byte {
+	if len(i.Secret) != secretBytes+poolMarkBytes {
+		return nil
+	}
+	return i.Secret[secretBytes:]
 }
 
 // String returns the invitation as one word: the prefix, then in base 32

@@ -221,6 +221,18 @@ func (d Draft) Change(change func(Writer)) error {
 	return batch.Commit()
 }
 
+// Disown says that the store has lost some of what its history had. It then passes for the continuation of no earlier backup, and so replaces none.
+func (d Draft) Disown() error {
+	at, err := checkpointIn(d.store)
+	if err != nil {
+		return err
+	}
+	at.Reigns = nil
+	batch := d.store.NewBatch()
+	at.writeTo(batch)
+	return batch.Commit()
+}
+
 func (c Config) restoreStore(env Env, s state, at checkpoint, from *Source, entries [][]byte) error {
 	store, err := env.OpenStore(c.storeDir(s.Store), true)
 	if err != nil {

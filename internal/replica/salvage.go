@@ -63,7 +63,7 @@ func newestAlong(first *Source, sources []*Source) Salvage {
 	for _, g := range goals {
 		group := slices.DeleteFunc(slices.Clone(ranked), func(s *Source) bool { return s != g.source && !s.sharesGroupWith(g.source) })
 		found := Salvage{Log: g.source, path: pathTo(g.end, group)}
-		if found.Store = found.bestStore(g.end, group); found.Store != nil {
+		if found.Store = found.bestStore(g.end, ranked); found.Store != nil {
 			found.noteLeftOut(g.end, sources)
 			return found
 		}
@@ -92,13 +92,24 @@ func (s Salvage) bestStore(end wal.Position, sources []*Source) (best *Source) {
 	for _, store := range stores {
 		at := store.at.Applied
 		onPath := at == end || slices.ContainsFunc(s.path, func(l leg) bool { return at.Index <= l.through && l.stretch.Holds(at) })
+		ofGroup := store == s.Log || store == s.Log.origin || store.sharesGroupWith(s.Log)
 		switch {
-		case store.Unusable != nil || !onPath:
+		case store.Unusable != nil, (!onPath || !ofGroup) && !s.wasRestoredFrom(store):
 		case best == nil, best.Lossy && !store.Lossy, best.Lossy == store.Lossy && at.Index > best.at.Applied.Index:
 			best = store
 		}
 	}
 	return best
+}
+
+// wasRestoredFrom reports that the path starts where another group's store ends, as a restored group's log does.
+func (s Salvage) wasRestoredFrom(store *Source) bool {
+	if len(s.path) == 0 || !store.dated || store.sharesGroupWith(s.Log) {
+		return false
+	}
+	base, _ := s.path[0].stretch.Span()
+	ours, theirs := s.Log.logged, store.at.history()
+	return base.Index == theirs.Through && base.Term > store.at.Applied.Term && ours.overlaps(theirs) && ours.compare(theirs) == 0
 }
 
 func (s *Salvage) noteLeftOut(end wal.Position, sources []*Source) {
@@ -129,6 +140,9 @@ func (s *Source) isOutvoted(sources []*Source) bool {
 // in a term of its own, and must still be seen to continue each source that it was made from.
 func (s Salvage) checkpoint() checkpoint {
 	at, last := s.Store.at, s.Store.at
+	if s.wasRestoredFrom(s.Store) {
+		last.Applied, _ = s.path[0].stretch.Span() // whose term began no reign
+	}
 	for _, l := range s.path {
 		last, _ = atCommit(last, l.stretch, state{Commit: l.through})
 	}

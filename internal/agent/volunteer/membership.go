@@ -37,6 +37,8 @@ type membership struct {
 	Cache    string   `json:"cache,omitempty"`
 	// EarlierPins are those that the pool has retired. Invitations that have them are still its own.
 	EarlierPins []pki.Pin `json:"earlier_pins,omitempty"`
+	// Pool is the [pki.Invite.PoolMark] of the invitations that the pool has taken from it.
+	Pool []byte `json:"pool,omitempty"`
 	// Invitation is kept only until the pool knows the key.
 	Invitation []byte `json:"invitation,omitempty"`
 	// Proof then takes its place. It admits this key alone.
@@ -93,8 +95,12 @@ func (h Home) recognise(ctx context.Context, invite pki.Invite) (instance uint64
 	if invite.CAPin != pki.WebPKI {
 		return 0, h.followKeys(ctx, invite)
 	}
-	// Every pool behind a proxy has this pin. The machine's own has an address that it knows, or else knows its key.
+	// Every pool behind a proxy has this pin. The machine's own has its mark, and an address that it knows, or else knows its key.
 	m, err := h.membership()
+	otherMark := m.Pool != nil && invite.PoolMark() != nil && !bytes.Equal(m.Pool, invite.PoolMark())
+	if err == nil && m.CAPin == pki.WebPKI && otherMark {
+		return 0, h.errAnotherPool()
+	}
 	if err != nil || m.CAPin != pki.WebPKI || !h.gotIn(m) ||
 		slices.ContainsFunc(invite.Gateways, func(gateway string) bool { return slices.Contains(m.Gateways, gateway) }) {
 		return 0, nil //nolint:nilerr // accept judges such a folder
@@ -187,6 +193,9 @@ func (h Home) noteEnrolled(formerOwner, owner string) error {
 	return h.editMembership(func(m *membership) {
 		if formerOwner != owner && (formerOwner != "" || m.Proof == nil) {
 			m.Proof = wire.ProveInvitation(m.Invitation, ed25519.NewKeyFromSeed(m.KeySeed).Public().(ed25519.PublicKey))
+		}
+		if mark := (pki.Invite{Secret: m.Invitation}).PoolMark(); m.Pool == nil && formerOwner != owner {
+			m.Pool = mark
 		}
 		m.Invitation = nil
 	})

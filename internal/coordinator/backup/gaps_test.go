@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -54,9 +56,9 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 			return store, harm, err
 		}
 		store, harm, err := salvage()
-		if isVital := !strings.ContainsAny(key[:1], "CXklprv"); isVital != (err != nil) {
+		if isVital := strings.ContainsAny(key[:1], "mo"); isVital != (err != nil) {
 			t.Fatalf("without %q: %v", key, err)
-		} else if isVital {
+		} else if !strings.ContainsAny(key[:1], "CXklprv") {
 			continue
 		}
 		l, err := ledger.Load(ledger.DefaultRules(), store)
@@ -80,4 +82,61 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 	if harmed['k'] == 0 {
 		t.Errorf("lost values have spoilt too few jobs: %v", harmed)
 	}
+}
+
+func TestAJobSurvivesAnyRunOfLostRecordsOrIsNamed(t *testing.T) {
+	whole := fourJobs(t)
+	before, _ := ledger.Load(ledger.DefaultRules(), whole)
+	donor := func(visit func(key, value []byte)) {
+		_ = whole.Scan(nil, func(key, value []byte) error { visit(key, value); return nil })
+	}
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(whole)), func(key string) bool { return key < "a" })
+	for from := range keys {
+		for _, count := range []int{1, 3, 12} {
+			lost := keys[from:min(from+count, len(keys))]
+			gaps := keyvalue.Gaps{{From: []byte(lost[0]), To: keyvalue.After([]byte(lost[len(lost)-1]))}}
+			if gaps.Touch([]byte("m")) || gaps.Touch([]byte("o")) {
+				continue
+			}
+			for _, donors := range [][]func(func(key, value []byte)){nil, {donor}} {
+				store := maps.Clone(whole)
+				maps.DeleteFunc(store, func(key string, _ []byte) bool { return gaps.Have([]byte(key)) })
+				harm, err := ledger.Salvage(memoryDraft{store}, gaps, donors)
+				after, unloaded := ledger.Load(ledger.DefaultRules(), store)
+				if err = errors.Join(err, unloaded); err != nil {
+					t.Fatalf("without %q: %v", lost, err)
+				} else if err := after.CheckBooks(); err != nil {
+					t.Fatalf("without %q: %v", lost, err)
+				}
+				incomplete := append(after.JobsNeeding(nil, harm.Spoilt), harm.Jobs...)
+				for _, was := range before.Jobs() {
+					isIt := func(loss ledger.Loss) bool { return loss.ID == was.ID() }
+					same := slices.Equal(partsOf(before, was.ID()), partsOf(after, was.ID()))
+					named := slices.ContainsFunc(incomplete, isIt) || was.Result() == nil && slices.ContainsFunc(harm.Unvoted, isIt)
+					nothingTells := after.Job(was.ID()) == nil && harm.Audit
+					if !same && !named && !nothingTells || donors != nil && was.Result() != nil && (!same || named) {
+						t.Errorf("without %q, and with %d donors, job %x is the same: %v, and is named: %v", lost, len(donors), was.ID(), same, named)
+					}
+				}
+			}
+		}
+	}
+}
+
+// partsOf lists the records that a job's export is made from.
+func partsOf(l *ledger.Ledger, id uint64) []string {
+	j := l.Job(id)
+	if j == nil {
+		return nil
+	}
+	parts := []string{fmt.Sprint(j.State(), j.Result(), l.Blob(j.Contract().Kernel))}
+	for _, input := range j.Contract().Inputs {
+		parts = append(parts, fmt.Sprint(l.Blob(input.Hash)))
+	}
+	for name := range l.Objects() {
+		if slices.ContainsFunc(l.JobsNeeding(map[ledger.ObjectName]bool{name: true}, nil), func(loss ledger.Loss) bool { return loss.ID == id }) {
+			parts = append(parts, fmt.Sprint(name))
+		}
+	}
+	return slices.Sorted(slices.Values(parts))
 }

@@ -116,6 +116,11 @@ func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	if best, _ := replica.Newest(r.ledgers...); best.Store != store {
 		return errChooseAgain
 	}
+	if store.Lossy {
+		if err := draft.Disown(); err != nil {
+			return err
+		}
+	}
 	in, err := newIntake(r.config, l)
 	if err != nil {
 		return err
@@ -176,6 +181,13 @@ func (r *restoration) gatherObjects(ctx context.Context, in *intake, l *ledger.L
 func (r *restoration) nameLostRecords(l *ledger.Ledger, harm ledger.Harm) {
 	if len(harm.Unvoted) > 0 {
 		r.lose("No sound copy was found of the votes of %s. One that has its result keeps that, but is never checked again. Any other loses its work.", r.name(harm.Unvoted))
+	}
+	if len(harm.Records) > 0 {
+		r.lose("Records of some %s may be lost, or are as an earlier source had them. Such an account has no token, "+
+			"such a job is shared with nobody, and such a machine must join again, unless you ban it anew.", strings.Join(harm.Records, ", "))
+	}
+	if len(harm.Jobs) > 0 {
+		r.lose("Nothing is left of %s.", r.name(harm.Jobs))
 	}
 	if harm.Audit {
 		r.lose("The audit log may lack some entries.")

@@ -61,10 +61,12 @@ func (m AuditMark) IsIn(store Reader) (found bool, err error) {
 	return found, err
 }
 
+const submittedJob = "submitted job "
+
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
 	case *schema.Command_Submit:
-		return "submitted job " + JobName(l.outcome.Job)
+		return submittedJob + JobName(l.outcome.Job)
 	case *schema.Command_Configure:
 		fields := op.Configure.Fields
 		if op.Configure.TimeoutMs != 0 {

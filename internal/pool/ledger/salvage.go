@@ -13,7 +13,7 @@ import (
 )
 
 // A restore may have to make do with a store that has gaps. Values and votes belong to one job each, and the index
-// can be made again, so the ledger can go on without those. Its other records refer to each other, and must be whole.
+// can be made again, so the ledger can go on without those. Its other records refer to each other: see lostrecords.go.
 //
 // None of this is a rule. It changes one store, before any coordinator has a copy.
 
@@ -32,10 +32,13 @@ type Harm struct {
 	Unvoted []Loss
 	// Audit says that the audit log may lack entries.
 	Audit bool
+	// Records names the other kinds of which some may be lost, and Jobs has those that are known to be.
+	Records []string
+	Jobs    []Loss
 }
 
 // IsNone reports that nothing is lost.
-func (h Harm) IsNone() bool { return len(h.Spoilt)+len(h.Unvoted) == 0 && !h.Audit }
+func (h Harm) IsNone() bool { return len(h.Spoilt)+len(h.Unvoted)+len(h.Records) == 0 && !h.Audit }
 
 var errRecordsLost = errors.New("it has lost records that the ledger cannot do without")
 
@@ -63,9 +66,14 @@ func WidenGaps(gaps keyvalue.Gaps, store Writer) (wide keyvalue.Gaps) {
 
 // Salvage makes a store with gaps fit to load. Each donor visits the records of another state of the same pool.
 func Salvage(store Draft, gaps keyvalue.Gaps, donors []func(visit func(key, value []byte))) (harm Harm, err error) {
-	vital := []byte{accountKind, invitationKind, ownerKind, workerKind, blobKind, uploadKind, packKind, setKind, jobKind, subtreeKind, batchKind, crateKind, requestKind}
-	if gaps.Have([]byte{poolKind}) || slices.ContainsFunc(vital, func(kind byte) bool { return gaps.Touch([]byte{kind}) }) {
+	if gaps.Have([]byte{poolKind}) || gaps.Touch([]byte{ownerKind}) {
 		return harm, errRecordsLost
+	}
+	var patched patches
+	if len(kindsTouchedBy(gaps)) > 0 {
+		if patched, err = patchRecords(store, gaps, donors); err != nil {
+			return harm, err
+		}
 	}
 	if failed := store.Change(func(w Writer) { err = dropRemnants(store, gaps, w) }); failed != nil || err != nil {
 		return harm, cmp.Or(failed, err)
@@ -77,8 +85,8 @@ func Salvage(store Draft, gaps keyvalue.Gaps, donors []func(visit func(key, valu
 	if err != nil {
 		return harm, err
 	}
-	harm = Harm{Spoilt: map[uint64]bool{}, Audit: gaps.Touch(AuditPrefix())}
-	failed := store.Change(func(w Writer) { err = Reading(func() { l.doWithout(gaps, &harm, w) }) })
+	harm = Harm{Spoilt: map[uint64]bool{}, Audit: gaps.Touch(AuditPrefix()), Records: kindsTouchedBy(gaps), Jobs: patched.lostJobs}
+	failed := store.Change(func(w Writer) { err = Reading(func() { l.doWithout(gaps, patched, &harm, w) }) })
 	return harm, cmp.Or(failed, err)
 }
 
@@ -156,19 +164,32 @@ func (l *Ledger) pageTaker(gaps keyvalue.Gaps, w Writer) func(key, part []byte) 
 }
 
 // doWithout notes each job that lacks anything, and takes from it what rests on lost votes.
-func (l *Ledger) doWithout(gaps keyvalue.Gaps, harm *Harm, w Writer) {
+func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Writer) {
 	l.index, l.store = l.pool.Applied, w
 	for _, j := range slices.Clone(l.Jobs()) {
-		lacksPages := !j.record.VotesDropped && gaps.Touch(numberKey(pageKind, j.Serial()))
+		// Without its set nothing shows which machines may see a job, so that must not run again either.
+		lacksSet := !j.Deleted() && j.Order().Set != 0 && l.SetOf(j) == nil && gaps.Have(numberKey(setKind, j.Order().Set))
+		lacksRecords := len(harm.Records) > 0 && l.recountCrates(j) || l.lacksRecords(j, gaps, patched)
+		cannotRun := lacksSet || lacksRecords || patched.earlierJobs[j.ID()] || j.lacksBatches(gaps)
+		lacksPages := !j.record.VotesDropped && (cannotRun || gaps.Touch(numberKey(pageKind, j.Serial())))
+		if cannotRun && j.record.Archived {
+			l.saveJob(j)
+			j.record.Archived, lacksPages = false, true
+		}
 		if lacksPages {
 			l.giveUpVotes(j)
 		}
 		if lacksPages || l.lacksArchive(j, gaps) {
 			harm.Unvoted = append(harm.Unvoted, lossOf(j))
 		}
-		if l.lacksValues(j, gaps) {
+		if lacksRecords || l.lacksValues(j, gaps, patched) {
 			harm.Spoilt[j.ID()] = true
 		}
+	}
+	for _, id := range patched.lostWorkers { // which may have been caught
+		l.recountBudget = l.fullRecountBudget()
+		_ = l.ban(&schema.Ban{Worker: uint32(id), Banned: true}) // it exists
+		l.finishReviews()
 	}
 	l.tidy()
 	l.settleCharges()
@@ -206,7 +227,7 @@ func (l *Ledger) lacksArchive(j *Job, gaps keyvalue.Gaps) bool {
 }
 
 // lacksValues leaves out a job's total, which the pool adds up again.
-func (l *Ledger) lacksValues(j *Job, gaps keyvalue.Gaps) bool {
+func (l *Ledger) lacksValues(j *Job, gaps keyvalue.Gaps, patched patches) bool {
 	lacksPiece := func(piece Piece) bool {
 		for number := uint32(0); piece.Key != nil; number++ {
 			if part, err := l.stored.Get(PartKey(piece.Key, number)); len(part) < PartBytes {
@@ -224,6 +245,7 @@ func (l *Ledger) lacksValues(j *Job, gaps keyvalue.Gaps) bool {
 		}
 		return false
 	}
-	touched := gaps.Touch(numberKey(keptKind, j.Serial())) || gaps.Touch(numberKey(valueKind, j.ValueSerial()))
+	touched := patched.earlierJobs[j.ID()] || gaps.Touch(numberKey(subtreeKind, j.Serial())) ||
+		gaps.Touch(numberKey(keptKind, j.Serial())) || gaps.Touch(numberKey(valueKind, j.ValueSerial()))
 	return touched && l.NeedsOf(j).Outputs && slices.ContainsFunc(l.FirstPieces(j), lacksPiece) || slices.ContainsFunc(j.blobsInUse(), lacksChunk)
 }

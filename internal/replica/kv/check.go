@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/pagecache"
 )
 
 // CheckFiles reads every block of the store's files, as a scan would be answered from Pebble's cache.
@@ -24,6 +26,7 @@ func (s *Pebble) CheckFiles(pace func(bytes int) error) error {
 		if err := pace(0); err != nil {
 			return err
 		}
+		pagecache.Drop(s.files.FS, path)
 		if strings.HasSuffix(path, blobSuffix) {
 			err = fs.checkBlob(path, readBlocks)
 		} else {

@@ -2,16 +2,20 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
@@ -217,4 +221,42 @@ func TestStoreIsPrivate(t *testing.T) {
 	if info, err := os.Stat(dir); err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("got %v, %v", info.Mode(), err)
 	}
+}
+
+func TestRewriteReportsAWriteThatFails(t *testing.T) {
+	t.Parallel()
+	for _, writesLeft := range []int64{0, 1, 5} {
+		var writes atomic.Int64
+		reported := make(chan error, 1)
+		store := openTuned(t, t.TempDir(), func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
+			policy.RewriteMinimumAge = 0
+			options.FS = failingRewrites{cmp.Or(options.FS, vfs.Default), func() bool { return writes.Add(1) > writesLeft }}
+			options.EventListener = failureListener(func(err error) { offer(reported, err) })
+		})
+		for _, value := range storeValues(t, store, 320)[:160] {
+			must(t, store.db.Delete(entryKey(value), pebble.NoSync))
+		}
+		must(t, compactAll(t, store))
+		if err := <-reported; !errors.Is(err, syscall.EIO) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+type failingRewrites struct {
+	vfs.FS
+	fails func() bool
+}
+
+func (f failingRewrites) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || category != "pebble-blob-file-rewrite" {
+		return file, err
+	}
+	return errorfs.WrapFile(file, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && f.fails() {
+			return syscall.EIO
+		}
+		return nil
+	})), nil
 }

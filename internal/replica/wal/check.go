@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/tidepool-compute/tidepool/internal/pagecache"
 )
 
 // Check reads the log's files again, and reports damage that would cost the next [Open] anything. The log is
@@ -16,6 +18,7 @@ func (l *Log) Check(pace func(bytes int) error) (through uint64, err error) {
 		if err := pace(s.bytes); err != nil {
 			return 0, err
 		}
+		pagecache.Drop(l.fs, l.path(s.number))
 		holeEnd, err := l.lastHole(s)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = damaged(l.path(s.number), "it is missing")

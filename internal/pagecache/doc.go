@@ -1,0 +1,2 @@
+// Package pagecache lets a check of a disk get past the system's cache.
+package pagecache
