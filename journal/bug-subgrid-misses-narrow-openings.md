@@ -8,6 +8,6 @@
 
 **Fix.** The solver is as it was, but what it does to the loss is one of [a figure's errors](flood-errors.md). The study prices four floods at the buildings, on the sub-grid and on the finest cells, and doubles their difference. Behind eight gaps in a dike the loss was 1 to 18% off. The four floods alone missed the two smallest of those, so the pilots' error is the least that is stated.
 
-**Cost.** Four more floods on the finest cells for each terrain, where the pilots solve three. A terrain that is too large for any pilot still says that its error is not known.
+**Cost.** Four more floods on the finest cells for each scenario, where the pilots solve three for each terrain. A terrain that is too large for any pilot still says that its error is not known.
 
 **Test.** `TestTheErrorOfASubgridTakesInANarrowOpening`. It takes the place of a test of the opening's own flow, which is still up to 1.7 times the true one.

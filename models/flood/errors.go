@@ -75,9 +75,6 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 		s.Losses[i].Errors = found.addedUp()
 	}
 	b.losses, b.subgrid = s.BuildingLoss, slices.Clone(b.subgrid)
-	if jobs.subgridMoves == nil { // it has the baseline's terrain
-		jobs = &plan.Scenarios[0]
-	}
 	for i, share := range jobs.subgridMoves {
 		b.subgrid[i] = float64(share * s.AverageAnnualLoss)
 	}

@@ -135,10 +135,13 @@ func TestTheErrorOfASubgridTakesInANarrowOpening(t *testing.T) {
 uncertainty = false
 hydraulics = { series = "s.csv" }
 sea = { edge = "west", level = "storm_m", calm_level = -0.5, location = 1.2, scale = 0.3, shape = 0, sizes = 24, extra_sizes = 12 }
+scenario = [{ name = "stilts", raise_floors = 0.8 }]
 `).Append("s.csv", "hours,storm_m\n0,-1\n0.5,2\n1,2\n1.5,-1\n")
 		coarse := run(t, load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(2 + i%3) }), t.TempDir(), nil)
-		got, want := coarse.Scenarios[0], unchecked(t, site)[0]
-		checkError(t, fmt.Sprint("gap ", i), got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Subgrid)
+		for scenario, want := range unchecked(t, site) {
+			got := coarse.Scenarios[scenario]
+			checkError(t, fmt.Sprint(got.Name, " behind gap ", i), got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Subgrid)
+		}
 	}
 }
 
@@ -165,5 +168,14 @@ scenario = [{ name = "wall", levee = [{ line = [[66, 0.1], [58, 60], [66, 119.9]
 		if got := whole.Difference; got != nil || i == 0 {
 			checkError(t, fmt.Sprint("a wall of ", raise), got.Mean, unchecked(t, site(3))[1].Difference.Mean, got.Errors, got.Errors.Walls)
 		}
+	}
+}
+
+func TestALadderOfTwoFloodsHasAnError(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	got, want := unchecked(t, ringDike(11.2, ", sizes = 2, extra_sizes = 0"))[0], unchecked(t, ringDike(11.2, ""))[0]
+	if math.Abs(got.AverageAnnualLoss-want.AverageAnnualLoss) > got.Errors.Ladder {
+		t.Errorf("the loss is %.0f for %.0f, with the errors %+v", got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors)
 	}
 }

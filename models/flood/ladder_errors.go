@@ -74,7 +74,9 @@ func (l ladderErrors) offLine(band, building int) (cents float64) {
 	half := math.Abs(high - middle)
 	before, after := min(max(low+halfRise(band-1)-middle, -half), half), min(max(high-halfRise(band+1)-middle, -half), half)
 	metres := math.Abs(before-after) / 2
-	if before*after > 0 {
+	if len(l.floods) == 2 { // no other band says anything
+		metres = half
+	} else if before*after > 0 {
 		metres = math.Abs(before * after / (before + after))
 	}
 	return metres / (2 * half) * math.Abs(roughBuildingLoss(high, building, l.portfolio)-roughBuildingLoss(low, building, l.portfolio))

@@ -71,7 +71,7 @@ func rangeOf(values []float64) *Range {
 }
 
 // widenedRange returns a figure's, from its values under the refits. Those rest on simulated years, which may be few.
-// So each end moves out by the figure's own margin, or in proportion if it is the larger. None crosses zero.
+// So each end moves out by the figure's own margin, or in proportion if it is the larger. None crosses zero, or passes every refit.
 func widenedRange(refitted []float64, figure, standardError float64) *Range {
 	r := rangeOf(refitted)
 	if standardError == 0 {
@@ -85,7 +85,7 @@ func widenedRange(refitted []float64, figure, standardError float64) *Range {
 		}
 		return end + float64(outward*by)
 	}
-	return &Range{moved(r.Low, -1), moved(r.High, 1)}
+	return &Range{max(moved(r.Low, -1), slices.Min(refitted)), min(moved(r.High, 1), slices.Max(refitted))}
 }
 
 // refitted is a scenario's average annual loss under each refit, and likewise the loss of each of its return periods.
@@ -152,6 +152,17 @@ func (r *Results) addRanges(records []*Job) {
 		for j, loss := range s.Losses {
 			s.Losses[j].Range = widenedRange(periodLosses[j], loss.Loss, loss.StandardError)
 		}
+		orderRanges(s.Losses)
+	}
+}
+
+// orderRanges takes back any margin that puts an end of a period's range above that of a longer one.
+func orderRanges(losses []PeriodLoss) {
+	for i := 1; i < len(losses); i++ {
+		losses[i].Range.Low = max(losses[i].Range.Low, losses[i-1].Range.Low)
+	}
+	for i := len(losses) - 1; i > 0; i-- {
+		losses[i-1].Range.High = min(losses[i-1].Range.High, losses[i].Range.High)
 	}
 }
 

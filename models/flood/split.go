@@ -67,7 +67,7 @@ func (p planner) measureSplit(ctx context.Context, plan *Plan, baselineSolved fu
 // the flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
 func (p planner) measureSubgrid(ctx context.Context, plan *Plan, index int, prepare func() error) error {
 	scenario, asRead, jobs, finest := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Scenarios[index], plan.Cells.Subgrid.Against
-	if finest == 0 || index > 0 && jobs.subgrid == nil {
+	if finest == 0 {
 		return nil
 	}
 	fine := subgrid.New(&asRead.River, finest).Site(asRead)

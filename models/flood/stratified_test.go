@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -126,5 +127,32 @@ func TestTheFirstMapsPeriodHasItsLoss(t *testing.T) {
 				t.Errorf("with seed %d and a first map for %v years: %+v", seed, first, loss)
 			}
 		}
+	}
+}
+
+func TestARarerFloodNeverCostsLess(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	level := formula(func(score, draw float64) float64 { return min(max(score-2, 0), 0.1) * (1 + draw) })
+	for seed := range 40 {
+		if losses := level.simulate(seed, 4000).Losses; !slices.IsSortedFunc(losses, func(a, b PeriodLoss) int { return cmp.Compare(a.Loss, b.Loss) }) {
+			t.Fatalf("with seed %d: %+v", seed, losses)
+		}
+	}
+}
+
+func TestARangeStaysAmongItsRefits(t *testing.T) {
+	t.Parallel()
+	refitted := append(make([]float64, 50), slices.Repeat([]float64{500}, 50)...) // half of them top a dike
+	if got := widenedRange(refitted, 0, 250); *got != (Range{0, 500}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestRangesRiseWithTheirPeriods(t *testing.T) {
+	t.Parallel()
+	losses := []PeriodLoss{{Range: &Range{2, 9}}, {Range: &Range{1, 8}}, {Range: &Range{3, 10}}}
+	if orderRanges(losses); *losses[0].Range != (Range{2, 8}) || *losses[1].Range != (Range{2, 8}) || *losses[2].Range != (Range{3, 10}) {
+		t.Errorf("got %v, %v and %v", losses[0].Range, losses[1].Range, losses[2].Range)
 	}
 }

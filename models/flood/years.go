@@ -115,6 +115,9 @@ func (s *Scenario) setStratified(seed [32]byte, losses []float64, rare rareYears
 		case leap != nil && float64(period) < leap.period:
 		case yearsPastAPeriod*period > len(losses):
 			loss = rare.periodLoss(period, leap)
+			if n := len(s.Losses); n > 0 && s.Losses[n-1].Loss > loss.Loss { // which other years gave
+				loss.Loss, loss.StandardError = s.Losses[n-1].Loss, max(loss.StandardError, s.Losses[n-1].StandardError)
+			}
 		default:
 			loss.StandardError = s.periodError(flooded, float64(period))
 		}
