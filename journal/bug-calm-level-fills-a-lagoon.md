@@ -4,6 +4,6 @@ A tester, which was a model, found it in attacking [the calm day's rule](calm-da
 
 **Cause.** The calm sea was the storm, cut off at that level. A surge lifts low water too, so that was a high tide which stood for most of a day.
 
-**Fix.** The calm sea is a tide of its own, between the table's lowest level and the high tide. Its period is 12.42 hours, or the table's if that is shorter.
+**Fix.** The calm sea is a tide of its own, between the table's lowest level and the high tide. Its period is 12.42 hours.
 
 **Test.** `TestTheTideOfACalmDayKeepsTurning`.

@@ -64,7 +64,7 @@ The check as it stands also refuses some of those made-up terraces: unrounded, 5
 | 1 | 47 | 1 |
 | **0.75** | 27 | 0 |
 
-None refused any of 500 shifts of Muncie and Charleston. The last was kept, since sound land must not be refused more often. It finds the tile that first showed this bug. So the test that is expected to fail now blurs its tile twice as widely.
+None refused any of 500 shifts of Muncie and Charleston. The last was kept, since sound land must not be refused more often. It finds the tile that first showed this bug, as `TestATileInMetresThatIsBlurredOverTwoCellsIsFoundAtMuncie` checks. So the test that is expected to fail now blurs its tile twice as widely.
 
 **Listing the tiles** [ends it](terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid.
 

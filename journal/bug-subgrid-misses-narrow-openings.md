@@ -1,5 +1,7 @@
 # Subgrid misses narrow openings
 
+This bug is partly open: the loss states its error, but the flow is not mended.
+
 **Found by** a reviewer, a model, in reading [an earlier record](bug-thin-water-on-large-cells.md).
 
 **How it showed.** With `hydraulics.subgrid`, a narrow opening can pass up to 1.8 times its true flow, and thin water is missed.
@@ -10,4 +12,4 @@
 
 **Cost.** Four more floods on the finest cells for each scenario, where the pilots solve three for each terrain. A terrain that is too large for any pilot still says that its error is not known.
 
-**Test.** `TestTheErrorOfASubgridTakesInANarrowOpening`. It takes the place of a test of the opening's own flow, which is still up to 1.7 times the true one.
+**Test.** `TestTheErrorOfASubgridTakesInANarrowOpening`. `TestKnownBug_subgrid_misses_narrow_openings`, in `models/flood/hydro`, is expected to fail.

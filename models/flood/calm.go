@@ -162,7 +162,7 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 }
 
 // partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,
-// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water.
+// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water, for the buildings above its reach.
 func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
 	site, smallest := calmSite(p.study.Scenarios[0].Site, day), smallestShare(day.Flows, size)
 	mustComeThrough := isLast && smallest > 0
@@ -179,8 +179,11 @@ func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day 
 	switch balance := readBalances(jobs...)[0]; {
 	case !mustComeThrough || len(dry) == 0:
 	case day.HasTide():
-		inTheRiver, dry, err := p.partByWater(ctx, plan, label+"_river", day.AtLowWater(), size, dry, true)
-		return slices.Sorted(slices.Values(append(wet, inTheRiver...))), dry, err
+		ebbed, highTide := day.AtLowWater()
+		if above, below := partRows(dry, func(row int) bool { return site.Plots[row].Ground >= highTide }); len(above) > 0 {
+			inTheRiver, dry, err := p.partByWater(ctx, plan, label+"_river", ebbed, size, above, true)
+			return slices.Sorted(slices.Values(append(wet, inTheRiver...))), append(dry, below...), err
+		}
 	case !balance.Settled() && balance.Filling > smallest/2:
 		return nil, nil, fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
 			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)

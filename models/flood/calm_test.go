@@ -186,7 +186,11 @@ inflow = { edge = "west", from = 100, to = 200, calm_flow = `+flow+" }")
 func TestACalmDaysTideEbbsAfterItsLastRow(t *testing.T) {
 	t.Parallel()
 	site := brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nduration_hours = 8").Replace("series.csv", "8,101,101,", "8,101.5,101.5,")
-	if sea := load(t, site, nil).Calm.Low.Sea; sea.At(24*3600, 0) > 101.25 {
+	sea, levels := load(t, site, nil).Calm.Low.Sea, make([]float64, 48)
+	for i := range levels {
+		levels[i] = sea.At(24*3600+study.TideSeconds*float64(i)/48, 0)
+	}
+	if total(levels)/48 > 101.25+1e-9 || slices.Min(levels) > 101.01 {
 		t.Errorf("the sea stays at high water: %v", sea)
 	}
 }
@@ -278,5 +282,28 @@ inflow = { edge = "east", from = 100, to = 200, hydrograph = "q_m3s", calm_flow 
 		if got := whoIsLeftOut(t, site, "fast"); got != "nobody" {
 			t.Errorf("by %s: %s", name, got)
 		}
+	}
+}
+
+func TestRipplesInATableDoNotQuickenTheCalmTide(t *testing.T) {
+	t.Parallel()
+	site := estuary(onTheFlat, "sea = { edge = 'west', below = -2, level = 'storm_m', calm_level = 1, location = 3, scale = 0.1, shape = 0 }",
+		"hours,storm_m\n0,-1\n3,0.02\n3.1,-0.02\n3.2,0.02\n6,3\n9,-0.02\n9.1,0.02\n9.2,-0.02\n12,-1\n")
+	if sea := load(t, site, nil).Calm.Low.Sea; sea.At(5*3600, 0) < 0 || sea.At(7*3600, 0) < 0.9 || sea.At(9*3600, 0) < 0 {
+		t.Errorf("the tide is not high for hours: %v", sea[:12])
+	}
+}
+
+func TestACreekNeedNotFillALagoonThatTheTideFills(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	site := madeUp(8, 4, 400, func(x, _ float64) float64 { return []float64{0.9, -1.5, -1.5, -1.5, -1.5, -1.5, -0.2, -4}[int(x/400)] }, "house,200,600,RES,0,1000000,0\n", `years = 20
+hydraulics = { series = "s.csv" }
+flows = { unit = "m3/s" }
+inflow = { point = [600, 1000], flow = 5, calm_flow = 0.2 }
+sea = { edge = "east", level = "storm_m", tide = "tide_m", location = 1.5, scale = 0.25, shape = 0, sizes = 3, extra_sizes = 0, cut_off = "wet" }
+`).Append("s.csv", "hours,tide_m,storm_m\n0,-0.7,-0.7\n6,0.7,1.7\n12,-0.7,-0.7\n")
+	if got := whoIsLeftOut(t, site, "fast"); got != "nobody" {
+		t.Error(got)
 	}
 }

@@ -14,11 +14,10 @@ func (p page) verdict(d *flood.Difference) string {
 	if len(d.DiffersIn) > 1 {
 		lower, higher = "%s a year lower, all told", "%s a year higher, all told"
 	}
-	margin := d.Errors.Total - d.Errors.Cells // which is a share of the change, and cannot turn it round
 	switch {
-	case d.Mean+margin < 0:
+	case d.Mean+d.Errors.Total < 0:
 		return fmt.Sprintf(lower, p.Money.Short(-d.Mean))
-	case d.Mean-margin > 0:
+	case d.Mean-d.Errors.Total > 0:
 		return fmt.Sprintf(higher, p.Money.Short(d.Mean))
 	}
 	return "No clear difference"

@@ -16,6 +16,7 @@ type CalmDay struct {
 	Flows []hydro.Point // one for each inflow, where the size is that of the yearly flood
 	// Sea and Surge are as in [hydro.Sea].
 	Sea, Surge hydro.Series
+	staysOut   bool
 }
 
 // Calm is what a study's files say of a calm day. They describe floods, so they may only put it between two.
@@ -99,16 +100,15 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	return nil
 }
 
-// AtLowWater returns the day with a sea that stays there.
-func (d CalmDay) AtLowWater() CalmDay {
-	if len(d.Sea) > 0 {
-		d.Sea, d.Surge = hydro.Series{{Base: extremesOf(d.Sea).least}}, nil
-	}
-	return d
+// AtLowWater returns the day with a sea that ebbs from its high tide, and stays out. That leaves a lagoon full to its bar.
+func (d CalmDay) AtLowWater() (_ CalmDay, highTide float64) {
+	tide := extremesOf(d.Sea)
+	tide.most += extremesOf(d.Surge).most
+	return CalmDay{Flows: d.Flows, Sea: hydro.Series{{Base: tide.most}, {Seconds: TideSeconds / 2, Base: tide.least}}, staysOut: true}, tide.most
 }
 
-// HasTide reports whether its sea moves.
-func (d CalmDay) HasTide() bool { return len(d.Sea) > 1 }
+// HasTide reports whether its sea keeps moving.
+func (d CalmDay) HasTide() bool { return len(d.Sea) > 1 && !d.staysOut }
 
 // InTheSea counts the buildings whose ground an ordinary high tide can reach in a scenario.
 func (s *Study) InTheSea(scenario int) (buildings int) {

@@ -29,7 +29,7 @@ func ordinaryTide(levels hydro.Series, high, until float64) hydro.Series {
 	if len(tide) > 1 && last.Base < tide[len(tide)-2].Base {
 		phase = 2*half + 1 - phase
 	}
-	for step := periodOf(levels, float64((low+high)/2)) / float64(len(tideShape)); last.Seconds < until; phase++ {
+	for step := TideSeconds / float64(len(tideShape)); last.Seconds < until; phase++ {
 		last = hydro.Point{Seconds: last.Seconds + step, Base: low + float64((high-low)*tideShape[phase%len(tideShape)])}
 		tide = append(tide, last)
 	}
@@ -38,20 +38,6 @@ func ordinaryTide(levels hydro.Series, high, until float64) hydro.Series {
 
 // sameLevel, in metres, is only rounding.
 const sameLevel = 1e-6
-
-// periodOf returns the usual tide's, or that of a quicker one if a table crosses its middle level so often.
-func periodOf(levels hydro.Series, middle float64) float64 {
-	var crossings []float64
-	for i, p := range levels[1:] {
-		if (p.Base > middle) != (levels[i].Base > middle) {
-			crossings = append(crossings, p.Seconds)
-		}
-	}
-	if len(crossings) < 2 {
-		return TideSeconds
-	}
-	return min(max(2*(crossings[len(crossings)-1]-crossings[0])/float64(len(crossings)-1), hour), TideSeconds)
-}
 
 // highTideOf returns the high tide that a table of levels shows, or its first level if that is higher.
 // A surge lifts low water as much as high water, so the deepest ebb between two high waters is the tide's own range.
