@@ -54,7 +54,7 @@ type Members struct {
 	Partial bool `json:"partial,omitempty"`
 	// MoreToCome says that its client has yet to submit some jobs. Its time left does not cover those.
 	MoreToCome bool `json:"more_to_come,omitempty"`
-	// Done is from 0 to 1. It is the mean of the shares of its jobs and of its shards that are done, and never falls while it has work left.
+	// Done is from 0 to 1. It is the mean of the shares of its jobs and of its shards that are done, and never falls until the run has ended.
 	Done float64 `json:"done"`
 	// Running has the places of the first few jobs that are running.
 	Running []string `json:"running,omitempty"`

@@ -83,7 +83,7 @@ func (t *totals) addValue(above *runningSum, value float64) {
 		t.isNear = t.isNear || gap < 0.01 || size > above.largest && gap <= min(rounding, mostRounding)
 		if gap < 1e-9 && size > above.largest {
 			isStep := !above.hasFallen && size <= longestStep*above.largest
-			doubles := millionths(size) == 2*millionths(above.largest)
+			doubles := !above.hasFallen && millionths(size) == 2*millionths(above.largest)
 			isExact := !doubles && above.addends > fewestAddends && above.grain > 0 && millionths(size) >= manyGrains*above.grain
 			t.isSum, t.isNoChance = true, t.isNoChance || isExact || above.addends >= manyAddends && !isStep
 		}

@@ -12,4 +12,4 @@ This bug is open, and no fix has been tried here.
 
 **Test.** `TestKnownBug_fresh_hole_costs_a_vote`, in `internal/replica`, is expected to fail.
 
-**What was tried.** The member took a peer's checkpoint that its log holds, and voted as one with a broken store does. A test of damaged logs and the pool simulator then failed, so it was left out.
+**What was tried.** The member took a peer's checkpoint that its log holds, and voted as one with a broken store does. A test of damaged logs then failed, and the pool simulator had not yet tried it, so it was left out.

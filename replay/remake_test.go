@@ -139,7 +139,7 @@ func TestKeptFilesLeaveTheEnginesRoomInTheTemporaryFolder(t *testing.T) {
 	export := exporttest.Chain(t, 3, 4, 4).Open(t)
 	w := watch(t, export, 1)
 	err := Check(t.Context(), w.reader, export.Subtrees, nil)
-	if room, unknown := disk.Usage(w.files.folder); err != nil || unknown != nil || w.files.room >= room.Total {
+	if room, unknown := disk.Usage(w.files.folder); err != nil || unknown != nil || w.files.room > room.Total-min(room.Total/4, enginesBytes) {
 		t.Errorf("they may take %d bytes of %+v: %v, %v", w.files.room, room, err, unknown)
 	}
 	w.files.room = w.files.disk.bytes / 2

@@ -148,7 +148,7 @@ func (f *fileStore) write(made *madeShard) (err error) {
 		if f.folder, err = os.MkdirTemp("", "tidepool-replay-"); err != nil {
 			return err
 		}
-		if usage, unknown := disk.Usage(f.folder); unknown == nil {
+		if usage, unknown := disk.Usage(f.folder); unknown == nil && usage.Total > 0 { // one with no limit has no size
 			f.room = usage.Free - min(usage.Free/4, enginesBytes)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -129,8 +130,13 @@ func (c *call) number(name string, most float64) (float64, error) {
 	return n, nil
 }
 
-// paging reads where a page of a list starts, and its size.
-func (c *call) paging() (after string, size int, err error) {
+// paging reads where a page of a list starts, and its size. It refuses all but the list's filters, since a misspelt one would match everything.
+func (c *call) paging(filters ...string) (after string, size int, err error) {
+	for name := range c.URL.Query() {
+		if name != "after" && name != "limit" && !slices.Contains(filters, name) {
+			return "", 0, invalid("this list has no parameter %.40q", name)
+		}
+	}
 	limit, err := c.number("limit", maxPageSize)
 	return c.parameter("after"), cmp.Or(int(limit), defaultPageSize), err
 }

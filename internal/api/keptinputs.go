@@ -94,7 +94,7 @@ func checkMayResume(l *ledger.Ledger, id uint64) (err error) {
 		jobs = set.Jobs()
 	}
 	for _, j := range jobs {
-		if j != nil && j.Unfinished() && stateOf(j) != client.Running {
+		if j != nil && (j.Unfinished() || j.FirstShardsKept()) && stateOf(j) != client.Running {
 			err = cmp.Or(err, checkMayGoOn(l, j))
 		}
 	}

@@ -30,11 +30,6 @@ func readListFilter(c *call) (f listFilter, err error) {
 	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, f.state) {
 		return f, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", f.state)
 	}
-	for name := range c.URL.Query() { // a misspelt filter would match everything
-		if !slices.Contains([]string{"state", "label", "search", "set", "sets", "after", "limit"}, name) {
-			return f, invalid("a list of jobs has no parameter %.40q", name)
-		}
-	}
 	if name := c.parameter("set"); name == "" {
 		f.foldsSets = c.parameter("sets") == "true"
 	} else if f.set, err = ledger.ParseJobName(name); err != nil || f.set == 0 {
@@ -88,7 +83,7 @@ func (f listFilter) candidates(l *ledger.Ledger, before uint64) iter.Seq[*ledger
 }
 
 func (s *server) listJobs(c *call) (any, error) {
-	after, size, badPage := c.paging()
+	after, size, badPage := c.paging("state", "label", "search", "set", "sets")
 	filter, badFilter := readListFilter(c)
 	if err := cmp.Or(badPage, badFilter); err != nil {
 		return nil, err

@@ -86,7 +86,7 @@ func explainStanding(l *ledger.Ledger, w *ledger.Worker) string {
 }
 
 func (s *server) listWorkers(c *call) (any, error) {
-	after, size, err := c.paging()
+	after, size, err := c.paging("standing", "owner")
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (l *life) checkedStep() {
 	}
 }
 
-// checkProgress holds that a set's progress does not fall within a run, while it has work left.
+// checkProgress holds that a set's progress does not fall until its run is all done.
 func (l *life) checkProgress() {
 	for _, j := range l.ledger.Jobs() {
 		s := l.ledger.SetOf(j)
@@ -61,7 +61,7 @@ func (l *life) checkProgress() {
 		if before := l.progress[run]; s.Done() < before && before < 1 || s.Done() > 1 {
 			l.t.Fatalf("set %d went from %v to %v, after %v", s.ID(), before, s.Done(), l.asked)
 		}
-		l.progress[run] = s.Done()
+		l.progress[run] = max(l.progress[run], s.Done())
 	}
 }
 

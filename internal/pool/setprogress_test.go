@@ -23,3 +23,12 @@ func TestAStudyDoesNotClaimMostOfItsWorkBeforeItsShardsAreDone(t *testing.T) {
 		t.Errorf("it read %v after 16 shards of 1,016, %v after 916, and %v once it was cancelled", small, late, cancelled)
 	}
 }
+
+func TestASweepThatIsExtendedJobByJobShowsWhatIsLeft(t *testing.T) {
+	r, first, second := sealedSweep(t)
+	r.add("1", "a", 16, extending(first))
+	r.add("2", "b", 16, extending(second))
+	if done := r.ledger.Set(r.set).Done(); done != 0.25 {
+		t.Errorf("with a quarter of each variant, it reads %v", done)
+	}
+}

@@ -491,4 +491,10 @@ func TestAScreenedJobIsNotDeletedWhileItsReaderCouldBeSealed(t *testing.T) {
 	r.refuses(r.cancel(source), ledger.JobName(reader))
 	r.does(r.remove(reader))
 	r.does(r.cancel(source))
+
+	source = r.screen(r.add("", "second", 2, screens), "root")
+	reader = r.add("", "failing", 4, screens, reading(source, "root"))
+	r.compute(reader, 2, "right")
+	r.failAt(reader, 2)
+	r.refuses(r.remove(source), ledger.JobName(reader))
 }

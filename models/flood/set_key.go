@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,11 @@ type keyNote struct {
 func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, error) {
 	saved, unread := readKeyNote(folder)
 	here, unknown := folderid.Of(folder)
-	if err := errors.Join(unread, unknown); err != nil || saved.FolderID == here {
+	if err := errors.Join(unread, unknown); err != nil {
+		return saved, err
+	}
+	if saved.FolderID == here { // though release 0.5.0 may have run in it since
+		err := saved.inherit(ctx, pool, folder, keyNote{})
 		return saved, err
 	}
 	note := keyNote{Key: rand.Text(), FolderID: here}
@@ -91,6 +96,9 @@ func (n *keyNote) inherit(ctx context.Context, pool *client.Client, folder strin
 		ids, _ := os.ReadFile(note)
 		var earlier []string
 		for id := range strings.FieldsSeq(string(ids)) {
+			if slices.Contains(n.Jobs, id) {
+				continue
+			}
 			switch at, exists := submitted(pool.Status(ctx, id)); {
 			case exists && isAsOld(note, at):
 				n.Jobs, earlier = append(append(n.Jobs, earlier...), id), nil

@@ -140,3 +140,18 @@ func TestANoteNamesItsPathAndACopyAtThatPathIsNoOriginal(t *testing.T) {
 		t.Errorf("the original owns %+v: %v", note, err)
 	}
 }
+
+func TestAFolderOwnsTheJobsThatAnEarlierReleaseRunsInItLater(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	_, err := ownNote(t.Context(), nil, folder)
+	if err = errors.Join(err, os.CopyFS(folder, fstest.MapFS{"flows/job.id": {Data: []byte("later")}})); err != nil {
+		t.Fatal(err)
+	}
+	pool := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", Submitted: folderid.WrittenAt(filepath.Join(folder, "flows/job.id"))})
+	}))
+	if note, err := ownNote(t.Context(), pool, folder); err != nil || !slices.Equal(note.Jobs, []string{"later"}) {
+		t.Errorf("the folder owns %+v: %v", note, err)
+	}
+}

@@ -182,6 +182,8 @@ type file struct {
 
 func (f *file) Close() error { return nil }
 
+func (f *file) Fd() uintptr { return vfs.InvalidFd }
+
 func (f *file) Read(data []byte) (int, error) {
 	n, err := f.ReadAt(data, f.offset)
 	f.offset += int64(n)

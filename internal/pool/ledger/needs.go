@@ -95,7 +95,7 @@ func (book *jobBook) checkWaiters(j *Job, going *Set) error {
 	for _, other := range book.dependantsOf(j) {
 		order := other.record.Order
 		waits := (!other.Screening() || j.Result() == nil && other.readsFilesOf(j)) && book.NeedsOf(other).Work
-		maySeal := other.Screening() && !other.Spoilt() && book.checkSealable(order) == nil
+		maySeal := other.Screening() && (!other.Spoilt() || other.FirstShardsKept()) && book.checkSealable(order) == nil
 		switch {
 		case !waits && !maySeal || order.Analyst != j.record.Order.Analyst || order.Mends != 0:
 		case going != nil && book.SetOf(other) == going || book.checkStranded(other) != nil:

@@ -7,9 +7,10 @@ package ledger
 // allDone is the progress of a set that has no work left. A whole number is the same on every coordinator.
 const allDone = 1 << 40
 
-// Done returns the progress of the set's latest run, from 0 to 1. It never falls while the set has work left.
+// Done returns the progress of the set's latest run, from 0 to 1. It never falls until that is all done.
+// From then on nothing holds it, so that the set does not read 100% while it is extended or sealed.
 func (s *Set) Done() float64 {
-	return float64(max(s.record.LeastDone, s.doneOf(s.Current()))) / allDone
+	return float64(max(s.record.LeastDone%allDone, s.doneOf(s.Current()))) / allDone
 }
 
 // DoneAmong is [Set.Done] as if the set had only some current jobs.
@@ -37,16 +38,12 @@ func (s *Set) doneOf(current []*Job) uint64 {
 
 func partDone(done, all uint64) uint64 { return uint64(float64(done) / float64(all) * allDone) }
 
-// holdProgress comes before whatever may lower the progress of a job's set. A set that was all done begins
-// anew, so that it does not read 100% while it is extended or sealed. Nobody sees the middle of a command.
+// holdProgress comes before whatever may lower the progress of a job's set. Nobody sees the middle of a command.
 func (book *jobBook) holdProgress(j *Job) {
 	s := book.SetOf(j)
 	if s == nil || s.heldAt == book.index || book.RulesVersion() < termsRules {
 		return
 	}
 	s.heldAt, s.record.LeastDone = book.index, max(s.record.LeastDone, s.doneOf(s.Current()))
-	if s.record.LeastDone == allDone {
-		s.record.LeastDone = 0
-	}
 	book.saveSet(s)
 }
