@@ -1,5 +1,7 @@
 # Old copies resumed without the later hosts
 
+Part of this bug is open.
+
 **Found by** a reviewer, a model, in reading [an earlier record](bug-moved-pool-waits-for-retired-hosts.md).
 
 **How it showed.** All coordinators were set up afresh, on copies of their data from before the pool grew. They went on without the later coordinators and their writes.
@@ -11,3 +13,5 @@
 **Cost.** A pool that is moved without its `members.toml` also waits for a host that was planned and never added, or that an earlier release removed. It says which file to delete. If the plan's folder is as old as the copies, this is [copy-from-before-growth-leads-alone](bug-copy-from-before-growth-leads-alone.md).
 
 **Tests.** `TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater` and `TestAMovedPoolDoesNotWaitForRetiredHosts`, in `internal/replica`. The second now really adds and removes its retired hosts.
+
+**What stays.** Copies whose settings name no later host cannot learn of one that is down. `TestKnownBug_old_copies_resume_without_later_hosts` fails on that.

@@ -60,3 +60,23 @@ func TestKnownBug_fresh_hole_costs_a_vote(t *testing.T) {
 		t.Errorf("two of three are up, and one has every entry, but they elect nobody: %s", damaged.host().Status().Why)
 	}
 }
+
+// Their settings are new, so nothing tells them of the two that joined later, which are down.
+func TestKnownBug_old_copies_resume_without_later_hosts(t *testing.T) {
+	g := startGroup(t, 3)
+	first := slices.Clone(g.members)
+	g.stop(first...)
+	var putBacks []func()
+	for _, m := range first {
+		putBacks = append(putBacks, copyOf(t, m))
+	}
+	g.start(first...)
+	g.growToThreeAndStop() // which adds two
+	for _, putBack := range putBacks {
+		putBack()
+	}
+	g.start(first...)
+	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
+		t.Error("they go on without the later coordinators and their writes")
+	}
+}
