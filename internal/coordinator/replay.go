@@ -8,10 +8,11 @@ import (
 )
 
 // LedgerAfter returns the ledger that a coordinator would reach from a store at the index applied, and the entries after it. It writes nothing.
-func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (*ledger.Ledger, error) {
+// refused has the jobs of the submissions that it does not take.
+func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *ledger.Ledger, refused []ledger.Loss, _ error) {
 	l, err := ledger.Load(ledger.DefaultRules(), store)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, entry := range entries {
 		applied++
@@ -20,14 +21,17 @@ func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (*ledge
 		}
 		command, err := decodeCommand(entry)
 		if err == nil {
-			l.Apply(applied, command, discardedWrites{})
+			order := command.GetSubmit().GetOrder()
+			if outcome := l.Apply(applied, command, discardedWrites{}); outcome.Err != nil && order != nil {
+				refused = append(refused, ledger.Loss{ID: order.Id, Analyst: order.Analyst})
+			}
 			err = l.Err()
 		}
 		if err != nil {
-			return nil, fmt.Errorf("cannot apply log entry %d: %w", applied, err)
+			return nil, nil, fmt.Errorf("cannot apply log entry %d: %w", applied, err)
 		}
 	}
-	return l, nil
+	return l, refused, nil
 }
 
 type discardedWrites struct{}

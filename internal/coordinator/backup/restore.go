@@ -104,13 +104,17 @@ func describe(newest replica.Salvage) Restored {
 func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	store := r.newest.Store
 	var l *ledger.Ledger
+	var refused []ledger.Loss
 	harm, err := r.fillGaps(draft)
 	if err == nil {
-		l, err = coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
+		l, refused, err = coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
 	}
 	if err != nil {
 		store.Unusable = fmt.Errorf("%s: %w", store.Path, err)
 		return errChooseAgain
+	}
+	if len(harm.Records) > 0 { // for lack of which a job that was confirmed may now be refused
+		harm.Jobs = append(harm.Jobs, refused...)
 	}
 	store.Lossy = !harm.IsNone()
 	if best, _ := replica.Newest(r.ledgers...); best.Store != store {

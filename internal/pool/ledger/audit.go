@@ -61,7 +61,7 @@ func (m AuditMark) IsIn(store Reader) (found bool, err error) {
 	return found, err
 }
 
-const submittedJob = "submitted job "
+const submittedJob, stoppedAsJob = "submitted job ", " early, as job "
 
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
@@ -76,7 +76,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 	case *schema.Command_Cancel:
 		return "cancelled " + l.nameOf(op.Cancel)
 	case *schema.Command_Stop:
-		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(l.outcome.Job))
+		return "stopped job " + JobName(op.Stop.Job) + stoppedAsJob + JobName(l.outcome.Job)
 	case *schema.Command_Delete:
 		return "deleted " + l.nameOf(op.Delete)
 	case *schema.Command_Seal:

@@ -71,8 +71,7 @@ func patchRecords(store Draft, gaps keyvalue.Gaps, donors []donor) (patches, err
 
 func (p *patcher) readJobs(Writer) error {
 	submitted := func(entry *schema.AuditEntry) {
-		if name, is := strings.CutPrefix(entry.Action, submittedJob); is {
-			id, _ := ParseJobName(name) // the ledger wrote it
+		if id := jobMadeBy(entry); id != 0 {
 			p.known[id] = entry.Actor
 		}
 	}
@@ -83,6 +82,21 @@ func (p *patcher) readJobs(Writer) error {
 	)
 }
 
+// jobMadeBy returns the job that a submission or a stop has made, or zero.
+func jobMadeBy(entry *schema.AuditEntry) uint64 {
+	name, submitted := strings.CutPrefix(entry.Action, submittedJob)
+	if !submitted {
+		_, name, _ = strings.Cut(entry.Action, stoppedAsJob)
+	}
+	id, _ := ParseJobName(name)
+	return id
+}
+
+// isLater reports whether a record of a job has something that another lacks, and that a job only gains.
+func isLater(r, other *schema.Job) bool {
+	return r.Result != nil && other.Result == nil || r.Dispute != nil && other.Dispute == nil
+}
+
 // takeJobs leaves out their votes, which may have changed since, and so may who they are shared with.
 func (p *patcher) takeJobs(w Writer) error {
 	for _, records := range p.donors {
@@ -91,7 +105,7 @@ func (p *patcher) takeJobs(w Writer) error {
 			if key[0] != jobKind || !p.gaps.Have(key) || r.UnmarshalVT(value) != nil || cmp.Or(r.LogIndex, r.Serial) > p.pool.Applied {
 				return
 			}
-			if taken := p.jobs[r.Order.Id]; taken == nil || taken.Result == nil && r.Result != nil {
+			if taken := p.jobs[r.Order.Id]; taken == nil || isLater(r, taken) {
 				r.Settings.SharedWith = nil
 				p.jobs[r.Order.Id], p.earlierJobs[r.Order.Id] = r, true
 				w.Set(key, marshal(r))

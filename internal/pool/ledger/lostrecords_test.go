@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+type unwritten struct{ Writer }
+
+func (unwritten) Set(_, _ []byte)     {}
+func (unwritten) DeletePrefix([]byte) {}
+
+func TestALostJobKeepsTheDisputeThatAnySourceHas(t *testing.T) {
+	having := func(dispute *schema.Verdict) donor {
+		r := &schema.Job{Serial: 1, Order: &schema.Order{Id: 7}, Settings: &schema.Settings{}, Result: &schema.Result{Hash: []byte("hash")}, Dispute: dispute}
+		return func(visit func(key, value []byte)) { visit(numberKey(jobKind, 1), marshal(r)) }
+	}
+	monday, tuesday := having(nil), having(&schema.Verdict{Job: 7})
+	for _, donors := range [][]donor{{monday, tuesday}, {tuesday, monday}} {
+		p := &patcher{gaps: keyvalue.Gaps{{From: []byte{jobKind}}}, donors: donors, pool: &schema.Pool{Applied: 9}, jobs: map[uint64]*schema.Job{}}
+		p.earlierJobs = map[uint64]bool{}
+		if err := p.takeJobs(unwritten{}); err != nil || p.jobs[7].GetDispute() == nil {
+			t.Errorf("the job came back as %v: %v", p.jobs[7], err)
+		}
+	}
+}
+
+func TestTheAuditLogNamesTheJobThatAStopMade(t *testing.T) {
+	for action, want := range map[string]uint64{
+		"submitted job " + JobName(7): 7, "stopped job " + JobName(7) + " early, as job " + JobName(8): 8, "cancelled job " + JobName(7): 0,
+	} {
+		if got := jobMadeBy(&schema.AuditEntry{Action: action}); got != want {
+			t.Errorf("%q made job %d", action, got)
+		}
+	}
+}
