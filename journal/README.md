@@ -29,6 +29,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [audit-sampling](audit-sampling.md) | What can 1% of a replay show? |
 | | [second-replayer](second-replayer.md) | Is the specification enough for a stranger? |
 | | [the-submitted-kernel](the-submitted-kernel.md) | Is the kernel that was reviewed the one that ran? |
+| | [replaying-a-chain](replaying-a-chain.md) | How does a long chain replay in the memory of a few steps? |
 | Trust | [trust-and-risk](trust-and-risk.md) | How much safety does each run buy? |
 | | [the-draw](the-draw.md) | Who confirms a vote, and how do plotters game that? |
 | | [pricing-the-looks](pricing-the-looks.md) | How many gambles should a job allow? |
@@ -120,6 +121,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [working-folder](working-folder.md) | How does an unchanged model get the paths that it has on Linux? |
 | | [porting-kit](porting-kit.md) | How does an existing model build unchanged, and not go wrong in silence? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
+| | [slow-links](slow-links.md) | How is a liar who trickles told from a machine behind a full link? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
 | | [volunteers-terms](volunteers-terms.md) | What did the agent misread of its machine, and what caps its traffic? |
