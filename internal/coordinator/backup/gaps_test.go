@@ -99,15 +99,7 @@ func TestAJobSurvivesAnyRunOfLostRecordsOrIsNamed(t *testing.T) {
 				continue
 			}
 			for _, donors := range [][]func(func(key, value []byte)){nil, {donor}} {
-				store := maps.Clone(whole)
-				maps.DeleteFunc(store, func(key string, _ []byte) bool { return gaps.Have([]byte(key)) })
-				harm, err := ledger.Salvage(memoryDraft{store}, gaps, donors)
-				after, unloaded := ledger.Load(ledger.DefaultRules(), store)
-				if err = errors.Join(err, unloaded); err != nil {
-					t.Fatalf("without %q: %v", lost, err)
-				} else if err := after.CheckBooks(); err != nil {
-					t.Fatalf("without %q: %v", lost, err)
-				}
+				after, harm := salvaged(t, whole, gaps, donors)
 				incomplete := append(after.JobsNeeding(nil, harm.Spoilt), harm.Jobs...)
 				for _, was := range before.Jobs() {
 					isIt := func(loss ledger.Loss) bool { return loss.ID == was.ID() }
@@ -121,6 +113,20 @@ func TestAJobSurvivesAnyRunOfLostRecordsOrIsNamed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// salvaged returns the ledger that a store gives once it has lost the records in some gaps.
+func salvaged(t *testing.T, whole memstore.Store, gaps keyvalue.Gaps, donors []func(func(key, value []byte))) (*ledger.Ledger, ledger.Harm) {
+	store := maps.Clone(whole)
+	maps.DeleteFunc(store, func(key string, _ []byte) bool { return gaps.Have([]byte(key)) })
+	harm, err := ledger.Salvage(memoryDraft{store}, gaps, donors)
+	after, unloaded := ledger.Load(ledger.DefaultRules(), store)
+	if err = errors.Join(err, unloaded); err != nil {
+		t.Fatalf("without %q: %v", gaps, err)
+	} else if err := after.CheckBooks(); err != nil {
+		t.Fatalf("without %q: %v", gaps, err)
+	}
+	return after, harm
 }
 
 // partsOf lists the records that a job's export is made from.
