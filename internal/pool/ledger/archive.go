@@ -133,10 +133,10 @@ func (votes vouchedVotes) gather(part *schema.ArchivePart) {
 // archivedArbiters counts the workers whose vouched votes in a recalled block's archive still stand. A newer vouched vote takes that one's place.
 func (book *workerBook) archivedArbiters(b *block) int {
 	arbiters := map[uint32]bool{}
-	for i, id := range b.Vouched.GetWorkers() {
+	for i, id := range b.Archived.GetWorkers() {
 		w := book.Worker(WorkerID(id))
 		newer := voteBy(b, w)
-		if replaced := newer != nil && (newer.Vouched || w.Vouched()); !replaced && w.voidThrough() < b.Vouched.Since[i] {
+		if replaced := newer != nil && (newer.Vouched || w.Vouched()); !replaced && w.voidThrough() < b.Archived.Since[i] {
 			arbiters[id] = true
 		}
 	}

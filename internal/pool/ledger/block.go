@@ -15,15 +15,15 @@ import (
 // It is stored as a [schema.PageBlock], which explains the fields. In memory it is one object of 288 bytes with the
 // usual answer and votes inside, since a large job has a million open blocks, and counting waits for each read of memory.
 type block struct {
-	Answers []Answer
-	Votes   []vote
-	Closing *schema.Closing
-	Vouched *schema.ArchivedVotes
-	Trial   *schema.Trial
-	Start   uint64
-	Winner  uint32
-	Checker uint32
-	Level   uint8
+	Answers  []Answer
+	Votes    []vote
+	Closing  *schema.Closing
+	Archived *schema.ArchivedVotes
+	Trial    *schema.Trial
+	Start    uint64
+	Winner   uint32
+	Checker  uint32
+	Level    uint8
 
 	Settled, Accepted, Screened, Inherited, OnTwo bool
 
@@ -98,7 +98,7 @@ func hasValue(b *block) bool { return b.Inherited || b.Winner != 0 && winnerOf(b
 func blockFrom(r *schema.PageBlock) *block {
 	b := newBlock(reduce.Block{Start: r.Start, Level: uint8(r.Level)})
 	b.Closing, b.Winner, b.Settled, b.Accepted, b.Screened, b.Inherited = r.Closing, r.Winner, r.Settled, r.Accepted, r.Screened, r.Inherited
-	b.Vouched, b.OnTwo, b.Checker = r.Vouched, r.OnTwo, r.Checker
+	b.Archived, b.OnTwo, b.Checker = r.Archived, r.OnTwo, r.Checker
 	b.Trial, b.ReferredTo, b.Referrals = r.Trial, uint8(r.ReferredTo), uint8(r.Referrals)
 	for _, a := range r.Answers {
 		b.Answers = append(b.Answers, Answer{
@@ -120,7 +120,7 @@ func blockFrom(r *schema.PageBlock) *block {
 // fill makes r the block's record, using again the answers and votes that r had.
 func (b *block) fill(r *schema.PageBlock) {
 	*r = schema.PageBlock{
-		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Vouched: b.Vouched, Trial: b.Trial,
+		Start: b.Start, Level: uint32(b.Level), Answers: r.Answers[:0], Votes: r.Votes[:0], Closing: b.Closing, Archived: b.Archived, Trial: b.Trial,
 		Winner: b.Winner, Settled: b.Settled, Accepted: b.Accepted, Screened: b.Screened, Inherited: b.Inherited, OnTwo: b.OnTwo,
 		ReferredTo: uint32(b.ReferredTo), Referrals: uint32(b.Referrals), Checker: b.Checker,
 	}

@@ -99,7 +99,7 @@ func (l *Ledger) offerRecall(s ArchiveSearch, recall *schema.Recall) (ArchiveSea
 			return s, nil
 		}
 		for _, span := range recall.Spans {
-			recall.Vouched = append(recall.Vouched, s.vouched[span].CloneVT())
+			recall.Votes = append(recall.Votes, s.vouched[span].CloneVT())
 		}
 	}
 	s.part, s.found = s.part+1, true
@@ -185,8 +185,8 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 		if b == nil {
 			continue
 		}
-		if i < len(recall.Vouched) {
-			b.Vouched = recall.Vouched[i]
+		if i < len(recall.Votes) {
+			b.Archived = recall.Votes[i]
 		}
 		l.toReview = append(l.toReview, BlockRef{j, span}) // even if it is here already: one of those votes may now be void
 	}

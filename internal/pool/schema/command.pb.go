@@ -3744,8 +3744,10 @@ type Recall struct {
 	Fingerprints []byte   `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Set in their place after the job's last such blocks.
 	SearchedThrough uint64 `protobuf:"varint,4,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
-	// One for each span, if the job asked for vouched votes.
-	Vouched       []*ArchivedVotes `protobuf:"bytes,5,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// One for each span. Before version 6 that is so only if the job asked for vouched votes.
+	Votes []*ArchivedVotes `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	// From version 6 on, the spans that such a worker has confirmed on a second engine.
+	Sampled       []uint64 `protobuf:"varint,700,rep,packed,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3808,9 +3810,16 @@ func (x *Recall) GetSearchedThrough() uint64 {
 	return 0
 }
 
-func (x *Recall) GetVouched() []*ArchivedVotes {
+func (x *Recall) GetVotes() []*ArchivedVotes {
 	if x != nil {
-		return x.Vouched
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *Recall) GetSampled() []uint64 {
+	if x != nil {
+		return x.Sampled
 	}
 	return nil
 }
@@ -3830,7 +3839,7 @@ type Checked struct {
 	Dissents []*Dissent `protobuf:"bytes,7,rep,name=dissents,proto3" json:"dissents,omitempty"`
 	// What the job's avoided_engines were when these checks began.
 	AvoidedEngines uint32 `protobuf:"varint,420,opt,name=avoided_engines,json=avoidedEngines,proto3" json:"avoided_engines,omitempty"`
-	// The third votes in those pages, in order.
+	// The checks in those pages, in order.
 	Upheld []*Upheld `protobuf:"bytes,430,rep,name=upheld,proto3" json:"upheld,omitempty"`
 	// How far the log had come when these checks began.
 	Since         uint64 `protobuf:"varint,431,opt,name=since,proto3" json:"since,omitempty"`
@@ -3938,7 +3947,7 @@ func (x *Checked) GetSince() uint64 {
 	return 0
 }
 
-// A third vote that agreed with the seal.
+// A check that agreed with the seal.
 type Upheld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed, as in an ArchivePart.
@@ -4609,13 +4618,14 @@ const file_command_proto_rawDesc = "" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x14\n" +
 	"\x05rerun\x18\x05 \x01(\bR\x05rerun\x12\x17\n" +
 	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x19\n" +
-	"\adismiss\x18\xe7\x01 \x01(\bR\adismiss\"\xb9\x01\n" +
+	"\adismiss\x18\xe7\x01 \x01(\bR\adismiss\"\xd0\x01\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05spans\x18\x02 \x03(\x04R\x05spans\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12)\n" +
-	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x128\n" +
-	"\avouched\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\"\xca\x02\n" +
+	"\x10searched_through\x18\x04 \x01(\x04R\x0fsearchedThrough\x124\n" +
+	"\x05votes\x18\x05 \x03(\v2\x1e.tidepool.schema.ArchivedVotesR\x05votes\x12\x19\n" +
+	"\asampled\x18\xbc\x05 \x03(\x04R\asampled\"\xca\x02\n" +
 	"\aChecked\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.schema.CheckKindR\x04kind\x12\x14\n" +
@@ -4798,7 +4808,7 @@ var file_command_proto_depIdxs = []int32{
 	58, // 64: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
 	31, // 65: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
 	57, // 66: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	59, // 67: tidepool.schema.Recall.vouched:type_name -> tidepool.schema.ArchivedVotes
+	59, // 67: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
 	60, // 68: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
 	41, // 69: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
 	40, // 70: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld

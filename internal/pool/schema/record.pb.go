@@ -1889,6 +1889,59 @@ func (x *Verdict) GetArbitersGuessed() bool {
 	return false
 }
 
+// A worker was outvoted on a noisy fleet, and was not caught for it.
+type Slip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Verdict       *Verdict               `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slip) Reset() {
+	*x = Slip{}
+	mi := &file_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slip) ProtoMessage() {}
+
+func (x *Slip) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slip.ProtoReflect.Descriptor instead.
+func (*Slip) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Slip) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Slip) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // A kernel, whole input, index or report.
 type Blob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1912,7 +1965,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1977,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +1990,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2015,7 +2068,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2080,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2093,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2097,7 +2150,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2162,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2175,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2160,7 +2213,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2225,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2238,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2228,7 +2281,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2293,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2306,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2288,7 +2341,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2353,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2366,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2365,7 +2418,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2430,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2443,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2432,7 +2485,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2497,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2510,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2531,7 +2584,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2596,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2609,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2732,7 +2785,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2797,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2810,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2811,7 +2864,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2876,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2889,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Set) GetId() uint64 {
@@ -2971,7 +3024,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3036,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3049,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Settings) GetName() string {
@@ -3066,7 +3119,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3131,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3144,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3142,6 +3195,8 @@ type Job struct {
 	ValueShards uint64 `protobuf:"varint,17,opt,name=value_shards,json=valueShards,proto3" json:"value_shards,omitempty"`
 	// Its votes have been dropped, so it can be rechecked only from its archive.
 	VotesDropped bool `protobuf:"varint,18,opt,name=votes_dropped,json=votesDropped,proto3" json:"votes_dropped,omitempty"`
+	// From version 6 on: it is screened, and has dropped them only from memory. Its pages and values stay in the store.
+	Parked bool `protobuf:"varint,700,opt,name=parked,proto3" json:"parked,omitempty"`
 	// Its archive is whole. From then on it has only the blocks that were recalled, and none while votes_dropped is set.
 	Archived     bool   `protobuf:"varint,150,opt,name=archived,proto3" json:"archived,omitempty"`
 	ArchiveParts uint32 `protobuf:"varint,151,opt,name=archive_parts,json=archiveParts,proto3" json:"archive_parts,omitempty"`
@@ -3205,6 +3260,8 @@ type Job struct {
 	PairsUnknown bool `protobuf:"varint,431,opt,name=pairs_unknown,json=pairsUnknown,proto3" json:"pairs_unknown,omitempty"`
 	// A machine that had been right has been outvoted in it, so its seal is owed fourth votes.
 	Gambled bool `protobuf:"varint,432,opt,name=gambled,proto3" json:"gambled,omitempty"`
+	// From version 6 on, the slips in a running job whose fault searches may not be over, oldest first.
+	Slips []*Slip `protobuf:"bytes,701,rep,name=slips,proto3" json:"slips,omitempty"`
 	// What idle machines are to check once it is sealed, from version 5 on.
 	Checks []*Checks `protobuf:"bytes,220,rep,name=checks,proto3" json:"checks,omitempty"`
 	// The log index at which it was asked to seal, if it was paired until then.
@@ -3229,7 +3286,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3298,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3311,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3400,6 +3457,13 @@ func (x *Job) GetValueShards() uint64 {
 func (x *Job) GetVotesDropped() bool {
 	if x != nil {
 		return x.VotesDropped
+	}
+	return false
+}
+
+func (x *Job) GetParked() bool {
+	if x != nil {
+		return x.Parked
 	}
 	return false
 }
@@ -3635,6 +3699,13 @@ func (x *Job) GetGambled() bool {
 	return false
 }
 
+func (x *Job) GetSlips() []*Slip {
+	if x != nil {
+		return x.Slips
+	}
+	return nil
+}
+
 func (x *Job) GetChecks() []*Checks {
 	if x != nil {
 		return x.Checks
@@ -3710,7 +3781,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3793,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3806,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3780,7 +3851,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3863,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3876,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -3865,7 +3936,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3948,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3961,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -3932,7 +4003,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4015,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4028,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -3987,7 +4058,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4070,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4083,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4042,7 +4113,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4125,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4138,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4107,14 +4178,17 @@ type ArchivePart struct {
 	// From version 5 on, whether each block was sealed on two votes.
 	OnTwo []bool `protobuf:"varint,220,rep,packed,name=on_two,json=onTwo,proto3" json:"on_two,omitempty"`
 	// From version 6 on, the engine that all backers of each block ran, or zero.
-	SoleEngines   []byte `protobuf:"bytes,420,opt,name=sole_engines,json=soleEngines,proto3" json:"sole_engines,omitempty"`
+	SoleEngines []byte `protobuf:"bytes,420,opt,name=sole_engines,json=soleEngines,proto3" json:"sole_engines,omitempty"`
+	// From version 6 on, those of its blocks that a second engine has confirmed, by packed span, and the worker that ran each.
+	Sampled       []uint64 `protobuf:"varint,700,rep,packed,name=sampled,proto3" json:"sampled,omitempty"`
+	Samplers      []uint32 `protobuf:"varint,701,rep,packed,name=samplers,proto3" json:"samplers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4200,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4213,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4191,19 +4265,36 @@ func (x *ArchivePart) GetSoleEngines() []byte {
 	return nil
 }
 
-// The vouched votes that an archive has for a block's sealed answer.
+func (x *ArchivePart) GetSampled() []uint64 {
+	if x != nil {
+		return x.Sampled
+	}
+	return nil
+}
+
+func (x *ArchivePart) GetSamplers() []uint32 {
+	if x != nil {
+		return x.Samplers
+	}
+	return nil
+}
+
+// The votes that an archive has for a block's sealed answer.
 type ArchivedVotes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each worker, a log index at which its vote stood.
-	Workers       []uint32 `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
-	Since         []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
+	// For each worker that gave a vouched one, a log index at which its vote stood.
+	Workers []uint32 `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	Since   []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
+	// From version 6 on, the same for all of them.
+	Backers       []uint32 `protobuf:"varint,700,rep,packed,name=backers,proto3" json:"backers,omitempty"`
+	BackedAt      []uint64 `protobuf:"varint,701,rep,packed,name=backed_at,json=backedAt,proto3" json:"backed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4306,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4319,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4241,6 +4332,20 @@ func (x *ArchivedVotes) GetWorkers() []uint32 {
 func (x *ArchivedVotes) GetSince() []uint64 {
 	if x != nil {
 		return x.Since
+	}
+	return nil
+}
+
+func (x *ArchivedVotes) GetBackers() []uint32 {
+	if x != nil {
+		return x.Backers
+	}
+	return nil
+}
+
+func (x *ArchivedVotes) GetBackedAt() []uint64 {
+	if x != nil {
+		return x.BackedAt
 	}
 	return nil
 }
@@ -4258,7 +4363,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4375,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4388,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4318,7 +4423,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4435,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4448,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4376,7 +4481,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4493,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4506,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4452,8 +4557,8 @@ type PageBlock struct {
 	ReferredTo uint32   `protobuf:"varint,320,opt,name=referred_to,json=referredTo,proto3" json:"referred_to,omitempty"`
 	Referrals  uint32   `protobuf:"varint,321,opt,name=referrals,proto3" json:"referrals,omitempty"`
 	Closing    *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
-	// Set if it was recalled in a job that asked for vouched votes. These settle nothing, but weigh against a dispute.
-	Vouched       *ArchivedVotes `protobuf:"bytes,150,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// Set if it was recalled. These settle nothing, but are judged, and the vouched ones weigh against a dispute.
+	Archived      *ArchivedVotes `protobuf:"bytes,150,opt,name=archived,proto3" json:"archived,omitempty"`
 	Trial         *Trial         `protobuf:"bytes,230,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4461,7 +4566,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4578,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4591,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4587,9 +4692,9 @@ func (x *PageBlock) GetClosing() *Closing {
 	return nil
 }
 
-func (x *PageBlock) GetVouched() *ArchivedVotes {
+func (x *PageBlock) GetArchived() *ArchivedVotes {
 	if x != nil {
-		return x.Vouched
+		return x.Archived
 	}
 	return nil
 }
@@ -4612,13 +4717,16 @@ type Trial struct {
 	// The block's checkers who were caught or banned. The index of voters still has them, and is made from the blocks at a start.
 	FormerCheckers []uint32       `protobuf:"varint,430,rep,packed,name=former_checkers,json=formerCheckers,proto3" json:"former_checkers,omitempty"`
 	Contradiction  *Contradiction `protobuf:"bytes,431,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 6 on, the worker on whose word the block counts as confirmed on a second engine, since the seal and before it.
+	Sampler       uint32 `protobuf:"varint,700,opt,name=sampler,proto3" json:"sampler,omitempty"`
+	EarlySampler  uint32 `protobuf:"varint,701,opt,name=early_sampler,json=earlySampler,proto3" json:"early_sampler,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4738,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4751,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4681,6 +4789,20 @@ func (x *Trial) GetContradiction() *Contradiction {
 	return nil
 }
 
+func (x *Trial) GetSampler() uint32 {
+	if x != nil {
+		return x.Sampler
+	}
+	return 0
+}
+
+func (x *Trial) GetEarlySampler() uint32 {
+	if x != nil {
+		return x.EarlySampler
+	}
+	return 0
+}
+
 type TrialRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -4696,7 +4818,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4708,7 +4830,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4721,7 +4843,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4779,7 +4901,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +4913,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +4926,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4851,7 +4973,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4985,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +4998,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -4938,7 +5060,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5072,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5085,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5066,7 +5188,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5200,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5213,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5238,7 +5360,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5250,7 +5372,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5385,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5453,7 +5575,10 @@ const file_record_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x17\n" +
 	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x1b\n" +
 	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\x12*\n" +
-	"\x10arbiters_guessed\x18\xae\x03 \x01(\bR\x0farbitersGuessed\"\xf3\x01\n" +
+	"\x10arbiters_guessed\x18\xae\x03 \x01(\bR\x0farbitersGuessed\"R\n" +
+	"\x04Slip\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x122\n" +
+	"\averdict\x18\x02 \x01(\v2\x18.tidepool.schema.VerdictR\averdict\"\xf3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -5566,7 +5691,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xb7\x12\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xfe\x12\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5590,7 +5715,8 @@ const file_record_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x10 \x01(\x04R\n" +
 	"valueBytes\x12!\n" +
 	"\fvalue_shards\x18\x11 \x01(\x04R\vvalueShards\x12#\n" +
-	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x1b\n" +
+	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x17\n" +
+	"\x06parked\x18\xbc\x05 \x01(\bR\x06parked\x12\x1b\n" +
 	"\barchived\x18\x96\x01 \x01(\bR\barchived\x12$\n" +
 	"\rarchive_parts\x18\x97\x01 \x01(\rR\farchiveParts\x12*\n" +
 	"\x10searched_through\x18\x98\x01 \x01(\x04R\x0fsearchedThrough\x12\x14\n" +
@@ -5628,7 +5754,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0euntried_shards\x18\xa5\x03 \x01(\x04R\runtriedShards\x12H\n" +
 	"\x0econtradictions\x18\xae\x03 \x01(\v2\x1f.tidepool.schema.ContradictionsR\x0econtradictions\x12$\n" +
 	"\rpairs_unknown\x18\xaf\x03 \x01(\bR\fpairsUnknown\x12\x19\n" +
-	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x120\n" +
+	"\agambled\x18\xb0\x03 \x01(\bR\agambled\x12,\n" +
+	"\x05slips\x18\xbd\x05 \x03(\v2\x15.tidepool.schema.SlipR\x05slips\x120\n" +
 	"\x06checks\x18\xdc\x01 \x03(\v2\x17.tidepool.schema.ChecksR\x06checks\x12\x1c\n" +
 	"\traised_at\x18\xdd\x01 \x01(\x04R\braisedAt\x12&\n" +
 	"\x0ereferred_pages\x18\xc0\x02 \x01(\fR\rreferredPages\x12\x15\n" +
@@ -5669,7 +5796,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06blocks\x18\x02 \x01(\x04R\x06blocks\x12\x1e\n" +
 	"\n" +
 	"dissenters\x18\x03 \x03(\rR\n" +
-	"dissenters\"\xd6\x01\n" +
+	"dissenters\"\x8e\x02\n" +
 	"\vArchivePart\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1d\n" +
 	"\n" +
@@ -5678,10 +5805,14 @@ const file_record_proto_rawDesc = "" +
 	"\abackers\x18\x04 \x03(\rR\abackers\x12\x18\n" +
 	"\avouched\x18\x05 \x03(\bR\avouched\x12\x16\n" +
 	"\x06on_two\x18\xdc\x01 \x03(\bR\x05onTwo\x12\"\n" +
-	"\fsole_engines\x18\xa4\x03 \x01(\fR\vsoleEngines\"?\n" +
+	"\fsole_engines\x18\xa4\x03 \x01(\fR\vsoleEngines\x12\x19\n" +
+	"\asampled\x18\xbc\x05 \x03(\x04R\asampled\x12\x1b\n" +
+	"\bsamplers\x18\xbd\x05 \x03(\rR\bsamplers\"x\n" +
 	"\rArchivedVotes\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\x12\x14\n" +
-	"\x05since\x18\x02 \x03(\x04R\x05since\"D\n" +
+	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x19\n" +
+	"\abackers\x18\xbc\x05 \x03(\rR\abackers\x12\x1c\n" +
+	"\tbacked_at\x18\xbd\x05 \x03(\x04R\bbackedAt\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -5694,7 +5825,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\x12\x12\n" +
-	"\x04hash\x182 \x01(\fR\x04hash\"\xb8\x04\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\"\xba\x04\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -5711,15 +5842,17 @@ const file_record_proto_rawDesc = "" +
 	"\vreferred_to\x18\xc0\x02 \x01(\rR\n" +
 	"referredTo\x12\x1d\n" +
 	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x129\n" +
-	"\avouched\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\avouched\x12-\n" +
-	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\x80\x02\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x12;\n" +
+	"\barchived\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\barchived\x12-\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xc1\x02\n" +
 	"\x05Trial\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
 	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\x12(\n" +
 	"\x0fformer_checkers\x18\xae\x03 \x03(\rR\x0eformerCheckers\x12E\n" +
-	"\rcontradiction\x18\xaf\x03 \x01(\v2\x1e.tidepool.schema.ContradictionR\rcontradiction\"\x94\x01\n" +
+	"\rcontradiction\x18\xaf\x03 \x01(\v2\x1e.tidepool.schema.ContradictionR\rcontradiction\x12\x19\n" +
+	"\asampler\x18\xbc\x05 \x01(\rR\asampler\x12$\n" +
+	"\rearly_sampler\x18\xbd\x05 \x01(\rR\fearlySampler\"\x94\x01\n" +
 	"\bTrialRun\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\rR\x06engine\x12\x12\n" +
@@ -5814,7 +5947,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_record_proto_goTypes = []any{
 	(Role)(0),              // 0: tidepool.schema.Role
 	(Assurance)(0),         // 1: tidepool.schema.Assurance
@@ -5835,39 +5968,40 @@ var file_record_proto_goTypes = []any{
 	(*Worker)(nil),         // 16: tidepool.schema.Worker
 	(*Doubt)(nil),          // 17: tidepool.schema.Doubt
 	(*Verdict)(nil),        // 18: tidepool.schema.Verdict
-	(*Blob)(nil),           // 19: tidepool.schema.Blob
-	(*Pack)(nil),           // 20: tidepool.schema.Pack
-	(*Extent)(nil),         // 21: tidepool.schema.Extent
-	(*Object)(nil),         // 22: tidepool.schema.Object
-	(*Batch)(nil),          // 23: tidepool.schema.Batch
-	(*Crate)(nil),          // 24: tidepool.schema.Crate
-	(*Subtree)(nil),        // 25: tidepool.schema.Subtree
-	(*Upload)(nil),         // 26: tidepool.schema.Upload
-	(*Order)(nil),          // 27: tidepool.schema.Order
-	(*Reading)(nil),        // 28: tidepool.schema.Reading
-	(*Set)(nil),            // 29: tidepool.schema.Set
-	(*Settings)(nil),       // 30: tidepool.schema.Settings
-	(*Columns)(nil),        // 31: tidepool.schema.Columns
-	(*Job)(nil),            // 32: tidepool.schema.Job
-	(*EngineSample)(nil),   // 33: tidepool.schema.EngineSample
-	(*Recount)(nil),        // 34: tidepool.schema.Recount
-	(*Checks)(nil),         // 35: tidepool.schema.Checks
-	(*Lapse)(nil),          // 36: tidepool.schema.Lapse
-	(*Contradiction)(nil),  // 37: tidepool.schema.Contradiction
-	(*Contradictions)(nil), // 38: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),    // 39: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),  // 40: tidepool.schema.ArchivedVotes
-	(*Result)(nil),         // 41: tidepool.schema.Result
-	(*Failure)(nil),        // 42: tidepool.schema.Failure
-	(*Page)(nil),           // 43: tidepool.schema.Page
-	(*PageBlock)(nil),      // 44: tidepool.schema.PageBlock
-	(*Trial)(nil),          // 45: tidepool.schema.Trial
-	(*TrialRun)(nil),       // 46: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),   // 47: tidepool.schema.TrialClosing
-	(*Closing)(nil),        // 48: tidepool.schema.Closing
-	(*PageAnswer)(nil),     // 49: tidepool.schema.PageAnswer
-	(*PageVote)(nil),       // 50: tidepool.schema.PageVote
-	(*AuditEntry)(nil),     // 51: tidepool.schema.AuditEntry
+	(*Slip)(nil),           // 19: tidepool.schema.Slip
+	(*Blob)(nil),           // 20: tidepool.schema.Blob
+	(*Pack)(nil),           // 21: tidepool.schema.Pack
+	(*Extent)(nil),         // 22: tidepool.schema.Extent
+	(*Object)(nil),         // 23: tidepool.schema.Object
+	(*Batch)(nil),          // 24: tidepool.schema.Batch
+	(*Crate)(nil),          // 25: tidepool.schema.Crate
+	(*Subtree)(nil),        // 26: tidepool.schema.Subtree
+	(*Upload)(nil),         // 27: tidepool.schema.Upload
+	(*Order)(nil),          // 28: tidepool.schema.Order
+	(*Reading)(nil),        // 29: tidepool.schema.Reading
+	(*Set)(nil),            // 30: tidepool.schema.Set
+	(*Settings)(nil),       // 31: tidepool.schema.Settings
+	(*Columns)(nil),        // 32: tidepool.schema.Columns
+	(*Job)(nil),            // 33: tidepool.schema.Job
+	(*EngineSample)(nil),   // 34: tidepool.schema.EngineSample
+	(*Recount)(nil),        // 35: tidepool.schema.Recount
+	(*Checks)(nil),         // 36: tidepool.schema.Checks
+	(*Lapse)(nil),          // 37: tidepool.schema.Lapse
+	(*Contradiction)(nil),  // 38: tidepool.schema.Contradiction
+	(*Contradictions)(nil), // 39: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),    // 40: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),  // 41: tidepool.schema.ArchivedVotes
+	(*Result)(nil),         // 42: tidepool.schema.Result
+	(*Failure)(nil),        // 43: tidepool.schema.Failure
+	(*Page)(nil),           // 44: tidepool.schema.Page
+	(*PageBlock)(nil),      // 45: tidepool.schema.PageBlock
+	(*Trial)(nil),          // 46: tidepool.schema.Trial
+	(*TrialRun)(nil),       // 47: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),   // 48: tidepool.schema.TrialClosing
+	(*Closing)(nil),        // 49: tidepool.schema.Closing
+	(*PageAnswer)(nil),     // 50: tidepool.schema.PageAnswer
+	(*PageVote)(nil),       // 51: tidepool.schema.PageVote
+	(*AuditEntry)(nil),     // 52: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -5879,46 +6013,48 @@ var file_record_proto_depIdxs = []int32{
 	18, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
 	17, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
 	18, // 8: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	21, // 9: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	22, // 10: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	22, // 11: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	22, // 12: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	22, // 13: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 14: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	28, // 15: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 16: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	30, // 17: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 18: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	31, // 19: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	27, // 20: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	30, // 21: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 22: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	41, // 23: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	42, // 24: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	18, // 25: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	34, // 26: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	33, // 27: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	38, // 28: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	35, // 29: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 30: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	36, // 31: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	18, // 32: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	44, // 33: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	49, // 34: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	50, // 35: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	48, // 36: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	40, // 37: tidepool.schema.PageBlock.vouched:type_name -> tidepool.schema.ArchivedVotes
-	45, // 38: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	46, // 39: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	47, // 40: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	37, // 41: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	42, // 42: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	22, // 43: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	18, // 9: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	22, // 10: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	23, // 11: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	23, // 12: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	23, // 13: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	23, // 14: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 15: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	29, // 16: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 17: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	31, // 18: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 19: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	32, // 20: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	28, // 21: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	31, // 22: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 23: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	42, // 24: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	43, // 25: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	18, // 26: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	35, // 27: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	34, // 28: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	39, // 29: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	19, // 30: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	36, // 31: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 32: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	37, // 33: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	18, // 34: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	45, // 35: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	50, // 36: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	51, // 37: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	49, // 38: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	41, // 39: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	46, // 40: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	47, // 41: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	48, // 42: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	38, // 43: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	43, // 44: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	23, // 45: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -5926,15 +6062,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[27].OneofWrappers = []any{}
-	file_record_proto_msgTypes[37].OneofWrappers = []any{}
+	file_record_proto_msgTypes[28].OneofWrappers = []any{}
+	file_record_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
