@@ -2857,7 +2857,11 @@ type Set struct {
 	// From version 6 on: its report was made before its latest run began.
 	EarlierReport bool `protobuf:"varint,15,opt,name=earlier_report,json=earlierReport,proto3" json:"earlier_report,omitempty"`
 	// From version 6 on: about how many shards its latest run is to have, or zero if that is not known.
-	Shards        uint64 `protobuf:"varint,16,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards uint64 `protobuf:"varint,16,opt,name=shards,proto3" json:"shards,omitempty"`
+	// From version 6 on: least_done for each analyst with whom a job is shared, in order of their names.
+	ReadersProgress []*ReadersProgress `protobuf:"bytes,17,rep,name=readers_progress,json=readersProgress,proto3" json:"readers_progress,omitempty"`
+	// From version 6 on: the log indexes at which its last few earlier runs began, oldest first.
+	EarlierRuns   []uint64 `protobuf:"varint,18,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3004,6 +3008,72 @@ func (x *Set) GetShards() uint64 {
 	return 0
 }
 
+func (x *Set) GetReadersProgress() []*ReadersProgress {
+	if x != nil {
+		return x.ReadersProgress
+	}
+	return nil
+}
+
+func (x *Set) GetEarlierRuns() []uint64 {
+	if x != nil {
+		return x.EarlierRuns
+	}
+	return nil
+}
+
+type ReadersProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Analyst       string                 `protobuf:"bytes,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	LeastDone     uint64                 `protobuf:"varint,2,opt,name=least_done,json=leastDone,proto3" json:"least_done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadersProgress) Reset() {
+	*x = ReadersProgress{}
+	mi := &file_record_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadersProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadersProgress) ProtoMessage() {}
+
+func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
+func (*ReadersProgress) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReadersProgress) GetAnalyst() string {
+	if x != nil {
+		return x.Analyst
+	}
+	return ""
+}
+
+func (x *ReadersProgress) GetLeastDone() uint64 {
+	if x != nil {
+		return x.LeastDone
+	}
+	return 0
+}
+
 // What an analyst can change afterwards.
 type Settings struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3024,7 +3094,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3106,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3119,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settings) GetName() string {
@@ -3119,7 +3189,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3201,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3214,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3278,15 +3348,16 @@ type Job struct {
 	InheritedShards uint64 `protobuf:"varint,340,opt,name=inherited_shards,json=inheritedShards,proto3" json:"inherited_shards,omitempty"`
 	// From version 6 on: a wrong answer that a second owner had confirmed was outvoted, so every block needs four votes.
 	Alarmed bool `protobuf:"varint,400,opt,name=alarmed,proto3" json:"alarmed,omitempty"`
-	// From version 6 on, the group that its set had when it was deleted.
+	// From version 6 on, for a deleted job: the last group of its set, and that set.
 	GroupOfSet    string `protobuf:"bytes,401,opt,name=group_of_set,json=groupOfSet,proto3" json:"group_of_set,omitempty"`
+	FormerSet     uint64 `protobuf:"fixed64,402,opt,name=former_set,json=formerSet,proto3" json:"former_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3369,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3382,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3769,6 +3840,13 @@ func (x *Job) GetGroupOfSet() string {
 	return ""
 }
 
+func (x *Job) GetFormerSet() uint64 {
+	if x != nil {
+		return x.FormerSet
+	}
+	return 0
+}
+
 // Windows of so many shards, at secret places in as many equal stretches of a job, from one shard on.
 type EngineSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3781,7 +3859,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3871,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3884,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3851,7 +3929,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3941,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3954,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -3936,7 +4014,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4026,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4039,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4003,7 +4081,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4093,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4106,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4058,7 +4136,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4148,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4161,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4113,7 +4191,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4203,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4216,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4188,7 +4266,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4278,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4291,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4294,7 +4372,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4306,7 +4384,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4319,7 +4397,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4363,7 +4441,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4453,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4466,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4423,7 +4501,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4513,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4526,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4481,7 +4559,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4571,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4584,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4566,7 +4644,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4656,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4669,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4726,7 +4804,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4816,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4829,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4818,7 +4896,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4908,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4921,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4901,7 +4979,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +4991,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5004,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -4973,7 +5051,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5063,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5076,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5060,7 +5138,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5150,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5163,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5188,7 +5266,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5278,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5291,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5360,7 +5438,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5372,7 +5450,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5385,7 +5463,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5658,7 +5736,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xfd\x03\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xed\x04\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -5678,7 +5756,13 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"least_done\x18\x0e \x01(\x04R\tleastDone\x12%\n" +
 	"\x0eearlier_report\x18\x0f \x01(\bR\rearlierReport\x12\x16\n" +
-	"\x06shards\x18\x10 \x01(\x04R\x06shards\"\xfe\x01\n" +
+	"\x06shards\x18\x10 \x01(\x04R\x06shards\x12K\n" +
+	"\x10readers_progress\x18\x11 \x03(\v2 .tidepool.schema.ReadersProgressR\x0freadersProgress\x12!\n" +
+	"\fearlier_runs\x18\x12 \x03(\x04R\vearlierRuns\"J\n" +
+	"\x0fReadersProgress\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\tR\aanalyst\x12\x1d\n" +
+	"\n" +
+	"least_done\x18\x02 \x01(\x04R\tleastDone\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
@@ -5691,7 +5775,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xfe\x12\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x9e\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5765,7 +5849,9 @@ const file_record_proto_rawDesc = "" +
 	"\x10inherited_shards\x18\xd4\x02 \x01(\x04R\x0finheritedShards\x12\x19\n" +
 	"\aalarmed\x18\x90\x03 \x01(\bR\aalarmed\x12!\n" +
 	"\fgroup_of_set\x18\x91\x03 \x01(\tR\n" +
-	"groupOfSetB\t\n" +
+	"groupOfSet\x12\x1e\n" +
+	"\n" +
+	"former_set\x18\x92\x03 \x01(\x06R\tformerSetB\t\n" +
 	"\a_budget\"R\n" +
 	"\fEngineSample\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
@@ -5947,61 +6033,62 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_record_proto_goTypes = []any{
-	(Role)(0),              // 0: tidepool.schema.Role
-	(Assurance)(0),         // 1: tidepool.schema.Assurance
-	(State)(0),             // 2: tidepool.schema.State
-	(SetKind)(0),           // 3: tidepool.schema.SetKind
-	(CheckKind)(0),         // 4: tidepool.schema.CheckKind
-	(*Pool)(nil),           // 5: tidepool.schema.Pool
-	(*Cells)(nil),          // 6: tidepool.schema.Cells
-	(*Cell)(nil),           // 7: tidepool.schema.Cell
-	(*KeeperFault)(nil),    // 8: tidepool.schema.KeeperFault
-	(*EngineFault)(nil),    // 9: tidepool.schema.EngineFault
-	(*Period)(nil),         // 10: tidepool.schema.Period
-	(*Account)(nil),        // 11: tidepool.schema.Account
-	(*Request)(nil),        // 12: tidepool.schema.Request
-	(*Invitation)(nil),     // 13: tidepool.schema.Invitation
-	(*Owner)(nil),          // 14: tidepool.schema.Owner
-	(*Census)(nil),         // 15: tidepool.schema.Census
-	(*Worker)(nil),         // 16: tidepool.schema.Worker
-	(*Doubt)(nil),          // 17: tidepool.schema.Doubt
-	(*Verdict)(nil),        // 18: tidepool.schema.Verdict
-	(*Slip)(nil),           // 19: tidepool.schema.Slip
-	(*Blob)(nil),           // 20: tidepool.schema.Blob
-	(*Pack)(nil),           // 21: tidepool.schema.Pack
-	(*Extent)(nil),         // 22: tidepool.schema.Extent
-	(*Object)(nil),         // 23: tidepool.schema.Object
-	(*Batch)(nil),          // 24: tidepool.schema.Batch
-	(*Crate)(nil),          // 25: tidepool.schema.Crate
-	(*Subtree)(nil),        // 26: tidepool.schema.Subtree
-	(*Upload)(nil),         // 27: tidepool.schema.Upload
-	(*Order)(nil),          // 28: tidepool.schema.Order
-	(*Reading)(nil),        // 29: tidepool.schema.Reading
-	(*Set)(nil),            // 30: tidepool.schema.Set
-	(*Settings)(nil),       // 31: tidepool.schema.Settings
-	(*Columns)(nil),        // 32: tidepool.schema.Columns
-	(*Job)(nil),            // 33: tidepool.schema.Job
-	(*EngineSample)(nil),   // 34: tidepool.schema.EngineSample
-	(*Recount)(nil),        // 35: tidepool.schema.Recount
-	(*Checks)(nil),         // 36: tidepool.schema.Checks
-	(*Lapse)(nil),          // 37: tidepool.schema.Lapse
-	(*Contradiction)(nil),  // 38: tidepool.schema.Contradiction
-	(*Contradictions)(nil), // 39: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),    // 40: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),  // 41: tidepool.schema.ArchivedVotes
-	(*Result)(nil),         // 42: tidepool.schema.Result
-	(*Failure)(nil),        // 43: tidepool.schema.Failure
-	(*Page)(nil),           // 44: tidepool.schema.Page
-	(*PageBlock)(nil),      // 45: tidepool.schema.PageBlock
-	(*Trial)(nil),          // 46: tidepool.schema.Trial
-	(*TrialRun)(nil),       // 47: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),   // 48: tidepool.schema.TrialClosing
-	(*Closing)(nil),        // 49: tidepool.schema.Closing
-	(*PageAnswer)(nil),     // 50: tidepool.schema.PageAnswer
-	(*PageVote)(nil),       // 51: tidepool.schema.PageVote
-	(*AuditEntry)(nil),     // 52: tidepool.schema.AuditEntry
+	(Role)(0),               // 0: tidepool.schema.Role
+	(Assurance)(0),          // 1: tidepool.schema.Assurance
+	(State)(0),              // 2: tidepool.schema.State
+	(SetKind)(0),            // 3: tidepool.schema.SetKind
+	(CheckKind)(0),          // 4: tidepool.schema.CheckKind
+	(*Pool)(nil),            // 5: tidepool.schema.Pool
+	(*Cells)(nil),           // 6: tidepool.schema.Cells
+	(*Cell)(nil),            // 7: tidepool.schema.Cell
+	(*KeeperFault)(nil),     // 8: tidepool.schema.KeeperFault
+	(*EngineFault)(nil),     // 9: tidepool.schema.EngineFault
+	(*Period)(nil),          // 10: tidepool.schema.Period
+	(*Account)(nil),         // 11: tidepool.schema.Account
+	(*Request)(nil),         // 12: tidepool.schema.Request
+	(*Invitation)(nil),      // 13: tidepool.schema.Invitation
+	(*Owner)(nil),           // 14: tidepool.schema.Owner
+	(*Census)(nil),          // 15: tidepool.schema.Census
+	(*Worker)(nil),          // 16: tidepool.schema.Worker
+	(*Doubt)(nil),           // 17: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 18: tidepool.schema.Verdict
+	(*Slip)(nil),            // 19: tidepool.schema.Slip
+	(*Blob)(nil),            // 20: tidepool.schema.Blob
+	(*Pack)(nil),            // 21: tidepool.schema.Pack
+	(*Extent)(nil),          // 22: tidepool.schema.Extent
+	(*Object)(nil),          // 23: tidepool.schema.Object
+	(*Batch)(nil),           // 24: tidepool.schema.Batch
+	(*Crate)(nil),           // 25: tidepool.schema.Crate
+	(*Subtree)(nil),         // 26: tidepool.schema.Subtree
+	(*Upload)(nil),          // 27: tidepool.schema.Upload
+	(*Order)(nil),           // 28: tidepool.schema.Order
+	(*Reading)(nil),         // 29: tidepool.schema.Reading
+	(*Set)(nil),             // 30: tidepool.schema.Set
+	(*ReadersProgress)(nil), // 31: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 32: tidepool.schema.Settings
+	(*Columns)(nil),         // 33: tidepool.schema.Columns
+	(*Job)(nil),             // 34: tidepool.schema.Job
+	(*EngineSample)(nil),    // 35: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 36: tidepool.schema.Recount
+	(*Checks)(nil),          // 37: tidepool.schema.Checks
+	(*Lapse)(nil),           // 38: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 39: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 40: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 41: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 42: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 43: tidepool.schema.Result
+	(*Failure)(nil),         // 44: tidepool.schema.Failure
+	(*Page)(nil),            // 45: tidepool.schema.Page
+	(*PageBlock)(nil),       // 46: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 47: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 48: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 49: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 50: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 51: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 52: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 53: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -6022,39 +6109,40 @@ var file_record_proto_depIdxs = []int32{
 	1,  // 15: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
 	29, // 16: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
 	3,  // 17: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	31, // 18: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	32, // 18: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
 	1,  // 19: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	32, // 20: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	28, // 21: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	31, // 22: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 23: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	42, // 24: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	43, // 25: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	18, // 26: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	35, // 27: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	34, // 28: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	39, // 29: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	19, // 30: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	36, // 31: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 32: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	37, // 33: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	18, // 34: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	45, // 35: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	50, // 36: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	51, // 37: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	49, // 38: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	41, // 39: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	46, // 40: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	47, // 41: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	48, // 42: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	38, // 43: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	43, // 44: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	23, // 45: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 20: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	33, // 21: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	28, // 22: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	32, // 23: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 24: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	43, // 25: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	44, // 26: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	18, // 27: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	36, // 28: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	35, // 29: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	40, // 30: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	19, // 31: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	37, // 32: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 33: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	38, // 34: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	18, // 35: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	46, // 36: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	51, // 37: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	52, // 38: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	50, // 39: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	42, // 40: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	47, // 41: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	48, // 42: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	49, // 43: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	39, // 44: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	44, // 45: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	23, // 46: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6062,15 +6150,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[28].OneofWrappers = []any{}
-	file_record_proto_msgTypes[38].OneofWrappers = []any{}
+	file_record_proto_msgTypes[29].OneofWrappers = []any{}
+	file_record_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
