@@ -71,16 +71,20 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"rain\nwet\n\ufeffrain\ndry\n":                   "row 3 repeats the header",
 		"id,rain\na,7\nb,5\nc,9\nd,6\ne,8\nSum,36\n":     "row 7 looks like a row of totals",
 		"id,area,rain\na,north,40\nb,all,60\nSum,,100\n": "row 4 looks like a row of totals",
-		"id,rain\na,50.0\nb,31.3\nc,18.7\ncatchment,100.0\n": "row 5 looks like a row of totals",
-		"rain,id\n1,a\n2,b\n3,Total\n":                       "row 4 looks like a row of totals",
-		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n":      "row 4 looks like a row of totals",
-		"id,rain\n1,40\n2,60\n,100\n":                        "row 4 looks like a row of totals",
-		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":       "row 7 looks like a row of totals",
-		"id,rain\na,41.3\nb,92.7\nc,50.2\nJumla,184.2\n":     "row 5 looks like a row of totals",
-		"id,rain\na,40\nb,90\nc,50\nwhole basin,180\n":       "row 5 looks like a row of totals",
-		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":        "row 2: a quote mark joins",
-		"rain,note\n40,\"old\n50, pipe of 12\"\n":            "row 2: a quote mark joins",
-		"rain,from\n1,gauge\n2,\"\n4,\"\n":                   "row 3: a quote mark joins",
+		"id,rain\na,50.0\nb,31.3\nc,18.7\ncatchment,100.0\n":  "row 5 looks like a row of totals",
+		"rain,id\n1,a\n2,b\n3,Total\n":                        "row 4 looks like a row of totals",
+		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n":       "row 4 looks like a row of totals",
+		"id,rain\n1,40\n2,60\n,100\n":                         "row 4 looks like a row of totals",
+		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":        "row 7 looks like a row of totals",
+		"id,rain\na,41.3\nb,92.7\nc,50.2\nJumla,184.2\n":      "row 5 looks like a row of totals",
+		"id,rain\na,40\nb,90\nc,50\nwhole basin,180\n":        "row 5 looks like a row of totals",
+		"id,rain\na,40\nb,60\nAll dikes,80\nTotal loss,180\n": "row 5 looks like a row of totals",
+		"id,rain\na,0.2\nb,0.1\nc,0.3\nSum,0.7\n":             "row 5 looks like a row of totals",
+		"id,rain\nTotal,100\na,40\nb,60\n":                    "row 2 looks like a row of totals",
+		"id,rain\na,40\nb,60\nc,75\nAverage,58.3\n":           "row 5 looks like a row of averages",
+		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":         "row 2: a quote mark joins",
+		"rain,note\n40,\"old\n50, pipe of 12\"\n":             "row 2: a quote mark joins",
+		"rain,from\n1,gauge\n2,\"\n4,\"\n":                    "row 3: a quote mark joins",
 	} {
 		if _, err := rowsOf(text, "{rain}"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
@@ -97,7 +101,7 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 	for _, cell := range []string{
 		"12 500", "1.250.000", "12,5%", "5 %", "1.250,00 €", "1,250 m3", "$12", "R$ 5", "EUR 1.250,00", "(40)", "40-", "−3", "1'250", "1,25,000",
-		"CHF 500.00", "$1.2M", "500k", "1.2E−03",
+		"CHF 500.00", "$1.2M", "500k", "1.2E−03", "500 k€", "1.2M €", "US$1.2M", "$1.2 million", "1.2 million", "kr 500.00", "CHF500.00", "EUR 500", "3 Mio. €",
 		"#NV", "#N/B", "#¡DIV/0!", "#ЗНАЧ!", "Err:502", "Fehler:502", "####",
 	} {
 		for _, separator := range []string{",", ";", "\t"} {
@@ -118,7 +122,7 @@ func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 	for _, cells := range []string{
 		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "1|2|3|6|12|24", "5|10|15|30|60|120", "10|20|30", "24|48|72|144", "12.5|37.5|25|75", "123|456|579", "1e308|1e-9|1.7e308",
-		"10 min|6h", "1|2|3|6|12|24|48|96|192", "10m|30m", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north",
+		"10 min|6h", "1|2|3|6|12|24|48|96|192", "10m|30m", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north", "RS 12.34|km 10.25|TOP 10|CAD2", "raise the $5 levy|plan B for €2",
 	} {
 		text, want := "id,x\n", contract.Encoder{}
 		for cell := range strings.SplitSeq(cells, "|") {
@@ -129,7 +133,8 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 			t.Errorf("%s gave %q, %v", cells, got, err)
 		}
 	}
-	for _, text := range []string{"season,x\nwinter,10\nspring,20\nsummer,30\n", "x,breach\n5,none\n5,partial\n5,total\n", "x,note\n10,light\n20,usual\n30,\n"} {
+	for _, text := range []string{"season,x\nwinter,10\nspring,20\nsummer,30\n", "x,breach\n5,none\n5,partial\n5,total\n", "x,note\n10,light\n20,usual\n30,\n",
+		"year,x\ndry,10\nwet,30\naverage,20\n", "tide,x\nlow,1\nhigh,3\nspring,4\nmean,2\n", "breach,x\ntotal,100\npartial,50\nnone,0\n"} {
 		if _, err := rowsOf(text, "{x}"); err != nil {
 			t.Errorf("%q gave %v", text, err)
 		}

@@ -31,6 +31,9 @@ const (
 	amountMarks  = `\p{Sc}%‰−–()`
 	beforeAmount = `^(\pL{1,3}[\p{Sc}\pZ])?[-+\pZ` + amountMarks + `]*`
 	afterAmount  = `[-\pZ` + amountMarks + `]*([\pL°]\PZ{0,9})?$`
+	// A currency's code is left out if it is also a word, such as TOP or ALL.
+	currency     = `(\pL{0,3}\p{Sc}|AUD|BRL|CAD|CHF|CNY|CZK|DKK|EUR|GBP|HUF|INR|JPY|MXN|NOK|NZD|PLN|SEK|USD|ZAR|Fr\.|kr\.?|Kč|Rs\.?|zł)`
+	magnitude    = `(?i:thousand|[mb]illion\pL{0,2}|mio|mln|mrd|bn)\.?`
 	markedDigits = `(\d*,\d+([eE][-+]?\d+)?|[1-9]\d{0,2}((,\d\d\d?)*,\d{3}(\.\d+)?|(\.\d{3})+(\.\d{3}|,\d+)|([\pZ'’]\d{3})+([.,]\d+)?))`
 )
 
@@ -40,8 +43,10 @@ var (
 	idPattern    = regexp.MustCompile(`^(\d+[-_]?[^\PLkKmM]|\p{Lu}\pL*[-_]?\d[\w-]*)$`)
 	markedAmount = regexp.MustCompile(beforeAmount + markedDigits + afterAmount)
 	signedAmount = regexp.MustCompile(`^(\pL{0,3}\p{Sc}|[-+]?[` + amountMarks + `])[-\pZ\p{Sc}]*[\d.]*\d[\pZ` + amountMarks + `]*$|^[-+]?[\d.]*\d\pZ?[-\p{Sc}%‰]$`)
-	// letteredAmount matches CHF 500.00, $1.2M, 500k, and an exponent with a typeset minus. RCP 8.5 is a name.
-	letteredAmount = regexp.MustCompile(`^([A-Z]{3}\pZ-?\d+\.\d\d|-?\d+\.\d\d\pZ[A-Z]{3}|-?\p{Sc}?\d+(\.\d+)?([kKM]|bn|[eE][−–]\d+)|\p{Sc}\d+(\.\d+)?[mB])$`)
+	// letteredAmount matches ISK 500.00, 500k, and an exponent with a typeset minus. RCP 8.5 is a name.
+	letteredAmount = regexp.MustCompile(`^([A-Z]{3}\pZ-?\d+\.\d\d|-?\d+\.\d\d\pZ[A-Z]{3}|-?\p{Sc}?\d+(\.\d+)?([kKM]|bn|[eE][−–]\d+))$`)
+	// wordedAmount matches US$1.2M, 500 k€ and 1.2 million.
+	wordedAmount = regexp.MustCompile(`^-?(` + currency + `\pZ?-?\d[\d.,]*\pZ?[\pL.]*|\d[\d.,]*\pZ?((([kKmM]|` + magnitude + `)\pZ?)?` + currency + `|` + magnitude + `))$`)
 	// Spreadsheets' errors have these forms in every language. A colour or a rank, such as #FFF or #1, is none.
 	formulaError = regexp.MustCompile(`^(#[^\p{Ll}\d]\P{Ll}+|#\pL+[!?]|\p{Lu}\pL+\pZ?:\pZ?5\d\d)$`)
 	colour       = regexp.MustCompile(`^#([0-9A-F]{3}|[0-9A-F]{6}|[0-9A-F]{8})$`)
@@ -68,7 +73,7 @@ func readCell(cell string, decimalComma bool) (string, cellKind) {
 		return cell, textCell
 	case idPattern.MatchString(cell):
 		return cell, idCell
-	case markedAmount.MatchString(cell), signedAmount.MatchString(cell), letteredAmount.MatchString(cell),
+	case markedAmount.MatchString(cell), signedAmount.MatchString(cell), letteredAmount.MatchString(cell), wordedAmount.MatchString(cell),
 		formulaError.MatchString(cell) && !colour.MatchString(cell):
 		return cell, figureCell
 	}

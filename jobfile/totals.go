@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	totalLabel = regexp.MustCompile(`(?i)^(grand )?totals?:?$`)
+	totalLabel   = regexp.MustCompile(`(?i)^((grand )?totals?|sum):?$`)
+	averageLabel = regexp.MustCompile(`(?i)^(average|avg|mean|mittel(wert)?|durchschnitt|moyenne|gemiddelde?|promedio):?$`)
 	// totalWord may be part of a case's name, so it counts only beside a sum.
 	totalWord = regexp.MustCompile(`(?i)tota+l|s[uo]m+[ae]?\b|gesamt|ergebnis|\b(all|whole|entire)\b|overall|aggregate|razem|celkem|i alt|yhteensä|összesen|toplam|итог|всего|合計|合计|总计|합계`)
 )
@@ -27,13 +28,18 @@ type totals struct {
 	isNear bool
 	// isSum says that a cell is just that sum, and isNoChance that a case would hardly be.
 	isSum, isNoChance bool
-	lacksACell        bool
+	// isMean says that a cell is its column's mean, to within a spreadsheet's rounding.
+	isMean     bool
+	lacksACell bool
+	rows       int
+	// headLine is the first row's, if that has a word for a total which the second lacks.
+	headLine int
 }
 
 type runningSum struct {
-	sum, largest float64
-	addends      int // those that are not zero
-	hasFallen    bool
+	first, sum, largest float64
+	addends             int // those that are not zero
+	hasFallen           bool
 	// grain is the largest number of millionths of which each addend is a multiple.
 	grain float64
 }
@@ -54,22 +60,27 @@ const (
 func (t *totals) add(line int, row, used []string) error {
 	t.before, t.latest = t.latest, t.before
 	t.latest = append(t.latest[:0], row...)
-	t.isNear, t.isSum, t.isNoChance, t.lacksACell = false, false, false, slices.Contains(used, "")
+	t.isNear, t.isSum, t.isNoChance, t.isMean, t.lacksACell = false, false, false, false, slices.Contains(used, "")
 	for i, cell := range used {
 		if value, err := strconv.ParseFloat(cell, 64); err == nil && value != 0 && !math.IsNaN(value) && !math.IsInf(value, 0) {
 			t.addValue(&t.sums[i], value)
 		}
 	}
-	if t.isNear && t.bringsATotalWord() {
+	if t.rows++; t.rows == 1 {
+		t.headLine = line
+	} else if t.rows == 2 && !hasOwnTotalWord(t.before, t.latest) {
+		t.headLine = 0
+	}
+	if t.isNear && hasOwnTotalWord(t.latest, t.before) {
 		return errTotals(line)
 	}
 	return nil
 }
 
-// bringsATotalWord reports whether the latest row has one in a column where the row before has none.
-func (t *totals) bringsATotalWord() bool {
-	for i, cell := range t.latest {
-		if totalWord.MatchString(cell) && (i >= len(t.before) || !totalWord.MatchString(t.before[i])) {
+// hasOwnTotalWord reports whether a row has one in a column where its neighbour has none, or another.
+func hasOwnTotalWord(row, neighbour []string) bool {
+	for i, cell := range row {
+		if word := totalWord.FindString(cell); word != "" && (i >= len(neighbour) || !strings.EqualFold(word, totalWord.FindString(neighbour[i]))) {
 			return true
 		}
 	}
@@ -81,6 +92,9 @@ func (t *totals) addValue(above *runningSum, value float64) {
 	if gap := math.Abs(value-above.sum) / size; above.addends >= fewestAddends {
 		rounding := float64(above.addends) / 2 * min(above.grain/1e6, 1) / size
 		t.isNear = t.isNear || gap < 0.01 || size > above.largest && gap <= min(rounding, mostRounding)
+		// An average year is an ordinary case after a dry and a wet one.
+		meanGap := math.Abs(value - above.sum/float64(above.addends))
+		t.isMean = t.isMean || above.addends > fewestAddends && meanGap < 0.01*size
 		if gap < 1e-9 && size > above.largest {
 			isStep := !above.hasFallen && size <= longestStep*above.largest
 			doubles := !above.hasFallen && millionths(size) == 2*millionths(above.largest)
@@ -88,7 +102,7 @@ func (t *totals) addValue(above *runningSum, value float64) {
 			t.isSum, t.isNoChance = true, t.isNoChance || isExact || above.addends >= manyAddends && !isStep
 		}
 	}
-	*above = runningSum{above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest, commonGrain(above.grain, millionths(size))}
+	*above = runningSum{cmp.Or(above.first, value), above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest, commonGrain(above.grain, millionths(size))}
 }
 
 // millionths stays finite, so that [commonGrain] ends.
@@ -108,7 +122,17 @@ func (t *totals) checkLast(line int) error {
 	if isLabelled || t.isNoChance || t.isSum && t.standsOut() {
 		return errTotals(line)
 	}
+	if t.isMean && slices.ContainsFunc(t.latest, averageLabel.MatchString) {
+		return fmt.Errorf("row %d looks like a row of averages: remove it, or if it is a case, move it up", line)
+	}
+	if t.headLine > 0 && slices.ContainsFunc(t.sums, runningSum.startsWithItsTotal) {
+		return fmt.Errorf("row %d looks like a row of totals: remove it, or if it is a case, move it down by one", t.headLine)
+	}
 	return nil
+}
+
+func (s runningSum) startsWithItsTotal() bool {
+	return s.addends > fewestAddends && math.Abs(s.sum-2*s.first) < 0.01*math.Abs(s.first)
 }
 
 func (t *totals) standsOut() bool {
