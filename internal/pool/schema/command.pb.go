@@ -67,6 +67,7 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_Delete
 	//	*Command_Seal
+	//	*Command_Unpark
 	//	*Command_Stop
 	//	*Command_OpenSet
 	//	*Command_StopSet
@@ -437,6 +438,15 @@ func (x *Command) GetSeal() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Seal); ok {
 			return x.Seal
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetUnpark() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Unpark); ok {
+			return x.Unpark
 		}
 	}
 	return 0
@@ -839,6 +849,11 @@ type Command_Seal struct {
 	Seal uint64 `protobuf:"fixed64,16,opt,name=seal,proto3,oneof"`
 }
 
+type Command_Unpark struct {
+	// Reads a parked job back ahead of its set's seal, which would stop the pool if it had to read all at once.
+	Unpark uint64 `protobuf:"fixed64,700,opt,name=unpark,proto3,oneof"`
+}
+
 type Command_Stop struct {
 	Stop *Stop `protobuf:"bytes,70,opt,name=stop,proto3,oneof"`
 }
@@ -1034,6 +1049,8 @@ func (*Command_Cancel) isCommand_Op() {}
 func (*Command_Delete) isCommand_Op() {}
 
 func (*Command_Seal) isCommand_Op() {}
+
+func (*Command_Unpark) isCommand_Op() {}
 
 func (*Command_Stop) isCommand_Op() {}
 
@@ -4340,7 +4357,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc7\x16\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe2\x16\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4380,7 +4397,8 @@ const file_command_proto_rawDesc = "" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
 	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12\x14\n" +
-	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12+\n" +
+	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12\x19\n" +
+	"\x06unpark\x18\xbc\x05 \x01(\x06H\x00R\x06unpark\x12+\n" +
 	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x126\n" +
 	"\bopen_set\x18\xf0\x01 \x01(\v2\x18.tidepool.schema.OpenSetH\x00R\aopenSet\x126\n" +
 	"\bstop_set\x18\xf1\x01 \x01(\v2\x18.tidepool.schema.StopSetH\x00R\astopSet\x12.\n" +
@@ -4859,6 +4877,7 @@ func file_command_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_Delete)(nil),
 		(*Command_Seal)(nil),
+		(*Command_Unpark)(nil),
 		(*Command_Stop)(nil),
 		(*Command_OpenSet)(nil),
 		(*Command_StopSet)(nil),

@@ -308,6 +308,15 @@ func (m *Command_Seal) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Unpark) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Unpark)(nil)
+	}
+	r := new(Command_Unpark)
+	r.Unpark = m.Unpark
+	return r
+}
+
 func (m *Command_Stop) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Stop)(nil)
@@ -2926,6 +2935,21 @@ func (m *Command_NoteKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x1e
 	i--
 	dAtA[i] = 0x82
+	return len(dAtA) - i, nil
+}
+func (m *Command_Unpark) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Unpark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Unpark))
+	i--
+	dAtA[i] = 0x2b
+	i--
+	dAtA[i] = 0xe1
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -6655,6 +6679,15 @@ func (m *Command_NoteKeys) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Command_Unpark) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10049,6 +10082,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Op = &Command_NoteKeys{NoteKeys: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 700:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unpark", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_Unpark{Unpark: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19629,6 +19673,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Op = &Command_NoteKeys{NoteKeys: stringValue}
 			iNdEx = postIndex
+		case 700:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unpark", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Op = &Command_Unpark{Unpark: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

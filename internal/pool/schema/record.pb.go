@@ -341,7 +341,9 @@ type Pool struct {
 	// Without a table, the pool is one cell.
 	Cells *Cells `protobuf:"bytes,320,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The sealed jobs from this serial on have yet to hear of the newest engine fault. It is zero if none has.
-	NextToWarn    uint64 `protobuf:"varint,420,opt,name=next_to_warn,json=nextToWarn,proto3" json:"next_to_warn,omitempty"`
+	NextToWarn uint64 `protobuf:"varint,420,opt,name=next_to_warn,json=nextToWarn,proto3" json:"next_to_warn,omitempty"`
+	// The workers that have objections, whether or not they are still vouched for.
+	ObjectedTo    []uint32 `protobuf:"varint,700,rep,packed,name=objected_to,json=objectedTo,proto3" json:"objected_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +586,13 @@ func (x *Pool) GetNextToWarn() uint64 {
 		return x.NextToWarn
 	}
 	return 0
+}
+
+func (x *Pool) GetObjectedTo() []uint32 {
+	if x != nil {
+		return x.ObjectedTo
+	}
+	return nil
 }
 
 type Cells struct {
@@ -3267,6 +3276,8 @@ type Job struct {
 	VotesDropped bool `protobuf:"varint,18,opt,name=votes_dropped,json=votesDropped,proto3" json:"votes_dropped,omitempty"`
 	// From version 6 on: it is screened, and has dropped them only from memory. Its pages and values stay in the store.
 	Parked bool `protobuf:"varint,700,opt,name=parked,proto3" json:"parked,omitempty"`
+	// It was read back for a seal, and is not parked again before this time.
+	UnparkedUntil int64 `protobuf:"varint,702,opt,name=unparked_until,json=unparkedUntil,proto3" json:"unparked_until,omitempty"`
 	// Its archive is whole. From then on it has only the blocks that were recalled, and none while votes_dropped is set.
 	Archived     bool   `protobuf:"varint,150,opt,name=archived,proto3" json:"archived,omitempty"`
 	ArchiveParts uint32 `protobuf:"varint,151,opt,name=archive_parts,json=archiveParts,proto3" json:"archive_parts,omitempty"`
@@ -3537,6 +3548,13 @@ func (x *Job) GetParked() bool {
 		return x.Parked
 	}
 	return false
+}
+
+func (x *Job) GetUnparkedUntil() int64 {
+	if x != nil {
+		return x.UnparkedUntil
+	}
+	return 0
 }
 
 func (x *Job) GetArchived() bool {
@@ -5491,7 +5509,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xa1\b\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xc3\b\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5530,7 +5548,9 @@ const file_record_proto_rawDesc = "" +
 	"\x0ftrusted_workers\x18\xd4\x02 \x01(\rR\x0etrustedWorkers\x12-\n" +
 	"\x05cells\x18\xc0\x02 \x01(\v2\x16.tidepool.schema.CellsR\x05cells\x12!\n" +
 	"\fnext_to_warn\x18\xa4\x03 \x01(\x04R\n" +
-	"nextToWarn\"\x92\x01\n" +
+	"nextToWarn\x12 \n" +
+	"\vobjected_to\x18\xbc\x05 \x03(\rR\n" +
+	"objectedTo\"\x92\x01\n" +
 	"\x05Cells\x12+\n" +
 	"\x05cells\x18\x01 \x03(\v2\x15.tidepool.schema.CellR\x05cells\x12#\n" +
 	"\rspread_groups\x18\x02 \x03(\tR\fspreadGroups\x12!\n" +
@@ -5775,7 +5795,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x9e\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xc6\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5800,7 +5820,8 @@ const file_record_proto_rawDesc = "" +
 	"valueBytes\x12!\n" +
 	"\fvalue_shards\x18\x11 \x01(\x04R\vvalueShards\x12#\n" +
 	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x17\n" +
-	"\x06parked\x18\xbc\x05 \x01(\bR\x06parked\x12\x1b\n" +
+	"\x06parked\x18\xbc\x05 \x01(\bR\x06parked\x12&\n" +
+	"\x0eunparked_until\x18\xbe\x05 \x01(\x03R\runparkedUntil\x12\x1b\n" +
 	"\barchived\x18\x96\x01 \x01(\bR\barchived\x12$\n" +
 	"\rarchive_parts\x18\x97\x01 \x01(\rR\farchiveParts\x12*\n" +
 	"\x10searched_through\x18\x98\x01 \x01(\x04R\x0fsearchedThrough\x12\x14\n" +
