@@ -4,7 +4,7 @@ This bug is open. [The checks of a signed `long`](bug-kit-passes-signed-overflow
 
 **Found by** a reviewer, a model, in reading [an earlier record](porting-kit.md).
 
-**How it shows.** In a ported model an unsigned `long` or a `size_t` wraps at 32 bits with no message, so the pool can seal another answer than the native build's.
+**How it shows.** In a ported model an unsigned `long` or a `size_t` wraps at 32 bits with no message, so the pool can seal another answer than the native build's. A negative `long` that is divided by an `unsigned` is one too: -300 / 10u gives 429,496,699. Its check sees only the conversion, which is the same as in a harmless `size + offset`.
 
 **Cause.** C defines that wrapping, and hashes depend on it, so the kit traps only signed overflow.
 

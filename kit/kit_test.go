@@ -103,7 +103,7 @@ func TestAConstantThatALongLosesIsRefused(t *testing.T) {
 	object := build(t, "./cc", "-c", source)
 	for _, text := range []string{
 		"const long x = 100L * 365 * 24 * 3600;", "long x = 3000L << 20;", "long x = 5000L << 20;", "long long x = 1L << 40;",
-		"typedef long money; const money x = 3000000000;", "long x = 3e9;",
+		"typedef long money; const money x = 3000000000;", "long x = 3e9;", "const volatile long x = 3000000000;",
 	} {
 		must(0, os.WriteFile(source, []byte(text), 0o600))
 		if said, err := exec.Command("./cc", "-w", "-c", source, "-o", object).CombinedOutput(); err == nil || !strings.Contains(string(said), "does not fit") {
@@ -140,6 +140,13 @@ func TestCPlusPlus(t *testing.T) {
 	tier.Long(t)
 	if _, err := os.Stat("/usr/lib/wasm32-wasi/libc++.a"); err != nil {
 		t.Skip("libc++-19-dev-wasm32 is not installed")
+	}
+	source := filepath.Join(t.TempDir(), "model.cpp")
+	must(0, os.WriteFile(source, []byte("typedef long money; int main(int count, char **) { DECLARATION * count; return cents == 1; }"), 0o600))
+	for _, declaration := range []string{"const long cents = 1500000000LL", "volatile money cents = 1.5e9"} {
+		if got, _ := logOf(t, build(t, "./c++", "-DDECLARATION="+declaration, source), "", false); !strings.Contains(got, "did not fit a long") {
+			t.Errorf("%s gave %q", declaration, got)
+		}
 	}
 	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")
 	for arg, want := range map[string]string{

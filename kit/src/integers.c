@@ -18,8 +18,10 @@ struct check {
 	const struct type *first, *second;
 };
 
-static int is_long(const struct type *type) { return strstr(type->name, "'long'") != NULL; }
-static int is_unsigned_long(const struct type *type) { return strstr(type->name, "'unsigned long'") != NULL; }
+static int is_long(const struct type *type) {
+	return strstr(type->name, "'long'") || strstr(type->name, "const long'") || strstr(type->name, "volatile long'");
+}
+static int is_unsigned_long(const struct type *type) { return strstr(type->name, "unsigned long'") != NULL; }
 
 __attribute__((noreturn)) static void stop_at(struct place place, const char *what) {
 	__kit_stop("%s at %s:%u. " LONG_IS_SHORT " If the model is right all the same, build it with -fwrapv.",

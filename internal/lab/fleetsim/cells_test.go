@@ -126,20 +126,27 @@ func TestConfirmersComeFromEveryCellAlike(t *testing.T) {
 
 func TestAFaultSearchReachesEveryCellBeforeTheSeal(t *testing.T) {
 	t.Parallel()
+	t.Run("liars in one office", func(t *testing.T) { checkFaultSearches(t, 1, 0.2, 50) })
+	t.Run("scattered liars", func(t *testing.T) { checkFaultSearches(t, 0, 0.1, 100) })
+}
+
+// checkFaultSearches seats the liars in an office, or with 0 gives each an owner of its own.
+func checkFaultSearches(t *testing.T, office int, rate float64, shards uint64) {
+	t.Helper()
 	const faulty, seeds = 9, 12
 	searches := 0
 	for seed := range int64(seeds) {
 		s := inCells(t, 150, threeCoordinators, func(c *Config) {
-			c.Fleet.Seed, c.Fleet.Liars, c.Fleet.PausePerHour = seed, []fleet.Liars{{Kind: fleet.SameBug, Share: faulty / 150.0, Rate: 0.2}}, 0
+			c.Fleet.Seed, c.Fleet.Liars, c.Fleet.PausePerHour = seed, []fleet.Liars{{Kind: fleet.SameBug, Share: faulty / 150.0, Rate: rate}}, 0
 			c.Fleet.Offices = fleet.Offices{Count: 1}
-			c.Reseat = func(seat *fleet.Seat) { // so many would otherwise fill a quorum now and then
+			c.Reseat = func(seat *fleet.Seat) {
 				if seat.Office = 0; seat.Liars != nil {
-					seat.Office = 1
+					seat.Office = office
 				}
 			}
 		})
 		s.Run(time.Minute) // searches are paid from savings
-		finish(t, s, s.Submit(Order{Shards: 50}))
+		finish(t, s, s.Submit(Order{Shards: shards}))
 		if _, caught, _ := s.Census(); caught == faulty {
 			searches++
 		} else if caught > 0 {
@@ -188,19 +195,28 @@ func TestCellsSlowNoSmallJobOrGroup(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	orders := []Order{{Shards: 1}, {Shards: 30}, {Shards: 30, Group: "lab"}}
-	times := func(layout Layout) []time.Duration {
-		s, took := inCells(t, 800, layout, asItIs), make([]time.Duration, len(orders))
+	times := func(layout Layout) (took, slowest []time.Duration) {
+		s := inCells(t, 800, layout, asItIs)
+		took, slowest = make([]time.Duration, len(orders)), make([]time.Duration, len(orders))
+		run := func(i int) {
+			one := finish(t, s, s.Submit(orders[i])).Took()
+			took[i], slowest[i] = took[i]+one, max(slowest[i], one)
+		}
 		s.formGroup("lab", s.machines[len(s.machines)-5:])
 		for i := range 30 * len(orders) {
-			took[i%len(orders)] += finish(t, s, s.Submit(orders[i%len(orders)])).Took()
+			run(i % len(orders))
 		}
 		for range 400 { // the sum of 30 single shards differs by a fifth from their costs alone
-			took[0] += finish(t, s, s.Submit(orders[0])).Took()
+			run(0)
 		}
-		return took
+		return took, slowest
 	}
-	one, eight := times(Layout{}), times(Layout{Cells: 8})
+	one, slowestInOne := times(Layout{})
+	eight, slowestInEight := times(Layout{Cells: 8})
 	for i, order := range orders {
+		if slowestInEight[i] > 2*slowestInOne[i] { // the slowest of each is mostly a dear shard on a slow machine
+			t.Errorf("a job like %+v took %v in eight cells, and at most %v in one", order, slowestInEight[i], slowestInOne[i])
+		}
 		if eight[i] > scale(one[i], 1.15) {
 			t.Errorf("jobs like %+v took %v in eight cells, and %v in one", order, eight[i], one[i])
 		}
