@@ -1,11 +1,13 @@
-# Empty sets escape the quota
-
-This bug is open, and no fix has been tried here.
+# Empty sets escaped the quota
 
 **Found by** a tester, a model, on release 0.6.0.
 
-**How it shows.** Studies and sweeps that have no job take room outside every quota, and no list shows them.
+**How it showed.** Under a quota of 1 MiB, the pool took 3,000 sets that had no job, with 57 MiB of labels. No list showed them.
 
-**Cause.** `openSet` in `internal/api/sets.go` checks neither room nor any count. `listJobs` in `internal/api/listing.go` shows a set only at one of its jobs.
+**Cause.** `openSet` checked neither room nor any count, and a list showed a set only at one of its jobs.
 
-**Test.** `scenarios/known-bug-empty-sets-escape-the-quota.py` is expected to fail.
+**Fix.** [Every set has a row](bug-paging-skips-a-running-study.md). A new set is refused if the analyst's empty ones would not fit their quota or the disks, or if they have 1,000. The tester's script now keeps 52.
+
+**Cost.** A study whose first job was refused shows as a row until it is deleted. Requests that come at once can pass the limit by their number.
+
+**Test.** `TestSetsWithNoJobAreListedAndLimited`, in `internal/api`.

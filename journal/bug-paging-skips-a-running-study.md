@@ -1,15 +1,20 @@
-# Paging skips a running study
+# Paging skipped a running study
 
 **Found by** a tester, a model, on release 0.6.0.
 
-**How it shows.** A list of jobs that is read in pages can skip or repeat a study that changes meanwhile.
+**How it showed.** A list of jobs that was read in pages could skip or repeat a study that changed meanwhile.
 
-**Cause.** `listJobs` in `internal/api/listing.go` puts a set's row at its newest job (`newestOf`), which moves past the page's cursor. The cursor does not say where the list began.
+**Cause.** A set's row stood at its newest job, which could move past the page's bookmark.
 
-**Fix.** A page's `next` now carries a mark of each set that has had its row and has older jobs (`internal/api/bookmark.go`). Any other set gets its row at the first of its jobs that the list comes to. The pool stores nothing for this. A list of the deleted jobs in the set's record could not do it, since it does not say whether a job went before or after a page passed it.
+**Fix.** A set's row stands where its latest run began. The bookmark has the log index of the first page, and a set remembers where its last 100 runs began, so a rerun does not move it in that list.
 
-**Cost.** `next` is eight characters longer for each such set.
+| Option | Why, or why not |
+|---|---|
+| The bookmark marks each set that has had its row | Built first, and removed. It skipped a set that lost all its older jobs, held only 900 marks, and showed no [empty set](bug-empty-sets-escape-the-quota.md). |
+| A set stands where it was first opened | A study that runs today could be on the last page. |
+| An index of sets in the store | A pool in mid-upgrade would lack it, and need a second way to list. |
+| **A directory in memory** (`ledger/setlists.go`) | Chosen. It serves under any rules. |
 
-**Test.** `TestPagesHaveOneRowForEachSetThoughItsJobsComeAndGo` and `FuzzBookmarks`, in `internal/api`.
+**Cost.** A leader reads all sets' records once, at its first list or new set, and keeps a small row for each. A list is refused if a study was run over 100 times since its first page. Runs are remembered only once the rules have risen.
 
-**What stays open.** A set has its row at one of its jobs. So it is skipped if all its jobs ahead of the page are deleted, while it lives on through a newer job or has none. Past 900 marks the list falls back on the earlier rule. An index of sets by the start of their runs would mend both, and list [empty sets](bug-empty-sets-escape-the-quota.md) too. `TestKnownBug_paging_skips_a_running_study` shows the first.
+**Tests.** `TestPagesHaveOneRowForEachSetThoughItsJobsComeAndGo`, `TestAStudyThatIsRunAgainComesFirstAndIsNeverSkippedInSilence` and `FuzzBookmarks`, in `internal/api`. `TestLives` checks the directory after each step, through crashes and upgrades.

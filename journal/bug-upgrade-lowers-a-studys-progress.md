@@ -1,11 +1,13 @@
-# An upgrade lowers a study's progress
+# An upgrade lowered a study's progress
 
-**Found by** a tester, a model, in attacking the fix that caused it. This bug is open.
+**Found by** a tester, a model, in attacking the fix that caused it.
 
-**How it shows.** A study that was under way showed 67% on 0.6.0, and 34% under an upgraded leader.
+**How it showed.** A study that was under way showed 67% on 0.6.0, and 34% under an upgraded leader.
 
-**Cause.** The new figure [counts shards too](bug-a-studys-progress-goes-backward.md), and nothing holds the old one.
+**Cause.** The new figure [counts shards too](bug-a-studys-progress-goes-backward.md), and nothing held the old one.
 
-**A fix to try.** Show the old figure until the rules rise, and hold it then.
+**Fix.** A leader shows the old figure until the rules rise, and the set holds it then.
 
-**Test.** None yet. The tester's script needs 0.6.0's programs.
+**Cost.** That study's progress stands still until the new figure has caught up.
+
+**Tests.** `TestAnUpgradeKeepsTheProgressThatAStudyHasShown`, in `internal/pool`. `TestLives` now checks progress across the rise too.

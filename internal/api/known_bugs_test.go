@@ -7,9 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // Each reader keeps its room until its download ends, however slow that is.
@@ -26,20 +23,6 @@ func TestKnownBug_slow_readers_block_large_outputs(t *testing.T) {
 			t.Errorf("a third analyst's read waited for ten minutes: %v", err)
 		}
 	})
-}
-
-func TestKnownBug_paging_skips_a_running_study(t *testing.T) {
-	const study = 100
-	c := newCrowd(t, 0, 0, 0)
-	c.openStudy(study)
-	old := c.addTo(study)
-	c.addTo(0)
-	first := fetch[client.JobPage](c, "/jobs?sets=true&limit=1")
-	c.addTo(study)
-	c.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: old}}, &schema.Command{Op: &schema.Command_Delete{Delete: old}})
-	if rest := fetch[client.JobPage](c, "/jobs?sets=true&after="+first.Next); len(rest.Jobs) == 0 {
-		t.Error("the study is on neither page")
-	}
 }
 
 // The count of accepted shards leaves out the jobs that have been deleted.

@@ -82,63 +82,86 @@ func (f listFilter) candidates(l *ledger.Ledger, before uint64) iter.Seq[*ledger
 	}
 }
 
+// A candidate is a job that may have a row, or else the set that its position names.
+type candidate struct {
+	ledger.Position
+	job *ledger.Job
+}
+
+// merged yields jobs that come newest first, and sets that come oldest first, in the order of a list.
+func merged(jobs iter.Seq[*ledger.Job], sets []ledger.Position) iter.Seq[candidate] {
+	return func(yield func(candidate) bool) {
+		yieldSetsBefore := func(p ledger.Position) bool {
+			for ; len(sets) > 0 && sets[len(sets)-1].Compare(p) < 0; sets = sets[:len(sets)-1] {
+				if !yield(candidate{Position: sets[len(sets)-1]}) {
+					return false
+				}
+			}
+			return true
+		}
+		for j := range jobs {
+			if at := (ledger.Position{Serial: j.Serial()}); !yieldSetsBefore(at) || !yield(candidate{at, j}) {
+				return
+			}
+		}
+		yieldSetsBefore(ledger.Position{})
+	}
+}
+
+// rowOf returns what makes a candidate's row, or nil if it has none.
+func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c candidate) func() client.Job {
+	if c.job == nil {
+		if v := newSetView(l.Set(c.Set), f.reader); f.takesSet(v) {
+			return func() client.Job { return s.viewSet(l, d, v) }
+		}
+		return nil
+	}
+	isFolded := f.foldsSets && f.search != ledger.JobName(c.job.ID()) && mayReadWhole(f.reader, l.SetOf(c.job))
+	if isFolded || !mayRead(f.reader, c.job) || !f.takesJob(l, c.job) {
+		return nil
+	}
+	return func() client.Job { return s.viewJob(l, c.job, d, f.reader) }
+}
+
 func (s *server) listJobs(c *call) (any, error) {
 	after, size, badPage := c.paging("state", "label", "search", "set", "sets")
 	filter, badFilter := readListFilter(c)
 	if err := cmp.Or(badPage, badFilter); err != nil {
 		return nil, err
 	}
-	var place bookmark
-	var before uint64
-	err := s.check(func(l *ledger.Ledger) (err error) {
-		place, before, err = findBookmark(l, c.account.Name, after)
-		return err
-	})
+	place, err := read(s, func(l *ledger.Ledger) (bookmark, error) { return findBookmark(l, c.account.Name, after) })
 	list := client.JobPage{Jobs: []client.Job{}}
 	if err != nil {
 		return list, err
 	}
 	var recalled []recollection
 	var next string
-	place.complete = place.complete && filter.foldsSets
-	// add is for the row that stands at a job's place.
-	add := func(j *ledger.Job, view func() client.Job) {
-		if len(list.Jobs) == size {
-			list.Next = next
-			return
+	var outrun error
+	add := func(j *ledger.Job, row client.Job) {
+		row.Log = ""
+		if list.Jobs, next = append(list.Jobs, row), row.ID; filter.foldsSets {
+			next = place.String()
 		}
-		row := view()
-		row.Log, place.last = "", j.ID()
-		if list.Jobs = append(list.Jobs, row); row.Members == nil {
+		if j != nil {
 			recalled = append(recalled, recall(j, row))
 		}
 	}
-	consider := func(l *ledger.Ledger, d *dispatch.Dispatcher, j *ledger.Job) {
-		if !mayRead(filter.reader, j) {
-			return
-		}
-		if !filter.foldsSets || filter.search == ledger.JobName(j.ID()) || !mayReadWhole(filter.reader, l.SetOf(j)) {
-			if filter.takesJob(l, j) {
-				add(j, func() client.Job { return s.viewJob(l, j, d, filter.reader) })
-			}
-		} else if set := l.SetOf(j); place.owesRow(set, j, filter.reader) {
-			if v := newSetView(set, filter.reader); filter.takesSet(v) {
-				add(j, func() client.Job { return s.viewSet(l, d, v) })
-			}
-		}
-		if place.complete && mayReadWhole(filter.reader, l.SetOf(j)) {
-			place.pass(l.SetOf(j), j, filter.reader)
-		}
-		if len(list.Jobs) == size && next == "" {
-			next = place.String()
-		}
-	}
 	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		return coordinator.VisitSome(filter.candidates(l, before), func(j *ledger.Job) bool {
-			before = j.Serial()
-			consider(l, d, j)
+		var sets []ledger.Position
+		if filter.foldsSets {
+			sets, outrun = l.SetsOf(filter.reader, place.Last, place.AsOf)
+		}
+		return outrun == nil && coordinator.VisitSome(merged(filter.candidates(l, place.jobsBefore()), sets), func(c candidate) bool {
+			place.Last = c.Position
+			switch view := s.rowOf(l, d, filter, c); {
+			case view == nil:
+			case len(list.Jobs) == size:
+				list.Next = next
+			default:
+				add(c.job, view())
+			}
 			return list.Next == ""
 		})
 	})
-	return list, cmp.Or(err, s.checkMemory(recalled...))
+	return list, cmp.Or(err, outrun, s.checkMemory(recalled...))
 }

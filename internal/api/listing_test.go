@@ -41,45 +41,98 @@ func fetch[T any](c crowd, path string) (answer T) {
 	return answer
 }
 
+// listAll returns the ids of all rows, and calls between after each page.
+func (c crowd) listAll(limit int, between func()) (rows []string) {
+	for page := (client.JobPage{}); len(rows) == 0 || page.Next != ""; between() {
+		page = fetch[client.JobPage](c, fmt.Sprintf("/jobs?sets=true&limit=%d&after=%s", limit, page.Next))
+		if len(page.Jobs) == 0 {
+			break
+		}
+		for _, row := range page.Jobs {
+			rows = append(rows, row.ID)
+		}
+	}
+	return rows
+}
+
 func TestPagesHaveOneRowForEachSetThoughItsJobsComeAndGo(t *testing.T) {
 	t.Parallel()
 	const sets, firstSet = 8, 100
-	c, random := newCrowd(t, 0, 0, 1), rand.New(rand.NewPCG(1, 2))
+	c, random := newCrowd(t, 0, 0, 0), rand.New(rand.NewPCG(1, 2))
 	var jobs [sets][]uint64
 	for set := range uint64(sets) {
 		c.openStudy(firstSet + set)
 		jobs[set] = []uint64{c.addTo(firstSet + set)}
+		c.addTo(0)
 	}
 	change := func() {
-		set := random.Uint64N(sets)
-		if at := random.IntN(len(jobs[set])); len(jobs[set]) > 2 && at > 0 { // its oldest stays
+		switch set, move := random.Uint64N(sets), random.IntN(5); {
+		case move == 0:
+			c.openStudy(firstSet + set)
+		case move <= 2 && len(jobs[set]) > 0:
+			at := random.IntN(len(jobs[set]))
 			c.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: jobs[set][at]}}, &schema.Command{Op: &schema.Command_Delete{Delete: jobs[set][at]}})
 			jobs[set] = slices.Delete(jobs[set], at, at+1)
-		} else {
+		default:
 			jobs[set] = append(jobs[set], c.addTo(firstSet+set))
 		}
 	}
 	for round := range 12 {
-		var rows []string
-		for page := (client.JobPage{}); len(rows) == 0 || page.Next != ""; {
-			page = fetch[client.JobPage](c, fmt.Sprintf("/jobs?sets=true&limit=%d&after=%s", 1+round%3, page.Next))
-			for _, row := range page.Jobs {
-				rows = append(rows, row.ID)
-			}
-			change()
-			change()
-		}
-		if slices.Sort(rows); len(rows) != sets+1 || len(slices.Compact(slices.Clone(rows))) != len(rows) {
-			t.Fatalf("round %d: the pages of %d sets and a job have %v", round, sets, rows)
+		rows := c.listAll(1+round%3, func() { change(); change() })
+		if slices.Sort(rows); len(rows) != 2*sets || len(slices.Compact(slices.Clone(rows))) != len(rows) {
+			t.Fatalf("round %d: the pages of %d sets and as many jobs have %v", round, sets, rows)
 		}
 	}
 }
 
+func TestSetsWithNoJobAreListedAndLimited(t *testing.T) {
+	t.Parallel()
+	const firstSet = 100
+	c := newCrowd(t, 0, 0, 0)
+	c.doEach(maxEmptySets, func(i int) *schema.Command {
+		return &schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: &schema.Set{Id: uint64(firstSet + i), Analyst: "analyst", Key: fmt.Sprint(firstSet + i)}}}}
+	})
+	if rows := c.listAll(300, func() {}); len(rows) != maxEmptySets {
+		t.Errorf("the list has %d rows", len(rows))
+	}
+	opens := func(key string, want int) {
+		t.Helper()
+		if got := c.send(t.Context(), "analyst", http.MethodPost, "/sets", fmt.Sprintf(`{"kind": "study", "key": %q}`, key)); got != want {
+			t.Errorf("opening %q gives %d, want %d", key, got, want)
+		}
+	}
+	opens("one too many", http.StatusConflict)
+	opens(fmt.Sprint(firstSet), http.StatusOK)
+	c.addTo(firstSet)
+	opens("in place of one that has a job", http.StatusOK)
+	c.do(&schema.Command{Op: &schema.Command_Delete{Delete: firstSet + 1}})
+	c.send(t.Context(), "operator", http.MethodPatch, "/accounts/analyst", `{"quota_bytes": 10000}`)
+	opens("beyond the quota", http.StatusInsufficientStorage)
+}
+
+func TestAStudyThatIsRunAgainComesFirstAndIsNeverSkippedInSilence(t *testing.T) {
+	t.Parallel()
+	const study = 100
+	c := newCrowd(t, 0, 0, 0)
+	c.openStudy(study)
+	c.addTo(0)
+	first := fetch[client.JobPage](c, "/jobs?sets=true&limit=1")
+	for range 101 {
+		c.openStudy(study)
+	}
+	if status := c.send(t.Context(), "analyst", http.MethodGet, "/jobs?sets=true&after="+first.Next, ""); status != http.StatusConflict {
+		t.Errorf("a list that has lost the study's place gives %d", status)
+	}
+	if rows := c.listAll(1, func() {}); len(rows) != 2 || rows[0] != ledger.JobName(study) {
+		t.Errorf("a new list has %v", rows)
+	}
+}
+
 func FuzzBookmarks(f *testing.F) {
-	f.Add((&bookmark{last: 7, shown: []setMark{{1, 2, 3}}, complete: true}).String())
+	f.Add(bookmark{ledger.Position{Serial: 7, Set: 8}, 9}.String())
 	f.Fuzz(func(t *testing.T, text string) {
-		if b, ok := parseBookmark(text); ok && text != "" {
-			if again, _ := parseBookmark(b.String()); again.last != b.last || again.complete != b.complete || !slices.Equal(again.shown, b.shown) {
+		if b, ok := parseBookmark(text); ok {
+			if again, _ := parseBookmark(b.String()); again != b {
 				t.Errorf("%q reads as %+v, and then as %+v", text, b, again)
 			}
 		}

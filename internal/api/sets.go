@@ -53,12 +53,27 @@ func (s *server) openSet(c *call, wanted client.NewSet) (any, error) {
 		if l.RulesVersion() > setRules { // or a coordinator of 0.6.0 could not read it
 			open.Set.Shards = uint64(shards)
 		}
-		return nil
+		return s.checkRoomForSet(l, open.Set)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return s.command(c, 0, &schema.Command{Op: &schema.Command_OpenSet{OpenSet: open}})
+}
+
+// maxEmptySets bounds an analyst's sets that have no job, as the limit on unfinished jobs does the others.
+const maxEmptySets = maxOpenJobs
+
+// checkRoomForSet holds the sets that have no job to their analyst's quota. One that exists can always be run again.
+func (s *server) checkRoomForSet(l *ledger.Ledger, wanted *schema.Set) error {
+	if slices.ContainsFunc(l.SetsByKey(wanted.Kind, wanted.Key), func(set *ledger.Set) bool { return set.Record().Analyst == wanted.Analyst }) {
+		return nil
+	}
+	empty := l.EmptySetsOf(wanted.Analyst)
+	if empty.Count >= maxEmptySets {
+		return refuse(http.StatusConflict, "you have %d studies and sweeps with no job, and %d is the limit: `tidepool job list` shows them, and `tidepool job delete` removes one", empty.Count, maxEmptySets)
+	}
+	return s.checkStorage(l, wanted.Analyst, "your studies and sweeps that have no job", uint64(empty.Bytes+wanted.SizeVT()))
 }
 
 // maxParameters is as for labels, since every list of jobs carries them.

@@ -33,11 +33,8 @@ type setView struct {
 }
 
 func newSetView(set *ledger.Set, reader string) setView {
-	all := set.Current()
-	v, current := setView{set: set, reader: reader, unfilled: max(int(set.Record().Places)-len(all), 0)}, all
-	if v.partial = slices.ContainsFunc(all, func(j *ledger.Job) bool { return !mayRead(reader, j) }); v.partial {
-		current = set.CurrentAmong(func(j *ledger.Job) bool { return mayRead(reader, j) })
-	}
+	current, partial := set.CurrentFor(reader)
+	v := setView{set: set, reader: reader, partial: partial, unfilled: max(int(set.Record().Places)-len(set.Current()), 0)}
 	for _, j := range set.Jobs() {
 		isCurrent := len(current) > 0 && current[0] == j
 		if isCurrent {
@@ -124,9 +121,7 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 			row.Dispute.Source = cmp.Or(row.Dispute.Source, ledger.JobName(j.ID()))
 		}
 	}
-	if members.Done = v.set.Done(); v.partial {
-		members.Done = v.set.DoneAmong(v.current)
-	}
+	members.Done = l.Progress(v.set, v.reader)
 	if row.State.Ended() {
 		row.Ended = timeOf(max(ended, r.Submitted)) // a later run may have taken up all its jobs
 	}

@@ -3,6 +3,7 @@ package pool
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -32,6 +33,7 @@ func (l *life) checkedStep() {
 	l.asked = nil
 	l.step()
 	l.checkProgress()
+	l.checkSetLists()
 	if l.ledger.RulesVersion() == schema.Version { // the earlier ones bury some jobs with their files
 		l.checkBooks()
 	}
@@ -50,18 +52,48 @@ func (l *life) checkedStep() {
 	}
 }
 
-// checkProgress holds that a set's progress does not fall until its run is all done.
+// A watchedRun is one run of a set, as one analyst sees it.
+type watchedRun struct {
+	set, began uint64
+	reader     string
+}
+
+// watchProgress holds that a set's progress does not fall until its run is all done. Under earlier rules it could, but not as they rise.
+func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRun]float64) {
+	run, now := watchedRun{s.ID(), s.Record().Began, reader}, r.ledger.Progress(s, reader)
+	if r.ledger.RulesVersion() < schema.Version {
+		shown[run] = now
+	}
+	if before := shown[run]; now < before && before < 1 || now > 1 {
+		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d", reader, s.ID(), before, now, r.ledger.Pool().Applied)
+	}
+	shown[run] = max(shown[run], now)
+}
+
 func (l *life) checkProgress() {
 	for _, j := range l.ledger.Jobs() {
-		s := l.ledger.SetOf(j)
-		if s == nil || l.ledger.RulesVersion() < schema.Version {
-			continue
+		if s := l.ledger.SetOf(j); s != nil {
+			l.watchProgress(s, "analyst", l.progress)
 		}
-		run := [2]uint64{s.ID(), s.Record().Began}
-		if before := l.progress[run]; s.Done() < before && before < 1 || s.Done() > 1 {
-			l.t.Fatalf("set %d went from %v to %v, after %v", s.ID(), before, s.Done(), l.asked)
+	}
+}
+
+// checkSetLists holds that both ledgers list the sets that there are, and know which have no job.
+func (l *life) checkSetLists() {
+	for _, book := range []*ledger.Ledger{l.ledger, l.follower.ledger} {
+		listed, _ := book.SetsOf("analyst", ledger.Position{Serial: math.MaxUint64}, math.MaxInt64)
+		sets, empty := slices.Concat(l.ledger.SetsByKey(study, "key"), l.ledger.SetsByKey(sweep, "key")), 0
+		for _, s := range sets {
+			if len(s.Jobs()) == 0 {
+				empty++
+			}
+			if !slices.Contains(listed, ledger.Position{Serial: s.Record().Began, Set: s.ID()}) {
+				l.t.Fatalf("%v lacks set %d", listed, s.ID())
+			}
 		}
-		l.progress[run] = max(l.progress[run], s.Done())
+		if counted := book.EmptySetsOf("analyst").Count; len(listed) != len(sets) || counted != empty {
+			l.t.Fatalf("of %d sets, %d are listed; of %d empty ones, %d are counted", len(sets), len(listed), empty, counted)
+		}
 	}
 }
 

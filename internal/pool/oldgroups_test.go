@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
 func TestASourceThatHasLostItsGroupIsNotTakenForAPublicOne(t *testing.T) {
@@ -40,6 +41,42 @@ func TestAStudyFromBeforeSetsKeepsToTheGroupThatItMovedInto(t *testing.T) {
 	for id, group := range want {
 		if j := r.ledger.Job(id); r.ledger.GroupOf(j) != group {
 			t.Errorf("%s may run in %q, want %q", j.Settings().Name, r.ledger.GroupOf(j), group)
+		}
+	}
+}
+
+func TestAnUpgradeFindsAnOldStudyBehindManyJobs(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	r := newSetRig(t)
+	r.ledger.Pool().Rules = 5
+	for range 100_000 {
+		r.add("", "other", 1)
+	}
+	named := func(s *schema.Submit) { s.Settings = &schema.Settings{Name: "river: flows", Labels: []string{"flood"}} }
+	public := r.mustComplete(r.add("", "a", 1, named), "")
+	r.add("", "b", 1, named, inGroup("insurer"))
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	if group := r.ledger.GroupOf(r.ledger.Job(public)); group != "insurer" {
+		t.Errorf("the study's earlier job may run in %q", group)
+	}
+}
+
+func TestAJobThatWasDeletedKeepsToTheGroupThatItsStudyGetsLater(t *testing.T) {
+	for _, rules := range []uint32{5, schema.Version} {
+		r := newSetRig(t)
+		r.ledger.Pool().Rules = rules
+		r.open(&schema.Set{Kind: study})
+		source := r.mustComplete(r.add("flows", "a", 1), "")
+		r.mustComplete(r.add("years", "b", 1), "")
+		reader := r.mustComplete(r.add("", "c", 1, func(s *schema.Submit) { s.Order.Set, s.Order.RestsOn = 0, []uint64{source} }), "")
+		r.does(r.remove(source))
+		r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		r.reload()
+		r.open(&schema.Set{Kind: study, Group: "insurer"})
+		r.does(r.remove(r.set))
+		if r.reload(); r.ledger.GroupOf(r.ledger.Job(reader)) != "insurer" {
+			t.Errorf("the reader of a job that rules %d deleted may be checked outside the group", rules)
 		}
 	}
 }

@@ -2,10 +2,17 @@ package pool
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
+
+func (r *setRig) progressFor(reader string) float64 {
+	return r.ledger.Progress(r.ledger.Set(r.set), reader)
+}
 
 // [TestLives] checks that progress never falls.
 func TestAStudyDoesNotClaimMostOfItsWorkBeforeItsShardsAreDone(t *testing.T) {
@@ -14,12 +21,12 @@ func TestAStudyDoesNotClaimMostOfItsWorkBeforeItsShardsAreDone(t *testing.T) {
 	for round := range 8 {
 		r.mustComplete(r.add(fmt.Sprint("flows-", round), "a", 2), "")
 	}
-	small := r.ledger.Set(r.set).Done()
+	small := r.progressFor("analyst")
 	years := r.add("years", "b", 1000)
 	r.compute(years, 900, "right", "ann", "bob", "cy")
-	late := r.ledger.Set(r.set).Done()
+	late := r.progressFor("analyst")
 	r.does(r.cancel(r.set))
-	if cancelled := r.ledger.Set(r.set).Done(); small > 0.5 || late < 0.85 || cancelled != late {
+	if cancelled := r.progressFor("analyst"); small > 0.5 || late < 0.85 || cancelled != late {
 		t.Errorf("it read %v after 16 shards of 1,016, %v after 916, and %v once it was cancelled", small, late, cancelled)
 	}
 }
@@ -28,7 +35,41 @@ func TestASweepThatIsExtendedJobByJobShowsWhatIsLeft(t *testing.T) {
 	r, first, second := sealedSweep(t)
 	r.add("1", "a", 16, extending(first))
 	r.add("2", "b", 16, extending(second))
-	if done := r.ledger.Set(r.set).Done(); done != 0.25 {
+	if done := r.progressFor("analyst"); done != 0.25 {
 		t.Errorf("with a quarter of each variant, it reads %v", done)
+	}
+}
+
+func TestAnUpgradeKeepsTheProgressThatAStudyHasShown(t *testing.T) {
+	r := newSetRig(t)
+	r.ledger.Pool().Rules = 5
+	r.open(&schema.Set{Kind: study})
+	r.mustComplete(r.add("flows", "a", 2), "")
+	r.mustComplete(r.add("floods", "b", 2), "")
+	r.add("years", "c", 1000)
+	before := r.progressFor("analyst")
+	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+	if r.reload(); before != 0.5 || r.progressFor("analyst") != 0.5 {
+		t.Errorf("release 0.6.0 showed two jobs of four, and now it reads %v and then %v", before, r.progressFor("analyst"))
+	}
+}
+
+func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
+	for seed := range uint64(100) {
+		r, random, shown := newSetRig(t), rand.New(rand.NewPCG(seed, 3)), map[watchedRun]float64{}
+		for range 60 {
+			if s := r.ledger.Set(r.set); s != nil && len(s.Jobs()) > 0 && random.IntN(4) == 0 {
+				readers := &schema.Settings{SharedWith: oneOf(random, nil, []string{"reader"}, []string{"other", "reader"})}
+				r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: oneOf(random, s.Jobs()...).ID(), Fields: []string{"shared_with"}, Settings: readers}}})
+			} else {
+				_ = r.enterAnyhow(random, schema.SetKind(seed%2)) // which may be refused
+			}
+			for _, reader := range []string{"reader", "other"} {
+				isShared := func(j *ledger.Job) bool { return slices.Contains(j.Settings().SharedWith, reader) }
+				if s := r.ledger.Set(r.set); s != nil && slices.ContainsFunc(s.Jobs(), isShared) {
+					r.watchProgress(s, reader, shown)
+				}
+			}
+		}
 	}
 }

@@ -185,3 +185,18 @@ func (r *setRig) enterAnyhow(random *rand.Rand, kind schema.SetKind) error {
 	}
 	return nil
 }
+
+func TestAFailedVariantIsSealedOnceItIsCutIfItsSweepIs(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 1, Assurance: screening})
+	job := r.add("1", "a", 8)
+	r.compute(job, 5, "right")
+	r.failAt(job, 5)
+	r.does(r.seal(r.set))
+	r.does(r.stopOne(job, 5))
+	if got := r.ledger.Set(r.set).Assurance(); got != standard {
+		t.Errorf("the sweep is back at %v", got)
+	}
+	r.mustComplete(r.ledger.Job(job).StoppedAs(), "")
+	r.stands("1 sealed 5/5")
+}

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -28,31 +29,53 @@ type keyNote struct {
 	FolderID string `json:"folder_id"`
 	Host     string `json:"host,omitempty"`
 	Folder   string `json:"folder,omitempty"`
+	// Machine is the last that was known. A clone of the folder's disk has the same FolderID.
+	Machine string `json:"machine,omitempty"`
 	// Jobs are those that this folder submitted before there were sets. As members, they too are kept to the study's group.
 	Jobs []string `json:"jobs,omitempty"`
 }
 
 // ownNote says what a folder owns on the pool. It keeps that if it is renamed, and a copy starts with nothing.
 func ownNote(ctx context.Context, pool *client.Client, folder string) (keyNote, error) {
+	return ownNoteOn(ctx, pool, folder, folderid.Machine(folder))
+}
+
+func ownNoteOn(ctx context.Context, pool *client.Client, folder, machine string) (keyNote, error) {
 	saved, unread := readKeyNote(folder)
 	here, unknown := folderid.Of(folder)
 	if err := errors.Join(unread, unknown); err != nil {
 		return saved, err
 	}
-	if saved.FolderID == here { // though release 0.5.0 may have run in it since
-		err := saved.inherit(ctx, pool, folder, keyNote{})
-		return saved, err
-	}
-	note := keyNote{Key: rand.Text(), FolderID: here}
+	note := keyNote{Key: rand.Text(), FolderID: here, Machine: machine}
 	note.Host, _ = os.Hostname()
 	note.Folder, _ = filepath.Abs(folder)
-	if saved.FolderID == "" && !saved.hasOriginalBeside(folder, here) {
+	switch {
+	case saved.FolderID == here && !saved.isOnAClone(folder, machine):
+		note.Key, note.Jobs, note.Machine = saved.Key, saved.Jobs, cmp.Or(machine, saved.Machine)
+		var unsaved error
+		if note.Folder != saved.Folder || note.Machine != saved.Machine {
+			unsaved = note.save(folder)
+		}
+		err := note.inherit(ctx, pool, folder, keyNote{}) // since release 0.5.0 may have run in it since
+		return note, errors.Join(unsaved, err)
+	case saved.FolderID == "" && !saved.hasOriginalBeside(folder, here):
 		if err := note.inherit(ctx, pool, folder, saved); err != nil {
 			return note, err
 		}
 	}
-	text, _ := json.Marshal(note)
-	return note, atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
+	return note, note.save(folder)
+}
+
+func (n *keyNote) save(folder string) error {
+	text, _ := json.Marshal(n)
+	return atomicfile.Write(filepath.Join(folder, keyNoteFile), text, 0o644)
+}
+
+// isOnAClone is for a folder with the note's identity. It is a clone on another machine, or if its original is still in its place.
+func (n *keyNote) isOnAClone(folder, machine string) bool {
+	hasMoved := machine != "" && n.Machine != "" && machine != n.Machine
+	there, _ := folderid.Of(n.Folder)
+	return hasMoved || there == n.FolderID && folderid.AreApart(n.Folder, folder)
 }
 
 // hasOriginalBeside reports whether the note's path leads to another folder than one, which has the same key.

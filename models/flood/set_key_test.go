@@ -155,3 +155,20 @@ func TestAFolderOwnsTheJobsThatAnEarlierReleaseRunsInItLater(t *testing.T) {
 		t.Errorf("the folder owns %+v: %v", note, err)
 	}
 }
+
+// A clone of a disk has the very same folder, so only its machine differs. A container's is unknown.
+func TestACloneOnAnotherMachineGetsItsOwnSet(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	var keys []string
+	for _, machine := range []string{"", "original", "", "original", "", "clone", "", "clone"} {
+		note, err := ownNoteOn(t.Context(), nil, folder, machine)
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys = append(keys, note.Key)
+	}
+	if keys[4] == keys[5] || len(slices.Compact(slices.Clone(keys))) != 2 {
+		t.Errorf("five runs of the original and three of its clone have the sets %v", keys)
+	}
+}

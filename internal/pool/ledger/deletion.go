@@ -165,7 +165,7 @@ func (book *jobBook) bury(j *Job) {
 		Order:    &schema.Order{Id: j.ID(), Analyst: was.Order.Analyst, Key: was.Order.Key, Extends: was.Order.Extends, RestsOn: was.Order.RestsOn},
 		Settings: &schema.Settings{},
 		Serial:   was.Serial, State: schema.State_STATE_DELETED, Ended: was.Ended, VotesDropped: true,
-		Dispute: was.Dispute, FormerReport: was.FormerReport, GroupOfSet: was.GroupOfSet,
+		Dispute: was.Dispute, FormerReport: was.FormerReport, GroupOfSet: was.GroupOfSet, FormerSet: was.FormerSet,
 	}
 	if book.RulesVersion() >= 5 {
 		j.record.Order.Group = was.Order.Group // which a later reader of its export must keep to

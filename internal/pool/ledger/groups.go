@@ -106,6 +106,7 @@ func (book *jobBook) withinSourcesGroup(order *schema.Order, setGroup string) (*
 
 // keepToGroup gives a set a group, and cancels the jobs that would go on handing its files to other machines.
 func (l *Ledger) keepToGroup(s *Set, group string) {
+	isNew := group != "" && group != s.record.Group
 	s.record.Group = group
 	for _, j := range s.jobs {
 		if j.Unfinished() && !s.allows(j.record.Order.Group) {
@@ -113,6 +114,18 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 		}
 	}
 	l.outcome.Regrouped = len(s.jobs) > 0
+	if isNew && l.RulesVersion() >= termsRules {
+		l.regroupDeleted(s)
+	}
+}
+
+// regroupDeleted passes a set's group to its deleted jobs. They may be checked again or built on, even after the set has gone.
+func (l *Ledger) regroupDeleted(s *Set) {
+	wasMember := func(j *Job) bool { return j.record.FormerSet == s.ID() }
+	for j := range l.inList(jobList{prefix: withNumbers(listKey(formerList), s.ID()), has: wasMember}, 0) {
+		j.record.GroupOfSet, l.outcome.Regrouped = s.record.Group, true
+		l.saveJob(j)
+	}
 }
 
 // SourceOfUnknownGroup returns one of an order's that may have been kept to a group, but was buried
@@ -134,18 +147,19 @@ func (l *Ledger) SourceOfUnknownGroup(order *schema.Order) *Job {
 	return nil
 }
 
-// migrateStudyGroups is for the flood studies of release 0.5.0, which had no set that could be given a group. Their jobs
-// are named "STUDY: PLACE". An ended one keeps to the group that a later job of its study, or of its very contract, has.
-func (l *Ledger) migrateStudyGroups(allInMemory bool) {
-	unread := 100_000 // the pool stands still meanwhile, and the jobs of 0.5.0 come first
+// migrateGroups notes the sets of deleted jobs, and the groups of the flood studies of release 0.5.0, which had no set that could be
+// given one. Their jobs are named "STUDY: PLACE". An ended one keeps to the group that a later job of its study, or of its very contract, has.
+func (l *Ledger) migrateGroups() {
 	type kinship struct{ analyst, by string }
 	public := map[kinship][]uint64{}
-	for j := range l.JobsAfter(0) {
-		if unread--; unread < 0 && !allInMemory {
-			return
-		}
+	matters := func(r *schema.Job) bool {
+		return r.Deleted && r.Order.Set != 0 || slices.Contains(r.Settings.GetLabels(), "flood") && (r.Order.Set == 0 || r.Order.Group != "")
+	}
+	for j := range l.jobsWhose(matters) {
 		order, settings := j.record.Order, j.record.Settings
-		if j.contract == nil || !slices.Contains(settings.Labels, "flood") {
+		if j.Deleted() {
+			j.record.FormerSet, j.record.GroupOfSet = order.Set, l.groupOfSet(j)
+			l.saveJob(j)
 			continue
 		}
 		kinships := []kinship{{order.Analyst, j.contractHash.String()}}

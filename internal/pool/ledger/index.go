@@ -27,6 +27,7 @@ const (
 	liveList       = 'l' // serial of a job that does not rest, and so is read at each start
 	readableList   = 'a' // analyst, complement of the serial
 	memberList     = 'm' // set, serial
+	formerList     = 'd' // set, serial of a member that was deleted
 	rememberedList = 'r' // serial of a sealed job with votes: its recheckBlocks
 	archivedList   = 'h' // serial
 	uncheckedList  = 'c' // complement of the serial

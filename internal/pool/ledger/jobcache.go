@@ -110,6 +110,7 @@ func (book *jobBook) reviewChanged() {
 	}
 	clear(book.changed)
 	book.changed = book.changed[:0]
+	book.directory.catchUp()
 }
 
 // isStored reports whether what was last changed at so many checkpoints can be read back. The newest may not be in the store yet.

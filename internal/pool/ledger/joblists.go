@@ -26,6 +26,9 @@ func (j *Job) listing() (l listing) {
 	if j.isMemberOf(order.Set) {
 		l.list(listKey(memberList), order.Set, serial)
 	}
+	if set := j.record.FormerSet; set != 0 {
+		l.list(listKey(formerList), set, serial)
+	}
 	if j.isSealedWithVotes() {
 		l.note(withNumbers(listKey(rememberedList), serial), uint64(j.recheckBlocks))
 	}
@@ -259,6 +262,29 @@ func (book *jobBook) allWithVotes() []*Job {
 // JobsAfter yields the jobs after a serial, deleted ones too, in order of submission.
 func (book *jobBook) JobsAfter(serial uint64) iter.Seq[*Job] {
 	return book.inList(jobList{prefix: []byte{jobKind}, has: func(*Job) bool { return true }}, serial+1)
+}
+
+// jobsWhose yields the jobs whose records pass a test, in order of submission. It reads the store in one pass, and builds no other job.
+func (book *jobBook) jobsWhose(passes func(*schema.Job) bool) iter.Seq[*Job] {
+	var serials []uint64
+	for _, j := range book.jobs {
+		serials = append(serials, j.Serial())
+	}
+	for rest, value := range book.scan([]byte{jobKind}, []byte{jobKind}) {
+		r := &schema.Job{}
+		if mustHaveRead(append([]byte{jobKind}, rest...), r.UnmarshalVT(value)); passes(r) {
+			serials = append(serials, r.Serial)
+		}
+	}
+	slices.Sort(serials)
+	serials = slices.Compact(serials)
+	return func(yield func(*Job) bool) {
+		for _, serial := range serials {
+			if j := book.jobAt(serial); passes(j.record) && !yield(j) {
+				return
+			}
+		}
+	}
 }
 
 // Jobs reads all jobs, deleted ones too, in order of submission. That is too slow for a pool at work.

@@ -21,6 +21,7 @@ type jobBook struct {
 	jobsByKey    map[submissionKey]*Job
 	setsByID     map[uint64]*Set
 	setsByKey    map[setKey][]*Set
+	directory    setDirectory
 	// These have only a part of the answer: use [jobBook.readersOf] and [jobBook.twinsOf].
 	readersAtHand map[uint64][]*Job
 	twinsAtHand   map[contract.Hash][]*Job

@@ -85,9 +85,10 @@ func (book *jobBook) holdSet(r *schema.Set) *Set {
 	return s
 }
 
-func (c *clerk) saveSet(s *Set) {
-	if s.usedAt = c.checkpoints; !s.unsaved {
-		s.unsaved, c.unsaved.sets = true, append(c.unsaved.sets, s)
+func (book *jobBook) saveSet(s *Set) {
+	book.directory.note(s)
+	if s.usedAt = book.checkpoints; !s.unsaved {
+		s.unsaved, book.unsaved.sets = true, append(book.unsaved.sets, s)
 	}
 }
 

@@ -1,5 +1,13 @@
 package ledger
 
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
 // A study's jobs come one after another, and the shards of two may differ a thousandfold in their work. So neither
 // its jobs nor its shards alone tell how far it is: its first five jobs may have 96 shards, and its sixth 40,000.
 // Its progress is the mean of both measures. A new job can lower them, so the set remembers what it has shown.
@@ -7,14 +15,36 @@ package ledger
 // allDone is the progress of a set that has no work left. A whole number is the same on every coordinator.
 const allDone = 1 << 40
 
-// Done returns the progress of the set's latest run, from 0 to 1. It never falls until that is all done.
-// From then on nothing holds it, so that the set does not read 100% while it is extended or sealed.
-func (s *Set) Done() float64 {
-	return float64(max(s.record.LeastDone%allDone, s.doneOf(s.Current()))) / allDone
+// Progress returns that of a set's latest run, from 0 to 1, by the jobs that an analyst may read. It never falls until those
+// are all done. From then on nothing holds it, so that the set does not read 100% while it is extended or sealed.
+func (c *clerk) Progress(s *Set, analyst string) float64 {
+	current, partial := s.CurrentFor(analyst)
+	if c.RulesVersion() < termsRules { // so that leaders of both releases show the same
+		return s.earlierDoneOf(current)
+	}
+	done := s.doneOf(current)
+	if !partial {
+		done = max(done, s.record.LeastDone%allDone)
+	}
+	for _, held := range s.record.ReadersProgress {
+		if held.Analyst == analyst {
+			done = max(done, held.LeastDone%allDone)
+		}
+	}
+	return float64(done) / allDone
 }
 
-// DoneAmong is [Set.Done] as if the set had only some current jobs.
-func (s *Set) DoneAmong(current []*Job) float64 { return float64(s.doneOf(current)) / allDone }
+// earlierDoneOf is the figure of version 5, which counts only jobs.
+func (s *Set) earlierDoneOf(current []*Job) (done float64) {
+	for _, j := range current {
+		done += float64(j.Done()) / float64(j.contract.Shards)
+	}
+	expected := len(current)
+	if s.record.MoreToCome {
+		expected = max(expected+1, int(s.record.Places))
+	}
+	return done / float64(max(expected, 1))
+}
 
 func (s *Set) doneOf(current []*Job) uint64 {
 	if len(current) == 0 {
@@ -44,6 +74,34 @@ func (book *jobBook) holdProgress(j *Job) {
 	if s == nil || s.heldAt == book.index || book.RulesVersion() < termsRules {
 		return
 	}
-	s.heldAt, s.record.LeastDone = book.index, max(s.record.LeastDone, s.doneOf(s.Current()))
+	s.heldAt = book.index
+	s.hold(s.doneOf)
 	book.saveSet(s)
+}
+
+// holdEarlierProgress comes as the rules rise from version 5.
+func (s *Set) holdEarlierProgress() {
+	s.hold(func(current []*Job) uint64 { return uint64(math.Ceil(s.earlierDoneOf(current) * allDone)) })
+}
+
+// hold notes what the set shows now, to its analyst and to each reader of any of its jobs.
+func (s *Set) hold(doneOf func(current []*Job) uint64) {
+	r, whole, held := s.record, s.Current(), map[string]uint64{}
+	r.LeastDone = max(r.LeastDone, doneOf(whole))
+	for _, j := range s.jobs {
+		for _, reader := range j.record.Settings.SharedWith {
+			held[reader] = 0
+		}
+	}
+	for _, earlier := range r.ReadersProgress {
+		held[earlier.Analyst] = earlier.LeastDone
+	}
+	r.ReadersProgress = nil
+	for _, reader := range slices.Sorted(maps.Keys(held)) {
+		done := r.LeastDone
+		if current, partial := s.narrowed(whole, reader); partial {
+			done = doneOf(current)
+		}
+		r.ReadersProgress = append(r.ReadersProgress, &schema.ReadersProgress{Analyst: reader, LeastDone: max(held[reader], done)})
+	}
 }

@@ -48,10 +48,22 @@ func (s *Set) Record() *schema.Set { return s.record }
 func (s *Set) Jobs() []*Job { return s.jobs }
 
 // Current returns each place's current job, in the order of [Set.Jobs].
-func (s *Set) Current() []*Job { return s.CurrentAmong(every) }
+func (s *Set) Current() []*Job { return s.currentAmong(every) }
 
-// CurrentAmong is [Set.Current] as if the set had only some of its jobs.
-func (s *Set) CurrentAmong(counts func(*Job) bool) (jobs []*Job) {
+// CurrentFor is [Set.Current] by the jobs that an analyst may read. It reports whether that leaves out any that is current.
+func (s *Set) CurrentFor(analyst string) (jobs []*Job, partial bool) {
+	return s.narrowed(s.Current(), analyst)
+}
+
+func (s *Set) narrowed(current []*Job, analyst string) (jobs []*Job, partial bool) {
+	if !slices.ContainsFunc(current, func(j *Job) bool { return !j.knownTo(analyst) }) {
+		return current, false
+	}
+	return s.currentAmong(func(j *Job) bool { return j.knownTo(analyst) }), true
+}
+
+// currentAmong is [Set.Current] as if the set had only some of its jobs.
+func (s *Set) currentAmong(counts func(*Job) bool) (jobs []*Job) {
 	for _, j := range s.jobs {
 		if s.holderAmong(j.record.Order.Place, counts) == j {
 			jobs = append(jobs, j)
@@ -111,6 +123,7 @@ func (book *jobBook) isFreeID(id uint64) bool {
 func (book *jobBook) indexMember(j *Job) {
 	if s := book.SetOf(j); s != nil {
 		s.add(j)
+		book.directory.note(s)
 	}
 }
 
@@ -132,9 +145,10 @@ func (book *jobBook) removeMember(j *Job) {
 		delete(s.places, place)
 	}
 	if book.RulesVersion() >= termsRules { // it may be checked again after the set has gone
-		j.record.GroupOfSet = s.record.Group
+		j.record.GroupOfSet, j.record.FormerSet = s.record.Group, s.ID()
 	}
 	s.jobs = unlist(s.jobs, j)
+	book.directory.note(s)
 	if len(s.jobs) == 0 && (!s.record.MoreToCome || book.RulesVersion() < termsRules) {
 		book.dropSet(s)
 	}
@@ -184,9 +198,10 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 	r.Settings.Name, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Assurance, wanted.Places
 	if l.RulesVersion() >= termsRules {
 		r.Settings.Paused = s.isPaused()
+		s.noteRun()
 	}
 	r.Began, r.Submitted, r.MoreToCome, r.CutShort, r.Cancelled = l.index, l.time, true, false, false
-	r.Shards, r.LeastDone, s.heldAt = wanted.Shards, 0, l.index
+	r.Shards, r.LeastDone, r.ReadersProgress, s.heldAt = wanted.Shards, 0, nil, l.index
 	if l.RulesVersion() >= termsRules {
 		r.EarlierReport = len(r.Settings.Report) > 0
 	} else {

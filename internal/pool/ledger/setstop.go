@@ -311,4 +311,5 @@ func (l *Ledger) runAgainShorter(j *Job, id, shards uint64) {
 	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
 	shorter, _ := l.newJobFor(order, settings) // fewer shards leave a contract valid
 	l.start(shorter)
+	l.raiseToItsSet(shorter)
 }

@@ -141,22 +141,37 @@ func (book *jobBook) takePlaceOf(origin, j *Job) {
 	}
 }
 
+// raiseToItsSet has a stop's shorter job sealed if its set is to be. The seal of a set passes over a job that has failed.
+func (l *Ledger) raiseToItsSet(j *Job) {
+	s := l.SetOf(j)
+	owesVotes := s != nil && j.Screening() && !endsScreened(s.record.Assurance) && s.holderOf(j.record.Order.Place) == j
+	if owesVotes && l.RulesVersion() >= termsRules && cmp.Or(l.checkRaise(j), l.checkSealable(j.record.Order)) == nil {
+		l.raise(j)
+	}
+}
+
 // isPaused reports whether the set's pause still shows. It ends once its jobs have all been resumed one by one.
 func (s *Set) isPaused() bool {
 	return s.record.Settings.Paused && (s.record.MoreToCome || slices.ContainsFunc(s.jobs, func(j *Job) bool { return j.Running() && j.record.Settings.Paused }))
 }
 
-// migrateUnfilledSets notes why a set has fewer jobs than places, which version 5 did not.
-func (l *Ledger) migrateUnfilledSets() {
+// migrateSets notes what version 5 did not: how far each set has shown itself to be, and why it has fewer jobs than places.
+func (l *Ledger) migrateSets() {
 	for _, id := range l.setIDs() {
 		s := l.Set(id)
-		if s == nil || s.record.MoreToCome || s.record.CutShort {
+		if s == nil {
 			continue
 		}
-		if s.record.Kind == schema.SetKind_SET_KIND_STUDY {
-			s.record.Places = uint32(len(s.Current())) // it was marked complete
-		} else {
-			s.record.MoreToCome = l.brokeOff(s)
+		s.holdEarlierProgress()
+		switch r := s.record; {
+		case r.MoreToCome || r.CutShort:
+		case r.Kind == schema.SetKind_SET_KIND_STUDY:
+			r.Places = uint32(len(s.Current())) // it was marked complete
+		default:
+			r.MoreToCome = l.brokeOff(s)
+		}
+		if s.record.Began == 0 && len(s.jobs) > 0 { // it was gathered by its labels
+			s.record.Began = s.jobs[0].LogIndex()
 		}
 		l.saveSet(s)
 	}

@@ -90,6 +90,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 	l.awaitSources(shorter)
 	l.finishReviews()
 	l.failIfDecided(shorter)
+	l.raiseToItsSet(shorter)
 	l.outcome.Job = shorter.ID()
 	return nil
 }

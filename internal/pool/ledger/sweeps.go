@@ -79,7 +79,9 @@ func (book *jobBook) gatherByLabels(j *Job) {
 			Settings: &schema.Settings{Name: j.record.Settings.Name, Labels: []string{"sweep:" + v.key}}, Places: v.places, Submitted: j.Submitted(),
 			MoreToCome: book.RulesVersion() >= termsRules,
 		})
-		s = book.Set(id)
+		if s = book.Set(id); book.RulesVersion() >= termsRules {
+			s.record.Began = j.LogIndex()
+		}
 	}
 	if len(s.jobs) >= MaxSetJobs {
 		return

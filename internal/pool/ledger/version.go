@@ -11,7 +11,6 @@ func (c *clerk) RulesVersion() uint32 { return c.pool.Rules }
 
 // raiseRules brings the records of each version into the shape that the next expects.
 func (l *Ledger) raiseRules(version uint32) {
-	allInMemory := l.pool.Rules < indexRules
 	if l.pool.Rules == 1 && version >= 2 {
 		l.pool.Rules = 2
 		l.migrateOwners()
@@ -38,8 +37,8 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateBurials()
 		l.migrateArbiters()
 		l.beginWarningSeals()
-		l.migrateUnfilledSets()
-		l.migrateStudyGroups(allInMemory)
+		l.migrateSets()
+		l.migrateGroups()
 	}
 }
 
