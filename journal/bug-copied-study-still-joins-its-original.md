@@ -8,6 +8,6 @@ A tester, a model, found this. If the original folder had been renamed, or had t
 
 **Cost.** A folder that moves to another disk is a copy, and is computed afresh. So is one on a file system whose numbers change when it is mounted again. Nothing is lost by that.
 
-**What it cannot tell.** A clone of a whole disk has the very same folders. The host's name could show that, but a container has a new name in every run, and a shared folder has several hosts.
+**What it cannot tell.** [A clone of a whole disk](bug-cloned-disk-shares-a-study.md) has the very same folders.
 
 **Tests.** `TestAMovedFolderKeepsItsSetAndACopyGetsItsOwn` copies, renames and deletes folders at random among four names. It fails if the identity is not compared. The tester's script passes. The code for macOS and Windows was only built.

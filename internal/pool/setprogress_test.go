@@ -10,8 +10,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-func (r *setRig) progressFor(reader string) float64 {
-	return r.ledger.Progress(r.ledger.Set(r.set), reader)
+func (r *setRig) shown() float64 {
+	return r.ledger.Progress(r.ledger.Set(r.set), "analyst")
 }
 
 // [TestLives] checks that progress never falls.
@@ -21,12 +21,12 @@ func TestAStudyDoesNotClaimMostOfItsWorkBeforeItsShardsAreDone(t *testing.T) {
 	for round := range 8 {
 		r.mustComplete(r.add(fmt.Sprint("flows-", round), "a", 2), "")
 	}
-	small := r.progressFor("analyst")
+	small := r.shown()
 	years := r.add("years", "b", 1000)
 	r.compute(years, 900, "right", "ann", "bob", "cy")
-	late := r.progressFor("analyst")
+	late := r.shown()
 	r.does(r.cancel(r.set))
-	if cancelled := r.progressFor("analyst"); small > 0.5 || late < 0.85 || cancelled != late {
+	if cancelled := r.shown(); small > 0.5 || late < 0.85 || cancelled != late {
 		t.Errorf("it read %v after 16 shards of 1,016, %v after 916, and %v once it was cancelled", small, late, cancelled)
 	}
 }
@@ -35,7 +35,7 @@ func TestASweepThatIsExtendedJobByJobShowsWhatIsLeft(t *testing.T) {
 	r, first, second := sealedSweep(t)
 	r.add("1", "a", 16, extending(first))
 	r.add("2", "b", 16, extending(second))
-	if done := r.progressFor("analyst"); done != 0.25 {
+	if done := r.shown(); done != 0.25 {
 		t.Errorf("with a quarter of each variant, it reads %v", done)
 	}
 }
@@ -47,10 +47,10 @@ func TestAnUpgradeKeepsTheProgressThatAStudyHasShown(t *testing.T) {
 	r.mustComplete(r.add("flows", "a", 2), "")
 	r.mustComplete(r.add("floods", "b", 2), "")
 	r.add("years", "c", 1000)
-	before := r.progressFor("analyst")
+	before := r.shown()
 	r.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
-	if r.reload(); before != 0.5 || r.progressFor("analyst") != 0.5 {
-		t.Errorf("release 0.6.0 showed two jobs of four, and now it reads %v and then %v", before, r.progressFor("analyst"))
+	if r.reload(); before != 0.5 || r.shown() != 0.5 {
+		t.Errorf("release 0.6.0 showed two jobs of four, and now it reads %v and then %v", before, r.shown())
 	}
 }
 
