@@ -114,11 +114,23 @@ func (c *call) checkQuery() error {
 		if len(values) > 1 {
 			return invalid("the query has %.40q more than once", name)
 		}
+		if _, err := strconv.ParseBool(cmp.Or(values[0], "false")); err != nil && slices.Contains(switches, name) {
+			return invalid("%s is %.40q, but must be true or false", name, values[0])
+		}
 	}
 	return nil
 }
 
 func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }
+
+// switches are the query parameters that are true or false.
+var switches = []string{"accept_loss", "disputed", "partial", "private", "raw", "sets"}
+
+// isOn reads one of the switches. It takes True and 1 too, as other languages write them.
+func (c *call) isOn(name string) bool {
+	on, _ := strconv.ParseBool(c.parameter(name))
+	return on
+}
 
 // number reads a query parameter that is zero if absent, and never negative.
 func (c *call) number(name string, most float64) (float64, error) {
@@ -130,12 +142,20 @@ func (c *call) number(name string, most float64) (float64, error) {
 	return n, nil
 }
 
+// allowOnly is for a request in which a misspelt parameter would do harm.
+func (c *call) allowOnly(parameters ...string) error {
+	for name := range c.URL.Query() {
+		if !slices.Contains(parameters, name) {
+			return invalid("this request has no parameter %.40q", name)
+		}
+	}
+	return nil
+}
+
 // paging reads where a page of a list starts, and its size. It refuses all but the list's filters, since a misspelt one would match everything.
 func (c *call) paging(filters ...string) (after string, size int, err error) {
-	for name := range c.URL.Query() {
-		if name != "after" && name != "limit" && !slices.Contains(filters, name) {
-			return "", 0, invalid("this list has no parameter %.40q", name)
-		}
+	if err := c.allowOnly(append(filters, "after", "limit")...); err != nil {
+		return "", 0, err
 	}
 	limit, err := c.number("limit", maxPageSize)
 	return c.parameter("after"), cmp.Or(int(limit), defaultPageSize), err

@@ -259,17 +259,19 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 	terms, order := *job.contract, job.record.Order
 	terms.Shards, order.Key, order.Extends = shards, rerunKey(job, shards), 0
 	// The key of a deleted job is spent, so each rerun that was deleted gives the next one its key.
-	err := s.check(func(l *ledger.Ledger) error {
+	err := s.check(func(l *ledger.Ledger) (err error) {
 		for j := l.JobByKey(order.Analyst, order.Key); j != nil && j.Deleted(); j = l.JobByKey(order.Analyst, order.Key) {
 			order.Key = rerunKey(job, shards) + ":after:" + ledger.JobName(j.ID())
 		}
 		if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
-			order.Assurance = earlier.Order().Assurance // the longer job may have been sealed since
+			order.Assurance, order.Group = earlier.Order().Assurance, earlier.Order().Group // the longer job's may have changed since
+		} else {
+			order.Group, err = l.GroupOfRerun(l.Job(job.id))
 		}
 		if !l.PassesOnItsPlace(l.Job(job.id)) {
 			order.Place = ""
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, err

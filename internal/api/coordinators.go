@@ -67,7 +67,7 @@ func (s *server) removeCoordinator(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, acceptLoss := "remove coordinator "+removed.Name, c.URL.Query().Get("accept_loss") == "true"
+	request, acceptLoss := "remove coordinator "+removed.Name, c.isOn("accept_loss")
 	if acceptLoss {
 		request += ", accepting the loss of what only it holds"
 	}

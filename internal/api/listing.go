@@ -31,7 +31,7 @@ func readListFilter(c *call) (f listFilter, err error) {
 		return f, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", f.state)
 	}
 	if name := c.parameter("set"); name == "" {
-		f.foldsSets = c.parameter("sets") == "true"
+		f.foldsSets = c.isOn("sets")
 	} else if f.set, err = ledger.ParseJobName(name); err != nil || f.set == 0 {
 		return f, invalid("set is %.40q, which is no id of a study or a sweep", name)
 	}

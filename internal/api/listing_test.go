@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -163,5 +164,21 @@ func TestAnEarlierRunsReportShowsOnlyIfTheLatestGaveNoResult(t *testing.T) {
 	c.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: study}})
 	if onceCancelled := fetch[client.Job](c, path).HasReport; whileRunning || !onceCancelled {
 		t.Errorf("the rerun had a report: %v; once cancelled: %v", whileRunning, onceCancelled)
+	}
+}
+
+func TestAReportThatIsMeantToBePrivateIsNeverShared(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 0, 0, 1)
+	const public = "<title>The river</title>"
+	c.send(t.Context(), "analyst", http.MethodPut, "/jobs/1/report", public)
+	for query, want := range map[string]int{"private=True": 200, "private=1": 200, "private=yes": 400, "private": 400, "Private=true": 400} {
+		status := c.send(t.Context(), "analyst", http.MethodPut, "/jobs/1/report?"+query, "<title>Confidential</title>")
+		_ = c.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+			if shared := contract.Hash(l.Job(1).Report()) != contract.HashOf([]byte(public)); status != want || shared {
+				t.Errorf("%s gives %d, and the report is shared: %v", query, status, shared)
+			}
+			return nil
+		})
 	}
 }

@@ -47,7 +47,7 @@ func (s *server) valueOf(c *call, job snapshot) (value *reduce.Value, provisiona
 		value, err = s.node.Root(c.Context(), job.id)
 	case client.Running, client.Paused, client.Failed:
 		// A script that has waited for a job's end would take any outputs for its result.
-		if job.view.State != client.Failed || c.parameter("partial") == "true" {
+		if job.view.State != client.Failed || c.isOn("partial") {
 			value, provisional, err = s.node.Provisional(c.Context(), job.id)
 		}
 	}
@@ -128,7 +128,7 @@ func (s *server) getExport(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "job %s is screened, and only a sealed job can be exported: `tidepool seal %[1]s` buys the missing votes", job.view.ID)
 	case job.view.State != client.Sealed:
 		return nil, refuse(http.StatusConflict, "job %s is %s, and only a sealed job can be exported", job.view.ID, job.view.State)
-	case job.view.Dispute != nil && c.parameter("disputed") != "true":
+	case job.view.Dispute != nil && !c.isOn("disputed"):
 		// The seal was signed before the dispute, so the file itself would look sound.
 		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, run `tidepool export %[1]s --disputed`", job.view.ID, job.view.Dispute)
 	}

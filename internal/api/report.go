@@ -30,12 +30,18 @@ const disputedPage = `<!doctype html><meta charset="utf-8"><title>Disputed</titl
 `
 
 func (s *server) putReport(c *call, job snapshot) (any, error) {
+	if err := c.allowOnly("private"); err != nil {
+		return nil, err
+	}
+	if c.URL.Query().Has("private") && c.parameter("private") == "" {
+		return nil, invalid("private must be true or false")
+	}
 	blob, err := s.upload(c, maxReportBytes)
 	if err != nil {
 		return nil, err
 	}
 	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
-	if strings.HasSuffix(c.Pattern, "/private-report") || c.parameter("private") == "true" {
+	if strings.HasSuffix(c.Pattern, "/private-report") || c.isOn("private") {
 		configure.Settings, configure.Fields = &schema.Settings{PrivateReport: blob.Hash[:]}, []string{"private_report"}
 	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
@@ -54,12 +60,12 @@ func (s *server) getReport(c *call) (any, error) {
 		shown = contract.Hash(private)
 	}
 	notice, err := s.disputeNotice(c, job, shown)
-	if notice != "" && c.parameter("disputed") != "true" || err != nil {
+	if notice != "" && !c.isOn("disputed") || err != nil {
 		return download{htmlType, "", copying(strings.NewReader(notice))}, err
 	}
 	report, err := s.files.OpenBlob(c.Context(), shown)
 	switch {
-	case c.parameter("raw") == "true":
+	case c.isOn("raw"):
 		return download{"application/octet-stream", "report.html", copying(report)}, err
 	case own: // who cannot be deceived by it. Without a frame it prints whole.
 		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.view.Analyst), job.view.Noun(), job.view.ID)

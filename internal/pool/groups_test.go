@@ -192,3 +192,46 @@ func TestDeletingAStudyThatGotAGroupStrandsNoReaderInAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStopOfASweepMovesAJobToAnotherGroup(t *testing.T) {
+	for _, first := range someGroups {
+		for _, later := range someGroups[1:] {
+			r := newGroupRig(t, schema.Version)
+			r.open(&schema.Set{Kind: sweep, Places: 1, Group: first})
+			r.add("1", "a", 3)
+			for range 8 {
+				r.work()
+			}
+			clear(r.issued)
+			r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Group: later}}})
+			if refused := r.stopAll(2) != nil; refused != (first != "" && first != later) {
+				t.Errorf("a sweep moved from %q to %q, and its stop is refused: %v", first, later, refused)
+			} else if !refused {
+				r.work()
+				if leak := r.leak(); leak != "" || r.leases == 0 {
+					t.Errorf("of %d leases: %s", r.leases, leak)
+				}
+			}
+		}
+	}
+}
+
+func TestLostFilesAreMadeAgainInTheGroupThatMadeThem(t *testing.T) {
+	for _, version := range []uint32{5, schema.Version} {
+		for first, want := range map[string]string{"north": "north", "": "south"} {
+			l := &life{setRig: newGroupRig(t, version).setRig, random: rand.New(rand.NewPCG(1, 2))}
+			l.open(&schema.Set{Kind: study, Group: first})
+			l.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
+			terms := contract.Contract{Kernel: testKernel, Shards: 2, MemoryBytes: contract.PageBytes, Outputs: []contract.Output{{Name: "f", Reduce: contract.Files, MaxBytes: 100}}}
+			j := l.ledger.Job(l.add("maps", "", 2, func(s *schema.Submit) { s.Order.Contract = terms.Encode() }))
+			l.runToItsEnd(j)
+			l.open(&schema.Set{Kind: study, Group: "south"})
+			loss := l.ledger.JobsLackingCrates(func(*schema.Object) bool { return true })[0]
+			loss.NewId = l.newID()
+			l.must(&schema.Command{Op: &schema.Command_LoseCrates{LoseCrates: loss}})
+			if got := l.ledger.GroupOf(l.ledger.MenderOf(j)); got != want {
+				t.Errorf("under rules %d, the files of %q are made again in %q", version, first, got)
+			}
+		}
+	}
+}

@@ -42,6 +42,9 @@ func TestAStudyFromBeforeSetsKeepsToTheGroupThatItMovedInto(t *testing.T) {
 		if j := r.ledger.Job(id); r.ledger.GroupOf(j) != group {
 			t.Errorf("%s may run in %q, want %q", j.Settings().Name, r.ledger.GroupOf(j), group)
 		}
+		if rerun, err := r.ledger.GroupOfRerun(r.ledger.Job(id)); rerun != group || err != nil {
+			t.Errorf("a job of %q is run again in %q: %v", group, rerun, err)
+		}
 	}
 }
 

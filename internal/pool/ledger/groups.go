@@ -21,7 +21,7 @@ const Nobody = "\x00"
 // That is the group that the job or its sources were submitted in. If they have none, it is the one that their
 // sets have been kept to since. It differs between releases under one version of the rules, so Apply must not ask it.
 func (book *jobBook) GroupOf(j *Job) string {
-	asSubmitted := func(j *Job) string { return j.record.Order.Group }
+	asSubmitted := func(j *Job) string { return book.originOf(j).record.Order.Group }
 	if group := book.inheritedGroup(j, asSubmitted, map[*Job]string{}); group != "" {
 		return group
 	}
@@ -33,11 +33,24 @@ func (book *jobBook) GroupFor(order *schema.Order) string {
 	return book.GroupOf(&Job{record: &schema.Job{Order: order}})
 }
 
-// groupOfSet takes a mender for the job whose files it makes again.
-func (book *jobBook) groupOfSet(j *Job) string {
-	if j.record.Order.Mends != 0 {
-		j = book.Job(j.record.Order.Mends)
+// originOf takes a mender for the job whose files it makes again.
+func (book *jobBook) originOf(j *Job) *Job { return cmp.Or(book.Job(j.record.Order.Mends), j) }
+
+// GroupOfRerun returns that of a new job which runs another's shards again. It has that one's files, but need not name it
+// as a source, so its order must carry the group. Apply must not ask it.
+func (book *jobBook) GroupOfRerun(j *Job) (string, error) {
+	switch group, s := book.GroupOf(j), book.SetOf(j); {
+	case group == Nobody:
+		return "", refuse("job %s has the data of two groups, so no machine may run it again", JobName(j.ID()))
+	case group != "" && s != nil && !s.allows(group):
+		return "", s.refuseOutsider(j)
+	default:
+		return group, nil
 	}
+}
+
+func (book *jobBook) groupOfSet(j *Job) string {
+	j = book.originOf(j)
 	if s := book.Set(j.record.Order.Set); s != nil {
 		return s.record.Group
 	}

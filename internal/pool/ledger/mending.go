@@ -120,7 +120,7 @@ func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schem
 	order := j.record.Order.CloneVT()
 	order.Id, order.Mends, order.Key, order.Extends = id, j.ID(), "", 0
 	order.Set, order.Place, order.Parameters, order.Abreast = 0, "", nil, false
-	if l.OutsideItsGroup(j) && (!j.Deleted() || l.RulesVersion() >= 6) {
+	if l.OutsideItsGroup(j) && !j.Deleted() && l.RulesVersion() < 6 { // [jobBook.GroupOf] goes by j all the same
 		order.Group = l.Set(j.record.Order.Set).record.Group
 	}
 	mender, err := l.newJobFor(order, &schema.Settings{Name: "lost files of " + JobName(j.ID()), Priority: j.record.Settings.Priority})

@@ -39,10 +39,15 @@ func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
 		return nil, err
 	}
 	for _, cut := range cuts {
-		if cut.Rerun != nil {
-			if err := cmp.Or(book.checkSources(cut.Rerun.record.Order), s.checkTakes(true)); err != nil {
-				return nil, err
-			}
+		if cut.Rerun == nil {
+			continue
+		}
+		order := cut.Rerun.record.Order
+		if order.Group != "" && !s.allows(order.Group) && book.RulesVersion() >= termsRules {
+			return nil, s.refuseOutsider(cut.Rerun)
+		}
+		if err := cmp.Or(book.checkSources(order), s.checkTakes(true)); err != nil {
+			return nil, err
 		}
 	}
 	if len(s.jobs)+len(cuts) > MaxSetJobs {
@@ -51,11 +56,16 @@ func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
 	return cuts, nil
 }
 
-// CheckCuts refuses a plan that would throw away more than its analyst can have meant. It is no rule of [Ledger.Apply],
+// CheckCuts refuses a plan that would leave a group, or throw away more than its analyst can have meant. It is no rule of [Ledger.Apply],
 // so the leader can ask it under any version of the rules.
 func (book *jobBook) CheckCuts(s *Set, cuts []Cut, namesShards bool) error {
 	var done, kept uint64
 	for _, cut := range cuts {
+		if cut.Rerun != nil {
+			if _, err := book.GroupOfRerun(cut.Rerun); err != nil {
+				return err
+			}
+		}
 		var furthest uint64
 		for _, j := range cut.ends() {
 			if err := book.CheckNoneRestsOn(j); err != nil {
