@@ -1,11 +1,13 @@
 # A gateway stops keeping revocations
 
-**Found by** a tester, a model, in attacking [the fix for revocations](bug-restore-revives-revoked-tokens.md). This bug is open.
+**Found by** a tester, a model, in attacking [the fix for revocations](bug-restore-revives-revoked-tokens.md). No release had it.
 
-**How it shows.** If a restore is abandoned for the old data, a gateway notes no more revocations until its `revoked.v1` is deleted, so the next restore undoes them.
+**How it showed.** If a restore is abandoned for the old data, a gateway notes no more revocations until its `revoked.v1` is deleted, so the next restore undoes them.
 
 **Cause.** That file has the abandoned epoch's list, which the pool neither heeds nor replaces.
 
-**A fix to try.** Drop it with `founded.v1`.
+**Fix.** A leader heeds [a list of any epoch](token-stamps.md), and then gives its own.
 
-**Test.** `scenarios/known-bug-gateway-stops-keeping-revocations.py` is expected to fail.
+**Cost.** What was revoked or replaced in the abandoned restore is so in the old data too.
+
+**Test.** `TestAGatewayKeepsRevocationsAfterARestoreIsAbandoned`.

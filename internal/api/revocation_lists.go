@@ -18,7 +18,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 const (
@@ -68,32 +67,76 @@ type signedList struct {
 }
 
 // ownRevocations returns none while the pool is halted, or may yet have the revoked gateways of other keys.
-func (s *server) ownRevocations() (peer.Revocations, error) {
+func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	cached := &s.signedList
 	cached.mu.Lock()
 	defer cached.mu.Unlock()
 	term := s.node.Replica().Status().Term
-	var withheld bool
-	list, err := read(s, func(l *ledger.Ledger) (list *revocationList, _ error) {
+	var withheld, current bool
+	err := s.check(func(l *ledger.Ledger) error {
 		withheld = l.Pool().Halted != "" || cmp.Or(l.Pool().Keys, string(s.FirstPin)) != string(s.FirstPin)
-		if !withheld && (cached.term != term || cached.index != l.LastRevocation()) {
-			cached.term, cached.index = term, l.LastRevocation()
-			list = &revocationList{l.Pool().Epoch, l.LastAudit(), l.Revocations()}
-		}
-		return list, nil
+		current = cached.term == term && cached.index == l.LastRevocation()
+		return nil
 	})
 	if err != nil || withheld {
 		return peer.Revocations{}, err
+	} else if current {
+		return cached.Revocations, nil
 	}
-	if list != nil {
-		if list.Change.Index == 0 {
-			list.Change = s.lastStoredAudit()
-		}
-		// That hash would let a gateway found a pool.
-		list.Operators = slices.DeleteFunc(list.Operators, func(o ledger.AccountTokens) bool { return bytes.Equal(o.Current, s.FirstTokenHash[:]) })
-		cached.Revocations = list.sign(s.SigningKey)
+	var list revocationList
+	var index uint64
+	err = s.withStamps(ctx, func(stamped []*schema.Account) error {
+		return s.check(func(l *ledger.Ledger) error {
+			list, index = revocationList{l.Pool().Epoch, l.LastAudit(), l.Revocations(stamped)}, l.LastRevocation()
+			return nil
+		})
+	})
+	if err != nil {
+		return peer.Revocations{}, err
 	}
+	if list.Change.Index == 0 {
+		list.Change = s.lastStoredAudit()
+	}
+	// That hash would let a gateway found a pool.
+	list.Tokens = slices.DeleteFunc(list.Tokens, func(a *schema.Account) bool { return bytes.Equal(a.TokenHash, s.FirstTokenHash[:]) })
+	cached.term, cached.index, cached.Revocations = term, index, list.sign(s.SigningKey)
 	return cached.Revocations, nil
+}
+
+// withStamps gives use the tokens from earlier rules, with their stamps. No account changes meanwhile.
+func (s *server) withStamps(ctx context.Context, use func(stamped []*schema.Account) error) error {
+	end, err := s.beginEditOfAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	defer end()
+	accounts, err := read(s, func(l *ledger.Ledger) (accounts []*schema.Account, _ error) {
+		for _, account := range l.Accounts() {
+			accounts = append(accounts, account.CloneVT())
+		}
+		return accounts, nil
+	})
+	if err == nil {
+		accounts, err = ledger.StampEarlierTokens(accounts, s.node.Replica().Store())
+	}
+	if err != nil {
+		return err
+	}
+	return use(accounts)
+}
+
+// storeStamps spares an upgraded pool from reading its audit log for each list.
+func (s *server) storeStamps(ctx context.Context) error {
+	due, err := read(s, func(l *ledger.Ledger) (bool, error) {
+		return l.RulesVersion() >= 6 && l.HasUnstampedTokens(), nil
+	})
+	if !due {
+		return err
+	}
+	return s.withStamps(ctx, func(stamped []*schema.Account) error {
+		_, err := s.node.Do(ctx, &schema.Command{Op: &schema.Command_Carry{Carry: &schema.Carried{Tokens: stamped}}})
+		return err
+	})
 }
 
 // compareRevocations is for [peer.RevocationsPath].
@@ -103,33 +146,32 @@ func (s *server) compareRevocations(r *http.Request, theirs peer.Revocations) (p
 			return peer.Revocations{}, err
 		}
 	}
-	own, err := s.ownRevocations()
+	own, err := s.ownRevocations(r.Context())
 	if theirs.Digest != "" && theirs.Signed == "" {
 		own.Signed = ""
 	}
 	return own, err
 }
 
-// heedRevocations repeats those that a restore or a new epoch has given up. It reports whether the pool's own list can now stand for this one.
+// heedRevocations repeats what the pool's history lacks, whatever the list's epoch, and in a halt too.
+// It reports whether the pool's own list can now stand for this one.
 func (s *server) heedRevocations(ctx context.Context, list revocationList) (covered bool, err error) {
-	var line timeline.Timeline
-	if err := s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { line = l.Timeline(); return nil }); err != nil {
+	if err := s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { covered = l.RulesVersion() >= 6; return nil }); err != nil {
 		return false, err
 	}
-	if lacks, err := s.lacksAuditEntry(list.Change); err != nil || !lacks || !line.Supersedes(list.Epoch) {
-		return !lacks, err
+	if lacks, err := s.lacksAuditEntry(list.Change); !lacks {
+		return true, err
 	}
-	end, err := s.beginEditOfAccounts(ctx)
-	if err != nil {
-		return false, err
-	}
-	defer end()
-	defer s.changes.ring()
-	defer s.endRevoked(nil)
-	commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) { return l.CommandsToRepeat(list.Revocations), nil })
-	for i := 0; i < len(commands) && err == nil; i++ {
-		commands[i].Actor = "(repeated)"
-		_, err = s.node.Do(ctx, commands[i])
-	}
-	return true, err
+	return covered, s.withStamps(ctx, func(stamped []*schema.Account) error {
+		defer s.changes.ring()
+		defer s.endRevoked(nil)
+		commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) {
+			return l.CommandsToRepeat(list.Revocations, stamped), nil
+		})
+		for i := 0; i < len(commands) && err == nil; i++ {
+			commands[i].Actor = ledger.RepeatActor
+			_, err = s.node.Do(ctx, commands[i])
+		}
+		return err
+	})
 }

@@ -2,7 +2,10 @@ package node_test
 
 import (
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -133,4 +136,74 @@ func TestALeaderThatHasRestartedGivesAReceiptForItsLastChange(t *testing.T) {
 	goBack("c1", "g1")
 	p.start("c1", "g1")
 	p.awaitHalt("A gateway or keeper holds its receipt")
+}
+
+// forget deletes a file of a gateway that is down.
+func (p *pool) forget(gateway, file string) {
+	p.t.Helper()
+	for _, folder := range []string{p.Folder(gateway), p.config(gateway).Data} {
+		p.check(filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+			if filepath.Base(path) == file {
+				return os.Remove(path)
+			}
+			return err
+		}))
+	}
+}
+
+func TestASecondRestoreKeepsWhatTheFirstHadNoAccountFor(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	monday := p.backUp()
+	ended := must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"})).Token
+	tuesday := p.backUp()
+	must(p.operator(0).RevokeToken(ctx, "bob"))
+	reissued := must(p.operator(0).NewToken(ctx, "bob")).Token
+	p.loseAndRestore(monday)
+	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(ctx, client.NewAccount{Name: "cy"})) })
+	if p.loseAndRestore(tuesday); p.accepts(ended, 0) || !p.accepts(reissued, 0) {
+		t.Error("the revoked token works, or its successor does not")
+	}
+}
+
+func TestAHaltedPoolRepeatsRevocationsBeforeItsNewEpoch(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"}))
+	p.stop("c1")
+	goBack := p.snapshot("c1")
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(ctx, "bob")) })
+	p.stop("c1")
+	goBack("c1")
+	p.start("c1")
+	p.awaitHalt("rolled back")
+	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); !strings.Contains(log, `revoked account "bob"`) {
+		t.Error(log)
+	}
+}
+
+func TestAGatewayKeepsRevocationsAfterARestoreIsAbandoned(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	ended := must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"})).Token
+	backup := p.backUp()
+	p.stop("c1")
+	goBack := p.snapshot("c1")
+	p.start("c1")
+	p.loseAndRestore(backup)
+	p.witnessed("g1", func(operator *client.Client) { must(operator.BanKey(ctx, strings.Repeat("ab", 32))) })
+	p.stop("c1", "g1")
+	goBack("c1")
+	p.forget("g1", "founded.v1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(ctx, "bob")) })
+	if p.loseAndRestore(backup); p.accepts(ended, 0) {
+		t.Error("the revoked token works")
+	}
 }

@@ -87,7 +87,8 @@ func TestARevokedTokenNeverWorksThroughAGatewayThatSawItsRevocation(t *testing.T
 	}
 	goBack(all...)
 	p.start("c1", "c2", "c3", "g1")
-	isRefused("rolled back")
+	isRefused("was revoked")
+	p.awaitHalt("rolled back")
 
 	p.stop(all...)
 	goForward(all...)
@@ -110,6 +111,7 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(t.Context(), "dismissed")) })
 	p.stop("c1", "g1")
+	p.forget("g1", "revoked.v1") // a gateway of an earlier release has only the receipt
 	goBack("c1")
 	for range 2 { // the second leader finds the pool halted already
 		p.start("c1", "g1")

@@ -66,7 +66,7 @@ func (d *Directory) compareRevocations(ctx context.Context, client Client, leade
 
 func exchange(ctx context.Context, client Client, leader string, own Revocations) (Revocations, error) {
 	var first, second Revocations
-	if err := ask(ctx, client, leader+RevocationsPath, Revocations{Digest: own.Digest}, &first); err != nil || first.Signed != "" || first.Digest == "" {
+	if err := ask(ctx, client, leader+RevocationsPath, Revocations{Digest: own.Digest}, &first); err != nil || first.Signed != "" {
 		return first, err
 	} else if first.Digest == own.Digest {
 		return own, nil

@@ -34,7 +34,10 @@ type Testimony struct {
 // Show returns once a new leader has halted, if it has lost a change that was seen here, or has repeated the revocations
 // that a restore has lost. It waits for a slow one until ctx ends. After any other failure, [Directory.Witness] tries again.
 func (d *Directory) Show(ctx context.Context, client Client, leader string) {
-	for tooSlow := len(d.seen()) > 0; tooSlow && ctx.Err() == nil; {
+	d.mu.Lock()
+	hasSeen := len(d.receipts)+len(d.revocations) > 0
+	d.mu.Unlock()
+	for tooSlow := hasSeen; tooSlow && ctx.Err() == nil; {
 		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen()}, new(string))
 		if err == nil {
 			_, err = d.compareRevocations(ctx, client, leader)
@@ -47,18 +50,18 @@ func (d *Directory) Show(ctx context.Context, client Client, leader string) {
 // [Directory.HearLeader] stores the receipt. That for a revocation is stored before it is shown, since the leader then confirms it.
 func (d *Directory) Witness(ctx context.Context, client Client, followed func() (address string, ok bool)) {
 	defer client.CloseIdleConnections()
-	var compared bool
+	var comparedWith string
 	for pause := witnessPause; wait.For(ctx, pause); {
 		leader, ok := followed()
 		if !ok {
+			comparedWith = ""
 			continue
 		}
 		var newest string
 		var revoked bool
 		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen(), Hold: true}, &newest)
-		if err == nil && (newest != "" || !compared) {
+		if err == nil && (newest != "" || comparedWith != leader) {
 			revoked, err = d.compareRevocations(ctx, client, leader)
-			compared = err == nil
 		}
 		if newest != "" {
 			d.mu.Lock()
@@ -68,8 +71,8 @@ func (d *Directory) Witness(ctx context.Context, client Client, followed func() 
 		if revoked {
 			d.storeReceipt()
 		}
-		if pause = witnessPause; err != nil {
-			pause = WitnessHold / 5
+		if pause, comparedWith = witnessPause, leader; err != nil {
+			pause, comparedWith = WitnessHold/5, "" // it may come back halted, and then gives no receipt
 		}
 	}
 	d.storeReceipt()

@@ -82,7 +82,7 @@ func (book *accountBook) putAccount(account *schema.Account) error {
 	}
 	book.outcome.newToken = old != nil && isHash(account.TokenHash) && !bytes.Equal(old.TokenHash, account.TokenHash)
 	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), book.time), old.GetSignOuts()
-	book.keepFormerTokens(old, account)
+	book.stampToken(old, account)
 	book.indexAccount(account)
 	book.save(nameKey(accountKind, account.Name), account)
 	return nil

@@ -61,7 +61,10 @@ func (m AuditMark) IsIn(store Reader) (found bool, err error) {
 	return found, err
 }
 
-const submittedJob, stoppedAsJob = "submitted job ", " early, as job "
+const (
+	submittedJob, stoppedAsJob   = "submitted job ", " early, as job "
+	gaveNewToken, revokedAccount = "gave account %q a new token", "revoked account %q"
+)
 
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
@@ -87,7 +90,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("stopped %s early", l.nameOf(op.StopSet.Set))
 	case *schema.Command_PutAccount:
 		if l.outcome.newToken && l.RulesVersion() >= 4 {
-			return fmt.Sprintf("gave account %q a new token", op.PutAccount.Name)
+			return fmt.Sprintf(gaveNewToken, op.PutAccount.Name)
 		}
 		return describeAccount(op.PutAccount)
 	case *schema.Command_PutInvitation:
@@ -121,6 +124,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return "halted the pool: " + op.Halt
 	case *schema.Command_RevokeGateway:
 		return "revoked gateway " + op.RevokeGateway
+	case *schema.Command_Carry:
+		return "noted the tokens and revoked invitations of another state of the pool"
 	case *schema.Command_HeartbeatMs:
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
 	case *schema.Command_OldestAgent:
@@ -155,7 +160,7 @@ func (book *workerBook) describeWorker(id uint32) string {
 
 func describeAccount(account *schema.Account) string {
 	if len(account.TokenHash) == 0 {
-		return fmt.Sprintf("revoked account %q", account.Name)
+		return fmt.Sprintf(revokedAccount, account.Name)
 	}
 	role := "analyst"
 	if account.Role == schema.Role_ROLE_OPERATOR {

@@ -72,8 +72,8 @@ type Outcome struct {
 
 	// newToken says that an account which was there before has been given another token.
 	newToken bool
-	// endedToken says that a token has been revoked or replaced.
-	endedToken bool
+	// changedToken says so too, or that its token has been revoked.
+	changedToken bool
 }
 
 // A BlockRef names a block without keeping its page in memory.
@@ -231,6 +231,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		}
 	case *schema.Command_NoteKeys:
 		l.noteKeys(op.NoteKeys)
+	case *schema.Command_Carry:
+		l.carry(op.Carry)
 	case *schema.Command_NoteBucket:
 		l.pool.Bucket = op.NoteBucket
 	case *schema.Command_HeartbeatMs:

@@ -132,7 +132,7 @@ func (p *patcher) takeTheirRecords(w Writer) error {
 			case accountKind:
 				account := &schema.Account{}
 				take = take && account.UnmarshalVT(value) == nil
-				account.TokenHash, account.FormerTokens = nil, append(account.FormerTokens, 0) // or it would pass for revoked in any later restore
+				account.TokenHash, account.TokenStamp = nil, account.TokenStamp-1 // or it would pass for revoked in any later restore
 				value = marshal(account)
 			case blobKind:
 			case packKind:

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -14,32 +13,28 @@ import (
 
 // Revocations are all that operators have shut out.
 type Revocations struct {
-	// Accounts are those that have lost a token, and Operators all that can operate.
-	Accounts  []AccountTokens `json:"accounts,omitempty"`
-	Operators []AccountTokens `json:"operators,omitempty"`
+	// Tokens has the latest of each account, which is none if that is revoked.
+	Tokens []*schema.Account `json:"tokens,omitempty"`
 	// Invitations has the hashes of their secrets, and Machines their public keys.
 	Invitations [][]byte `json:"invitations,omitempty"`
 	Machines    [][]byte `json:"machines,omitempty"`
 	Gateways    []string `json:"gateways,omitempty"`
 }
 
-// AccountTokens has the hash of an account's token, if it has one, and the starts of its former ones'.
-type AccountTokens struct {
-	Name    string   `json:"name"`
-	Current []byte   `json:"current,omitempty"`
-	Former  []uint64 `json:"former,omitempty"`
-}
-
-// mostFormerTokens is over two years of a token that is replaced daily.
-const mostFormerTokens = 1000
-
-func (book *accountBook) keepFormerTokens(old, account *schema.Account) {
-	former := old.GetFormerTokens()
-	book.outcome.endedToken = isHash(old.GetTokenHash()) && !bytes.Equal(old.TokenHash, account.TokenHash)
-	if book.outcome.endedToken && book.RulesVersion() >= 6 {
-		former = append(slices.Clip(former), binary.BigEndian.Uint64(old.TokenHash))
+// carry keeps what another history knows and this one has no record for, so that the pool's list never gets shorter.
+func (book *accountBook) carry(news *schema.Carried) {
+	carried := &schema.Carried{Invitations: slices.Concat(book.pool.Carried.GetInvitations(), news.Invitations)}
+	for _, token := range latestTokens(book.pool.Carried.GetTokens(), news.Tokens) {
+		switch account := book.accounts[token.Name]; {
+		case !outranks(token, account):
+		case account != nil && bytes.Equal(account.TokenHash, token.TokenHash):
+			account.TokenStamp = token.TokenStamp
+			book.save(nameKey(accountKind, account.Name), account)
+		default:
+			carried.Tokens = append(carried.Tokens, token)
+		}
 	}
-	account.FormerTokens = former[max(len(former)-mostFormerTokens, 0):]
+	book.pool.Carried = carried
 }
 
 // noteKeys knows a gateway by its name only under the keys that gave it that name.
@@ -52,25 +47,20 @@ func (c *clerk) noteKeys(keys string) {
 
 func (c *clerk) changesRevocations(command *schema.Command) bool {
 	switch command.Op.(type) {
-	case *schema.Command_Ban, *schema.Command_KeyBan, *schema.Command_RevokeGateway, *schema.Command_NewEpoch:
+	case *schema.Command_Ban, *schema.Command_KeyBan, *schema.Command_RevokeGateway, *schema.Command_NewEpoch, *schema.Command_Carry:
 		return true
 	}
-	return c.outcome.endedToken || canOperate(command.GetPutAccount()) || command.GetPutInvitation().GetRevoked()
+	return c.outcome.changedToken || canOperate(command.GetPutAccount()) || command.GetPutInvitation().GetRevoked()
 }
 
 // LastRevocation returns the log index at which [Ledger.Revocations] or the epoch last changed since the ledger was loaded, or zero.
 func (c *clerk) LastRevocation() uint64 { return c.lastRevocation }
 
-// Revocations returns a list that no later command changes.
-func (l *Ledger) Revocations() Revocations {
-	r := Revocations{Machines: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways)}
-	for _, account := range l.Accounts() {
-		if len(account.FormerTokens) > 0 || len(account.TokenHash) == 0 {
-			r.Accounts = append(r.Accounts, AccountTokens{account.Name, account.TokenHash, account.FormerTokens})
-		}
-		if canOperate(account) {
-			r.Operators = append(r.Operators, AccountTokens{Name: account.Name, Current: account.TokenHash})
-		}
+// Revocations returns a list that no later command changes. stamped is from [StampEarlierTokens].
+func (l *Ledger) Revocations(stamped []*schema.Account) Revocations {
+	r := Revocations{
+		Tokens: latestTokens(l.Accounts(), stamped, l.pool.Carried.GetTokens()), Invitations: slices.Clone(l.pool.Carried.GetInvitations()),
+		Machines: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways),
 	}
 	for _, invitation := range l.Invitations() {
 		if invitation.Revoked {
@@ -86,10 +76,12 @@ func (l *Ledger) Revocations() Revocations {
 	return r
 }
 
-// CommandsToRepeat returns those that shut out whatever a later state's list has, and this ledger lets in.
-func (l *Ledger) CommandsToRepeat(later Revocations) []*schema.Command {
+// CommandsToRepeat returns those that shut out whatever another state's list has, and this ledger lets in.
+// From version 6 of the rules on, the ledger's own list then has all of the other.
+func (l *Ledger) CommandsToRepeat(later Revocations, stamped []*schema.Account) []*schema.Command {
 	var commands []*schema.Command
-	for _, account := range l.accountsAfter(later) {
+	news := l.newsIn(later, stamped)
+	for _, account := range l.accountsAfter(news.Tokens) {
 		commands = append(commands, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}})
 	}
 	for _, hash := range later.Invitations {
@@ -111,30 +103,66 @@ func (l *Ledger) CommandsToRepeat(later Revocations) []*schema.Command {
 			commands = append(commands, &schema.Command{Op: &schema.Command_RevokeGateway{RevokeGateway: name}})
 		}
 	}
+	if news.SizeVT() > 0 && l.RulesVersion() >= 6 {
+		commands = append(commands, &schema.Command{Op: &schema.Command_Carry{Carry: news}})
+	}
 	return commands
 }
 
-// accountsAfter gives each account whose token was ended the one that took its place, if any.
-// If that would leave no operator, the later ones are added first.
-func (l *Ledger) accountsAfter(later Revocations) (changed []*schema.Account) {
-	after := maps.Clone(l.accounts)
-	for _, tokens := range later.Accounts {
-		if account := l.Account(tokens.Name).CloneVT(); tokens.ended(account.GetTokenHash()) {
-			account.TokenHash = tokens.Current
-			changed, after[account.Name] = append(changed, account), account
+func (l *Ledger) newsIn(later Revocations, stamped []*schema.Account) *schema.Carried {
+	news, known := &schema.Carried{}, map[string]*schema.Account{}
+	for _, token := range latestTokens(l.Accounts(), stamped, l.pool.Carried.GetTokens()) {
+		known[token.Name] = token
+	}
+	for _, token := range later.Tokens {
+		if outranks(token, known[token.Name]) {
+			news.Tokens = append(news.Tokens, token)
 		}
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(after)), canOperate) {
-		return changed
+	for _, hash := range later.Invitations {
+		isIt := func(carried []byte) bool { return bytes.Equal(carried, hash) }
+		if l.invitation(hash) == nil && !slices.ContainsFunc(l.pool.Carried.GetInvitations(), isIt) {
+			news.Invitations = append(news.Invitations, hash)
+		}
 	}
-	var heirs []*schema.Account
-	for _, operator := range later.Operators {
-		heirs = append(heirs, &schema.Account{Name: operator.Name, Role: schema.Role_ROLE_OPERATOR, TokenHash: operator.Current})
-	}
-	return append(heirs, changed...)
+	return news
 }
 
-func (t AccountTokens) ended(hash []byte) bool {
-	revokedUnderEarlierRules := len(t.Current)+len(t.Former) == 0
-	return isHash(hash) && (revokedUnderEarlierRules || slices.Contains(t.Former, binary.BigEndian.Uint64(hash)))
+// accountsAfter gives each account its later token, if any. If that would leave no operator, those that only
+// other histories had are added. If there are none, the operators stay, since the ledger refuses to lose its last.
+func (l *Ledger) accountsAfter(tokens []*schema.Account) []*schema.Account {
+	after := maps.Clone(l.accounts)
+	var given, ended []*schema.Account
+	for _, token := range tokens {
+		account := l.Account(token.Name).CloneVT()
+		if account == nil {
+			continue
+		}
+		account.TokenHash, account.TokenStamp = token.TokenHash, token.TokenStamp
+		if account.Role != token.Role { // the name was given out twice
+			account.TokenHash = nil
+		}
+		switch after[account.Name] = account; {
+		case bytes.Equal(account.TokenHash, l.Account(token.Name).TokenHash):
+		case isHash(account.TokenHash):
+			given = append(given, account)
+		default:
+			ended = append(ended, account)
+		}
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(after)), canOperate) {
+		heirs := slices.DeleteFunc(latestTokens(l.pool.Carried.GetTokens(), tokens), func(token *schema.Account) bool {
+			return !canOperate(token) || after[token.Name] != nil
+		})
+		if given = append(given, heirs...); len(heirs) == 0 {
+			ended = slices.DeleteFunc(ended, func(a *schema.Account) bool { return a.Role == schema.Role_ROLE_OPERATOR })
+		}
+	}
+	changed := slices.Concat(given, ended)
+	for _, account := range changed {
+		if l.RulesVersion() < 6 {
+			account.TokenStamp = 0
+		}
+	}
+	return changed
 }

@@ -98,6 +98,7 @@ type Command struct {
 	//	*Command_OldestAgent
 	//	*Command_NoteBucket
 	//	*Command_NoteKeys
+	//	*Command_Carry
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -722,6 +723,15 @@ func (x *Command) GetNoteKeys() string {
 	return ""
 }
 
+func (x *Command) GetCarry() *Carried {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Carry); ok {
+			return x.Carry
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -992,6 +1002,11 @@ type Command_NoteKeys struct {
 	NoteKeys string `protobuf:"bytes,480,opt,name=note_keys,json=noteKeys,proto3,oneof"`
 }
 
+type Command_Carry struct {
+	// Adds to what the pool carries. A token that its account has gives that its stamp instead.
+	Carry *Carried `protobuf:"bytes,720,opt,name=carry,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -1111,6 +1126,8 @@ func (*Command_OldestAgent) isCommand_Op() {}
 func (*Command_NoteBucket) isCommand_Op() {}
 
 func (*Command_NoteKeys) isCommand_Op() {}
+
+func (*Command_Carry) isCommand_Op() {}
 
 // The request that a command comes from.
 type Origin struct {
@@ -4357,7 +4374,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe2\x16\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x95\x17\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -4432,7 +4449,8 @@ const file_command_proto_rawDesc = "" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgent\x12\"\n" +
 	"\vnote_bucket\x18\xcc\x03 \x01(\tH\x00R\n" +
 	"noteBucket\x12\x1e\n" +
-	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeysB\x04\n" +
+	"\tnote_keys\x18\xe0\x03 \x01(\tH\x00R\bnoteKeys\x121\n" +
+	"\x05carry\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedH\x00R\x05carryB\x04\n" +
 	"\x02op\"[\n" +
 	"\x06Origin\x12\x1d\n" +
 	"\n" +
@@ -4748,15 +4766,16 @@ var file_command_proto_goTypes = []any{
 	(*Pack)(nil),          // 49: tidepool.schema.Pack
 	(*Account)(nil),       // 50: tidepool.schema.Account
 	(*Invitation)(nil),    // 51: tidepool.schema.Invitation
-	(*Failure)(nil),       // 52: tidepool.schema.Failure
-	(*Object)(nil),        // 53: tidepool.schema.Object
-	(*Subtree)(nil),       // 54: tidepool.schema.Subtree
-	(*Result)(nil),        // 55: tidepool.schema.Result
-	(*Order)(nil),         // 56: tidepool.schema.Order
-	(*Settings)(nil),      // 57: tidepool.schema.Settings
-	(*Set)(nil),           // 58: tidepool.schema.Set
-	(*ArchivedVotes)(nil), // 59: tidepool.schema.ArchivedVotes
-	(CheckKind)(0),        // 60: tidepool.schema.CheckKind
+	(*Carried)(nil),       // 52: tidepool.schema.Carried
+	(*Failure)(nil),       // 53: tidepool.schema.Failure
+	(*Object)(nil),        // 54: tidepool.schema.Object
+	(*Subtree)(nil),       // 55: tidepool.schema.Subtree
+	(*Result)(nil),        // 56: tidepool.schema.Result
+	(*Order)(nil),         // 57: tidepool.schema.Order
+	(*Settings)(nil),      // 58: tidepool.schema.Settings
+	(*Set)(nil),           // 59: tidepool.schema.Set
+	(*ArchivedVotes)(nil), // 60: tidepool.schema.ArchivedVotes
+	(CheckKind)(0),        // 61: tidepool.schema.CheckKind
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
@@ -4799,46 +4818,47 @@ var file_command_proto_depIdxs = []int32{
 	42, // 37: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
 	38, // 38: tidepool.schema.Command.recall:type_name -> tidepool.schema.Recall
 	39, // 39: tidepool.schema.Command.checked:type_name -> tidepool.schema.Checked
-	4,  // 40: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
-	4,  // 41: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
-	9,  // 42: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
-	12, // 43: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	11, // 44: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
-	52, // 45: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	16, // 46: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	53, // 47: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	53, // 48: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	53, // 49: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
-	54, // 50: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
-	19, // 51: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	16, // 52: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	20, // 53: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	22, // 54: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	54, // 55: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	20, // 56: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	54, // 57: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	55, // 58: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	16, // 59: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	20, // 60: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	52, // 61: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	56, // 62: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	57, // 63: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	58, // 64: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
-	31, // 65: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
-	57, // 66: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	59, // 67: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
-	60, // 68: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
-	41, // 69: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
-	40, // 70: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
-	12, // 71: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
-	50, // 72: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	49, // 73: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
-	49, // 74: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	52, // 40: tidepool.schema.Command.carry:type_name -> tidepool.schema.Carried
+	4,  // 41: tidepool.schema.Referral.blocks:type_name -> tidepool.schema.Span
+	4,  // 42: tidepool.schema.Widening.span:type_name -> tidepool.schema.Span
+	9,  // 43: tidepool.schema.Relay.cells:type_name -> tidepool.schema.CellNews
+	12, // 44: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	11, // 45: tidepool.schema.Votes.absences:type_name -> tidepool.schema.Absence
+	53, // 46: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	16, // 47: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	54, // 48: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	54, // 49: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	54, // 50: tidepool.schema.AddCrate.object:type_name -> tidepool.schema.Object
+	55, // 51: tidepool.schema.AddCrate.blocks:type_name -> tidepool.schema.Subtree
+	19, // 52: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	16, // 53: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	20, // 54: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	22, // 55: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	55, // 56: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	20, // 57: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	55, // 58: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	56, // 59: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	16, // 60: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	20, // 61: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	53, // 62: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	57, // 63: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	58, // 64: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	59, // 65: tidepool.schema.OpenSet.set:type_name -> tidepool.schema.Set
+	31, // 66: tidepool.schema.StopSet.jobs:type_name -> tidepool.schema.Stop
+	58, // 67: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	60, // 68: tidepool.schema.Recall.votes:type_name -> tidepool.schema.ArchivedVotes
+	61, // 69: tidepool.schema.Checked.kind:type_name -> tidepool.schema.CheckKind
+	41, // 70: tidepool.schema.Checked.dissents:type_name -> tidepool.schema.Dissent
+	40, // 71: tidepool.schema.Checked.upheld:type_name -> tidepool.schema.Upheld
+	12, // 72: tidepool.schema.Dissent.vote:type_name -> tidepool.schema.Vote
+	50, // 73: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	49, // 74: tidepool.schema.Trim.kept:type_name -> tidepool.schema.Pack
+	49, // 75: tidepool.schema.Rescue.found:type_name -> tidepool.schema.Pack
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -4908,6 +4928,7 @@ func file_command_proto_init() {
 		(*Command_OldestAgent)(nil),
 		(*Command_NoteBucket)(nil),
 		(*Command_NoteKeys)(nil),
+		(*Command_Carry)(nil),
 	}
 	file_command_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -591,6 +591,15 @@ func (m *Command_NoteKeys) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Carry) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Carry)(nil)
+	}
+	r := new(Command_Carry)
+	r.Carry = m.Carry.CloneVT()
+	return r
+}
+
 func (m *Origin) CloneVT() *Origin {
 	if m == nil {
 		return (*Origin)(nil)
@@ -2950,6 +2959,27 @@ func (m *Command_Unpark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x2b
 	i--
 	dAtA[i] = 0xe1
+	return len(dAtA) - i, nil
+}
+func (m *Command_Carry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Carry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Carry != nil {
+		size, err := m.Carry.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x82
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -6688,6 +6718,18 @@ func (m *Command_Unpark) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *Command_Carry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Carry != nil {
+		l = m.Carry.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Origin) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10093,6 +10135,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Op = &Command_Unpark{Unpark: v}
+		case 720:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Command_Carry); ok {
+				if err := oneof.Carry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Carried{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Command_Carry{Carry: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19684,6 +19767,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Op = &Command_Unpark{Unpark: v}
+		case 720:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Command_Carry); ok {
+				if err := oneof.Carry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Carried{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Command_Carry{Carry: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -329,7 +329,8 @@ type Pool struct {
 	// Every gateway that a leader has heard, by name.
 	Gateways []string `protobuf:"bytes,121,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The pin of the first keys of the pool that those gateways belong to, once a leader has noted it.
-	Keys string `protobuf:"bytes,480,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys    string   `protobuf:"bytes,480,opt,name=keys,proto3" json:"keys,omitempty"`
+	Carried *Carried `protobuf:"bytes,720,opt,name=carried,proto3" json:"carried,omitempty"`
 	// The log index of the last catch or ban, from version 4 on.
 	LastVoid uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
 	// The last of each engine and kernel, oldest first.
@@ -544,6 +545,13 @@ func (x *Pool) GetKeys() string {
 		return x.Keys
 	}
 	return ""
+}
+
+func (x *Pool) GetCarried() *Carried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
 }
 
 func (x *Pool) GetLastVoid() uint64 {
@@ -1012,8 +1020,8 @@ type Account struct {
 	QuotaBytes uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// How often it has signed out of the web page, which ends all its sessions.
 	SignOuts uint32 `protobuf:"varint,6,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
-	// From version 6 on, the first bytes of the hashes of its last tokens that were revoked or replaced.
-	FormerTokens  []uint64 `protobuf:"fixed64,480,rep,packed,name=former_tokens,json=formerTokens,proto3" json:"former_tokens,omitempty"`
+	// From version 6 on, it orders the changes of its token, across restores too.
+	TokenStamp    int64 `protobuf:"varint,720,opt,name=token_stamp,json=tokenStamp,proto3" json:"token_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,9 +1105,64 @@ func (x *Account) GetSignOuts() uint32 {
 	return 0
 }
 
-func (x *Account) GetFormerTokens() []uint64 {
+func (x *Account) GetTokenStamp() int64 {
 	if x != nil {
-		return x.FormerTokens
+		return x.TokenStamp
+	}
+	return 0
+}
+
+// What a restore or a rollback has lost, and a later restore may need.
+type Carried struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the name, the role, and the token's hash and stamp.
+	Tokens []*Account `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The hashes of revoked invitations.
+	Invitations   [][]byte `protobuf:"bytes,2,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried) Reset() {
+	*x = Carried{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried) ProtoMessage() {}
+
+func (x *Carried) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
+func (*Carried) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Carried) GetTokens() []*Account {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *Carried) GetInvitations() [][]byte {
+	if x != nil {
+		return x.Invitations
 	}
 	return nil
 }
@@ -1119,7 +1182,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1194,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1207,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetKey() []byte {
@@ -1205,7 +1268,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1280,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1293,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1323,7 +1386,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1398,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1411,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetName() string {
@@ -1424,7 +1487,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1499,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1512,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Census) GetJobs() uint64 {
@@ -1537,7 +1600,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1612,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1625,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1752,7 +1815,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1827,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1840,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1814,7 +1877,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1889,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1902,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1909,7 +1972,7 @@ type Slip struct {
 
 func (x *Slip) Reset() {
 	*x = Slip{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1984,7 @@ func (x *Slip) String() string {
 func (*Slip) ProtoMessage() {}
 
 func (x *Slip) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1997,7 @@ func (x *Slip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slip.ProtoReflect.Descriptor instead.
 func (*Slip) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slip) GetWorker() uint32 {
@@ -1974,7 +2037,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2049,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2062,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2077,7 +2140,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2152,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2165,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2159,7 +2222,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2234,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2247,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2222,7 +2285,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2297,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2310,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2290,7 +2353,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2365,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2378,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2350,7 +2413,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2425,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2438,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2427,7 +2490,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2502,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2515,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2494,7 +2557,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2569,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2582,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2593,7 +2656,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2668,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2681,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2794,7 +2857,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2869,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2882,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2877,7 +2940,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2952,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2965,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Set) GetId() uint64 {
@@ -3041,7 +3104,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3116,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3129,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3103,7 +3166,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3178,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3191,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Settings) GetName() string {
@@ -3198,7 +3261,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3273,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3286,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3368,7 +3431,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3443,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3456,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3877,7 +3940,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3952,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3965,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -3947,7 +4010,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4022,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4035,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4032,7 +4095,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4107,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4120,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4099,7 +4162,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4174,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4187,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4154,7 +4217,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4229,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4242,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4209,7 +4272,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4284,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4297,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4284,7 +4347,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4359,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4372,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4390,7 +4453,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4465,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4478,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4459,7 +4522,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4534,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4547,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4519,7 +4582,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4594,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4607,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4577,7 +4640,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4652,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4665,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4662,7 +4725,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4737,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4750,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4822,7 +4885,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4897,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4910,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -4914,7 +4977,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +4989,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5002,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -4997,7 +5060,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5072,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5085,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5069,7 +5132,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5144,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5157,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5156,7 +5219,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5231,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5244,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5284,7 +5347,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5359,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5372,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5456,7 +5519,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5531,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5481,7 +5544,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5509,7 +5572,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xc3\b\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xf8\b\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5540,7 +5603,8 @@ const file_record_proto_rawDesc = "" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x13\n" +
-	"\x04keys\x18\xe0\x03 \x01(\tR\x04keys\x12\x1c\n" +
+	"\x04keys\x18\xe0\x03 \x01(\tR\x04keys\x123\n" +
+	"\acarried\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedR\acarried\x12\x1c\n" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
@@ -5581,7 +5645,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
 	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
 	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xfb\x01\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xf7\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -5591,8 +5655,12 @@ const file_record_proto_rawDesc = "" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
 	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
 	"quotaBytes\x12\x1b\n" +
-	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\x12$\n" +
-	"\rformer_tokens\x18\xe0\x03 \x03(\x06R\fformerTokens\"q\n" +
+	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\x12 \n" +
+	"\vtoken_stamp\x18\xd0\x05 \x01(\x03R\n" +
+	"tokenStamp\"]\n" +
+	"\aCarried\x120\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x18.tidepool.schema.AccountR\x06tokens\x12 \n" +
+	"\vinvitations\x18\x02 \x03(\fR\vinvitations\"q\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -6054,7 +6122,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6068,102 +6136,105 @@ var file_record_proto_goTypes = []any{
 	(*EngineFault)(nil),     // 9: tidepool.schema.EngineFault
 	(*Period)(nil),          // 10: tidepool.schema.Period
 	(*Account)(nil),         // 11: tidepool.schema.Account
-	(*Request)(nil),         // 12: tidepool.schema.Request
-	(*Invitation)(nil),      // 13: tidepool.schema.Invitation
-	(*Owner)(nil),           // 14: tidepool.schema.Owner
-	(*Census)(nil),          // 15: tidepool.schema.Census
-	(*Worker)(nil),          // 16: tidepool.schema.Worker
-	(*Doubt)(nil),           // 17: tidepool.schema.Doubt
-	(*Verdict)(nil),         // 18: tidepool.schema.Verdict
-	(*Slip)(nil),            // 19: tidepool.schema.Slip
-	(*Blob)(nil),            // 20: tidepool.schema.Blob
-	(*Pack)(nil),            // 21: tidepool.schema.Pack
-	(*Extent)(nil),          // 22: tidepool.schema.Extent
-	(*Object)(nil),          // 23: tidepool.schema.Object
-	(*Batch)(nil),           // 24: tidepool.schema.Batch
-	(*Crate)(nil),           // 25: tidepool.schema.Crate
-	(*Subtree)(nil),         // 26: tidepool.schema.Subtree
-	(*Upload)(nil),          // 27: tidepool.schema.Upload
-	(*Order)(nil),           // 28: tidepool.schema.Order
-	(*Reading)(nil),         // 29: tidepool.schema.Reading
-	(*Set)(nil),             // 30: tidepool.schema.Set
-	(*ReadersProgress)(nil), // 31: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 32: tidepool.schema.Settings
-	(*Columns)(nil),         // 33: tidepool.schema.Columns
-	(*Job)(nil),             // 34: tidepool.schema.Job
-	(*EngineSample)(nil),    // 35: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 36: tidepool.schema.Recount
-	(*Checks)(nil),          // 37: tidepool.schema.Checks
-	(*Lapse)(nil),           // 38: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 39: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 40: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 41: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 42: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 43: tidepool.schema.Result
-	(*Failure)(nil),         // 44: tidepool.schema.Failure
-	(*Page)(nil),            // 45: tidepool.schema.Page
-	(*PageBlock)(nil),       // 46: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 47: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 48: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 49: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 50: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 51: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 52: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 53: tidepool.schema.AuditEntry
+	(*Carried)(nil),         // 12: tidepool.schema.Carried
+	(*Request)(nil),         // 13: tidepool.schema.Request
+	(*Invitation)(nil),      // 14: tidepool.schema.Invitation
+	(*Owner)(nil),           // 15: tidepool.schema.Owner
+	(*Census)(nil),          // 16: tidepool.schema.Census
+	(*Worker)(nil),          // 17: tidepool.schema.Worker
+	(*Doubt)(nil),           // 18: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 19: tidepool.schema.Verdict
+	(*Slip)(nil),            // 20: tidepool.schema.Slip
+	(*Blob)(nil),            // 21: tidepool.schema.Blob
+	(*Pack)(nil),            // 22: tidepool.schema.Pack
+	(*Extent)(nil),          // 23: tidepool.schema.Extent
+	(*Object)(nil),          // 24: tidepool.schema.Object
+	(*Batch)(nil),           // 25: tidepool.schema.Batch
+	(*Crate)(nil),           // 26: tidepool.schema.Crate
+	(*Subtree)(nil),         // 27: tidepool.schema.Subtree
+	(*Upload)(nil),          // 28: tidepool.schema.Upload
+	(*Order)(nil),           // 29: tidepool.schema.Order
+	(*Reading)(nil),         // 30: tidepool.schema.Reading
+	(*Set)(nil),             // 31: tidepool.schema.Set
+	(*ReadersProgress)(nil), // 32: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 33: tidepool.schema.Settings
+	(*Columns)(nil),         // 34: tidepool.schema.Columns
+	(*Job)(nil),             // 35: tidepool.schema.Job
+	(*EngineSample)(nil),    // 36: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 37: tidepool.schema.Recount
+	(*Checks)(nil),          // 38: tidepool.schema.Checks
+	(*Lapse)(nil),           // 39: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 40: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 41: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 42: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 43: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 44: tidepool.schema.Result
+	(*Failure)(nil),         // 45: tidepool.schema.Failure
+	(*Page)(nil),            // 46: tidepool.schema.Page
+	(*PageBlock)(nil),       // 47: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 48: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 49: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 50: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 51: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 52: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 53: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 54: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	8,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	9,  // 2: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	6,  // 3: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
-	7,  // 4: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
-	0,  // 5: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	18, // 6: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	17, // 7: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	18, // 8: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	18, // 9: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
-	22, // 10: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	23, // 11: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	23, // 12: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	23, // 13: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	23, // 14: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 15: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	29, // 16: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 17: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	32, // 18: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 19: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	31, // 20: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	33, // 21: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	28, // 22: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	32, // 23: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 24: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	43, // 25: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	44, // 26: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	18, // 27: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	36, // 28: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	35, // 29: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	40, // 30: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	19, // 31: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	37, // 32: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 33: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	38, // 34: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	18, // 35: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	46, // 36: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	51, // 37: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	52, // 38: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	50, // 39: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	42, // 40: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	47, // 41: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	48, // 42: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	49, // 43: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	39, // 44: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	44, // 45: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	23, // 46: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 2: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
+	9,  // 3: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	6,  // 4: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
+	7,  // 5: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
+	0,  // 6: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	11, // 7: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
+	19, // 8: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	18, // 9: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	19, // 10: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	19, // 11: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	23, // 12: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	24, // 13: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	24, // 14: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	24, // 15: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	24, // 16: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 17: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	30, // 18: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 19: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	33, // 20: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 21: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	32, // 22: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	34, // 23: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	29, // 24: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	33, // 25: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 26: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	44, // 27: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	45, // 28: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	19, // 29: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	37, // 30: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	36, // 31: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	41, // 32: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	20, // 33: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	38, // 34: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 35: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	39, // 36: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	19, // 37: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	47, // 38: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	52, // 39: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	53, // 40: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	51, // 41: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	43, // 42: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	48, // 43: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	49, // 44: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	50, // 45: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	40, // 46: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	45, // 47: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	24, // 48: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6171,15 +6242,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[29].OneofWrappers = []any{}
-	file_record_proto_msgTypes[39].OneofWrappers = []any{}
+	file_record_proto_msgTypes[30].OneofWrappers = []any{}
+	file_record_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

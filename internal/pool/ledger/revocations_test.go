@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func (r *packRig) stamped() []*schema.Account {
+	stamped, err := StampEarlierTokens(r.Accounts(), r.records)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return stamped
+}
+
+// heed returns the list that a witness keeps in place of its own.
+func (r *packRig) heed(list Revocations, now int64) Revocations {
+	for _, command := range r.CommandsToRepeat(list, r.stamped()) {
+		if err := schema.CheckCommand(marshal(command), r.RulesVersion()); err != nil {
+			r.Fatal(err)
+		}
+		command.Time = now
+		r.must(RepeatActor, command)
+	}
+	if r.RulesVersion() < 6 {
+		return list
+	}
+	return r.Revocations(r.stamped())
+}
+
+func (r *packRig) goBackTo(backup memstore.Store) {
+	var err error
+	r.records = maps.Clone(backup)
+	if r.Ledger, err = Load(DefaultRules(), r.records); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *packRig) setToken(name string, role schema.Role, hash []byte, now int64) {
+	r.must("operator", &schema.Command{Time: now, Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: name, Role: role, TokenHash: hash}}})
+}
+
+// The pool starts under the earlier rules. One witness always runs, and another shows its old list now and then.
+func TestNoOrderOfRestoresRevivesAnEndedSecretOrDropsTheNewest(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, random := newPackRig(t), rand.New(rand.NewPCG(seed, 0))
+			r.pool.Rules = 5
+			var steady, fitful Revocations
+			var backups []memstore.Store
+			var ended, revokedInvitations [][]byte
+			newest, now := map[string][]byte{}, int64(1000)
+			upgrade := func() {
+				steady = r.heed(steady, now)
+				r.must("", &schema.Command{Time: now, Op: &schema.Command_RaiseRules{RaiseRules: 6}})
+				steady = r.heed(steady, now)
+			}
+			const upgradeAt = 15
+			for step := range 60 {
+				now += random.Int64N(2)
+				name := fmt.Sprint(random.IntN(3))
+				switch action := random.IntN(8); {
+				case action < 3 || step == 0:
+					if newest[name] != nil {
+						ended = append(ended, newest[name])
+					}
+					if newest[name] = keyOf(fmt.Sprint(step)); action == 0 && r.Account(name).GetTokenHash() != nil {
+						newest[name] = nil
+					}
+					r.setToken(name, schema.Role_ROLE_ANALYST, newest[name], now)
+				case action == 3:
+					invitation := &schema.Invitation{Owner: name, Hash: keyOf(fmt.Sprint(step))}
+					if all := r.Invitations(); len(all) > 0 && random.IntN(2) == 0 {
+						invitation.Hash, invitation.Revoked = all[random.IntN(len(all))].Hash, true
+						revokedInvitations = append(revokedInvitations, invitation.Hash)
+					}
+					r.must("operator", &schema.Command{Time: now, Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
+				case action == 4 || step <= upgradeAt || len(backups) == 0:
+					backups = append(backups, maps.Clone(r.records))
+				case action == 5:
+					r.must("", &schema.Command{Time: now, Op: &schema.Command_Carry{Carry: &schema.Carried{Tokens: r.stamped()}}})
+					fitful = r.heed(fitful, now)
+				default:
+					if r.goBackTo(backups[random.IntN(len(backups))]); random.IntN(2) == 0 {
+						fitful = r.heed(fitful, now)
+					}
+				}
+				if step >= upgradeAt {
+					upgrade()
+				}
+				r.checkSecrets(step, ended, revokedInvitations, newest)
+			}
+		})
+	}
+}
+
+func (r *packRig) checkSecrets(step int, ended, revokedInvitations [][]byte, newest map[string][]byte) {
+	for _, hash := range ended {
+		if account := r.AccountByToken(contract.Hash(hash)); account != nil {
+			r.Fatalf("at step %d, an ended token of %q works", step, account.Name)
+		}
+	}
+	for _, hash := range revokedInvitations {
+		if invitation := r.invitation(hash); invitation != nil && !invitation.Revoked {
+			r.Fatalf("at step %d, a revoked invitation works", step)
+		}
+	}
+	for name, hash := range newest {
+		if account := r.Account(name); account != nil && !bytes.Equal(account.TokenHash, hash) {
+			r.Fatalf("at step %d, %q lacks its newest token", step, name)
+		}
+	}
+}
+
+func TestListsThatEndEveryOperatorLeaveTheLastAndRepeatTheRest(t *testing.T) {
+	r := newPackRig(t)
+	r.setToken("ann", schema.Role_ROLE_OPERATOR, keyOf("ann"), 1)
+	r.setToken("bob", schema.Role_ROLE_OPERATOR, keyOf("bob"), 1)
+	r.setToken("cy", schema.Role_ROLE_ANALYST, keyOf("cy"), 1)
+	backup := maps.Clone(r.records)
+	r.setToken("ann", schema.Role_ROLE_OPERATOR, nil, 2)
+	r.setToken("cy", schema.Role_ROLE_ANALYST, nil, 2)
+	list := r.Revocations(nil)
+	r.goBackTo(backup)
+	r.setToken("bob", schema.Role_ROLE_OPERATOR, nil, 3)
+	if r.heed(list, 4); !canOperate(r.Account("ann")) || r.Account("cy").TokenHash != nil {
+		t.Error(r.Accounts())
+	}
+}
+
+func TestAnAnalystsTokenOpensNoOperatorsAccountOfTheSameName(t *testing.T) {
+	r := newPackRig(t)
+	r.setToken("ann", schema.Role_ROLE_OPERATOR, keyOf("ann"), 1)
+	r.setToken("bob", schema.Role_ROLE_OPERATOR, keyOf("bob"), 1)
+	r.heed(Revocations{Tokens: []*schema.Account{{Name: "bob", TokenHash: keyOf("another bob"), TokenStamp: 2}}}, 3)
+	if canOperate(r.Account("bob")) {
+		t.Error(r.Accounts())
+	}
+}
