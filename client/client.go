@@ -8,7 +8,7 @@
 //	job, err = pool.Wait(ctx, job.ID, nil)
 //
 // Every call tries all gateways and rides out a fail-over, but gives up with
-// [ErrUnavailable] within five seconds, or more over a round trip of over 0.6 s. Only [Client.Wait] waits for ever.
+// [ErrUnavailable] within five seconds. Only [Client.Wait] waits for ever.
 package client
 
 import (
@@ -44,6 +44,7 @@ type Client struct {
 	clockAhead atomic.Int64
 
 	distance distance
+	scouted  atomic.Bool
 	receipts receipts
 	permit   permit
 }

@@ -10,26 +10,7 @@ import (
 	"time"
 )
 
-func TestKnownBug_far_client_fails_beside_a_dead_gateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const roundTrip = 1999 * time.Millisecond
-		var c *Client
-		far := farAway(roundTrip)
-		c = play(func(r *http.Request) (int, io.Reader) {
-			if r.Host == "frozen" {
-				return 0, nil
-			}
-			go c.greet(roundTrip)
-			return far(r)
-		}).client("frozen", "far")
-		if _, err := c.Me(t.Context()); err != nil {
-			t.Errorf("over a round trip of 2 s: %v", err)
-		}
-		time.Sleep(time.Minute)
-	})
-}
-
-func TestKnownBug_late_answer_delays_a_refusal(t *testing.T) {
+func TestKnownBug_far_client_refuses_late(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := play(func(*http.Request) (int, io.Reader) { return 0, nil }).client("frozen")
 		c.greet(2 * time.Second)

@@ -135,8 +135,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		if !way.CompareAndSwap(connecting, connected) && way.Load() == abandoned {
 			got.Conn.Close() // the caller has been told that nothing was sent
 		}
-		took := time.Since(began)
-		watchdog.Reset(max(silence-took, took/2) + c.distance.delay()) // that took three round trips or more, and the answer takes one
+		watchdog.Reset(c.distance.timeForAnswer(ctx, time.Since(began), silence))
 	}}
 	// Far from the pool, no gateway connects within its share. But a connection goes on being
 	// made once its attempt has been given up, so the next attempt takes the first that opens.

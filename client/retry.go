@@ -50,9 +50,10 @@ func (c *Client) do(ctx context.Context, r request) error {
 	r.openedLate = new(atomic.Pointer[func(string)])
 	now := time.Now()
 	e := effort{request: r, distance: &c.distance, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
+	defer time.AfterFunc(scoutAfter, func() { c.scout(ctx) }).Stop()
 	for {
 		gateway, started := c.gateway.Load(), time.Now()
-		got := c.attempt(ctx, c.config.Gateways[gateway], &e)
+		got := c.attempt(context.WithValue(ctx, refusalKey{}, e.deadline.Add(timeToConfirm)), c.config.Gateways[gateway], &e)
 		if refused, ok := errors.AsType[*Error](got.err); ok && refused.SpentID && ctx.Err() == nil && e.attempts > 0 {
 			return c.do(ctx, r) // no earlier try has had or can have an effect
 		}
@@ -91,6 +92,8 @@ type effort struct {
 	gateways, attempts int
 	// strangers counts the attempts that met a certificate which is not the pool's.
 	strangers int
+	// refusals counts the last attempts in a row that surely failed, and not for lack of time.
+	refusals int
 	// written is what the download had when renewals was last zero.
 	written  int64
 	renewals int
@@ -99,7 +102,17 @@ type effort struct {
 	uncertain bool
 }
 
-func (e *effort) left() time.Duration { return time.Until(e.deadline) + e.distance.delay() }
+// left allows for the distance only until the pool has had its say.
+func (e *effort) left() time.Duration {
+	left := time.Until(e.deadline)
+	switch {
+	case e.refusals >= e.gateways:
+		return left
+	case e.distance.mayBeFar():
+		return left + timeToConfirm
+	}
+	return left + e.distance.delay()
+}
 
 func (e *effort) silence() time.Duration {
 	return min(quickSilence, max(e.left(), leastSilence))
@@ -109,6 +122,9 @@ func (e *effort) record(gateway string, got outcome) {
 	e.attempts++
 	if errors.Is(got.err, pki.ErrUntrusted) || errors.Is(got.err, pki.ErrExpired) {
 		e.strangers++
+	}
+	if e.refusals++; errors.Is(got.err, errSilent) || got.uncertain || got.busy {
+		e.refusals = 0
 	}
 	// Silence says less than any failure before it.
 	if e.failure == nil || !errors.Is(got.err, errSilent) {

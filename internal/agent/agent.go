@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -118,7 +119,9 @@ type Agent struct {
 	runs        []*run
 	aside       []*run       // whose kernels are compiling
 	gate        sandbox.Gate // closed while there are no slots
-	shardsRun   uint64
+
+	cargoInMemory atomic.Uint64 // in bytes
+	shardsRun     uint64
 }
 
 // New returns an agent that does nothing until it is run.

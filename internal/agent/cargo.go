@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,6 +19,9 @@ import (
 
 // A block's kept files go to the spool as its shards end, and stay until its lease does.
 // They count against the volunteer's cap on the disk, so the cache gives way to them.
+//
+// A block that does not fit goes back, and the pool cuts it. But it cannot cut one that has a vote.
+// So once a job has outgrown the disk, those of its blocks that may not fit run alone, and keep their files in memory.
 
 const (
 	cargoSuffix = ".files"
@@ -27,6 +31,7 @@ const (
 
 var (
 	errDiscarded = errors.New("its lease has ended")
+	errForCargo  = errors.New("for the files that are to be kept")
 	errDamaged   = errors.New("its files have changed on the disk")
 )
 
@@ -34,8 +39,9 @@ var (
 type cargo struct {
 	spool *Spool
 	key   wire.BlockKey
-	// limit bounds all the spool's cargoes together.
-	limit uint64
+	// limit bounds all the spool's cargoes together, or else all that inMemory counts.
+	limit    uint64
+	inMemory *atomic.Uint64
 
 	mu   sync.Mutex
 	size uint64
@@ -47,18 +53,39 @@ type cargo struct {
 
 // hasRoomForCargo reports whether a lease may start a shard, as far as the disk goes. It needs the lock held.
 func (a *Agent) hasRoomForCargo(l *lease) bool {
-	return l.results != nil || a.config.Spool.CargoBytes() <= a.capacity.DiskBytes/cargoShare/2 || !l.job.Contract.KeepsFiles()
+	hasRoom := a.config.Spool.CargoBytes() <= a.capacity.DiskBytes/cargoShare/2 && a.cargoInMemory.Load() == 0
+	return l.results != nil || hasRoom || !l.job.Contract.KeepsFiles()
+}
+
+// keepsCargoInMemory needs the lock held.
+func (a *Agent) keepsCargoInMemory(l *lease) bool {
+	if l.cargo != nil {
+		return l.cargo.inMemory != nil
+	}
+	onDisk := a.capacity.DiskBytes / cargoShare
+	return l.job.outgrewDisk && wire.MaxCargoBytes(l.job.Contract, l.block().Size(), 0) > onDisk && a.memoryForCargo(l.job) > onDisk
+}
+
+// memoryForCargo is half of what a lone shard leaves, since a cargo is copied as it grows. It needs the lock held.
+func (a *Agent) memoryForCargo(job *Job) uint64 {
+	return (a.capacity.MemoryBytes - min(job.baseBytes()+job.outBytes, a.capacity.MemoryBytes)) / 2
 }
 
 // newCargo returns nil for a job that keeps no files. It needs the lock held.
 func (a *Agent) newCargo(l *lease) *cargo {
 	if !l.job.Contract.KeepsFiles() {
 		return nil
+	} else if a.keepsCargoInMemory(l) {
+		return &cargo{limit: a.memoryForCargo(l.job), inMemory: &a.cargoInMemory, sum: new(uint32)}
 	}
 	return &cargo{spool: a.config.Spool, key: l.key, limit: a.capacity.DiskBytes / cargoShare, sum: new(uint32)}
 }
 
 func (c *cargo) path() string { return c.spool.path(c.key) + cargoSuffix }
+
+func (c *cargo) errFull() error {
+	return fmt.Errorf("%w %w: they may take %s", errCacheFull, errForCargo, humanize.IBytes(c.limit))
+}
 
 func (c *cargo) add(items []byte) error {
 	c.mu.Lock()
@@ -68,6 +95,9 @@ func (c *cargo) add(items []byte) error {
 		return errDiscarded
 	case c.spool == nil:
 		c.data, c.size = append(c.data, items...), c.size+uint64(len(items))
+		if c.inMemory != nil && c.inMemory.Add(uint64(len(items))) > c.limit {
+			return c.errFull()
+		}
 		return nil
 	}
 	flags := os.O_WRONLY | os.O_APPEND
@@ -76,7 +106,7 @@ func (c *cargo) add(items []byte) error {
 	}
 	c.size, c.sum = c.size+uint64(len(items)), new(crc32.Update(*c.sum, crc32.IEEETable, items))
 	if c.spool.countCargo(int64(len(items))) > c.limit {
-		return fmt.Errorf("%w for the files that are to be kept: they may take %s", errCacheFull, humanize.IBytes(c.limit))
+		return c.errFull()
 	}
 	file, err := os.OpenFile(c.path(), flags, 0o600)
 	if err != nil {
@@ -146,6 +176,8 @@ func (c *cargo) discard() {
 	if c.spool != nil && !c.discarded {
 		_ = os.Remove(c.path()) // or else the next start does
 		c.spool.countCargo(-int64(c.size))
+	} else if c.inMemory != nil && !c.discarded {
+		c.inMemory.Add(-c.size)
 	}
 	c.discarded = true
 }

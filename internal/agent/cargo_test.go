@@ -102,3 +102,25 @@ func TestDamagedFilesAreNotSent(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockThatThePoolCannotCutKeepsItsFilesInMemory(t *testing.T) {
+	inBubble(t, func(w *world) {
+		p, voted := w.startKeeping(w.TempDir(), 10*keptBytes), leaseOf(8, 3)
+		p.lease(voted)
+		if w.pass(time.Minute); len(p.heard().Released) != 1 {
+			w.Fatal("the pool had no chance to cut the block")
+		}
+		p.lease(voted, leaseOf(16, 3))
+		if w.pass(time.Minute); len(p.heard().Answers) != 1 || w.agent.config.Spool.CargoBytes() > 0 {
+			w.Fatal("it did not answer just one block, with no files on the disk")
+		}
+		p.ack(voted, wire.Ack_OUTCOME_SEND_VALUE)
+		if pieces := p.heard().Pieces; len(pieces) == 0 || pieces[0].Size < 8*keptBytes {
+			w.Fatal("it did not send the files")
+		}
+		p.ack(voted, wire.Ack_OUTCOME_DONE)
+		if w.pass(time.Minute); len(p.heard().Answers) != 1 {
+			w.Fatal("it did not go on to the next block")
+		}
+	})
+}

@@ -53,6 +53,8 @@ type Job struct {
 	frame *wire.Job
 	// outBytes is the most that a shard has asked for its files, and outputBytes the size of its outputs. The agent's lock guards them.
 	outBytes, outputBytes uint64
+	// outgrewDisk says that a block went back for lack of room for its kept files.
+	outgrewDisk bool
 }
 
 func decodeJob(frame *wire.Job) (*Job, error) {

@@ -114,10 +114,10 @@ func (a *Agent) mostOutBytes(job *Job) uint64 {
 }
 
 // memoryFor gives a suspect all memory, so that it runs alone and its next
-// crash cannot be blamed on a bystander.
+// crash cannot be blamed on a bystander. A lease that keeps its files there gets all too.
 func (a *Agent) memoryFor(l *lease) uint64 {
 	need := l.job.baseBytes() + l.job.outBytes
-	if l.suspect() {
+	if l.suspect() || a.keepsCargoInMemory(l) {
 		return max(a.capacity.MemoryBytes, need)
 	}
 	return need
@@ -127,5 +127,6 @@ func (a *Agent) hasMemory(need uint64) bool {
 	for _, r := range a.runs {
 		need += r.booked
 	}
-	return len(a.runs) == 0 || need <= a.capacity.MemoryBytes
+	cargo := a.cargoInMemory.Load()
+	return len(a.runs) == 0 && cargo == 0 || need+cargo <= a.capacity.MemoryBytes
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -75,6 +76,8 @@ func (a *Agent) nextToRun(asGuest bool) *lease {
 		}
 		need := a.memoryFor(l)
 		switch fits := a.hasMemory(need); {
+		case len(a.runs) == 0 && l.cargo != nil && l.cargo.inMemory != nil: // others may wait for the memory of its files
+			return l
 		case fits && (waiting == nil || a.bookedBehind(waiting)+need+a.memoryFor(waiting) <= a.capacity.MemoryBytes):
 			return l
 		case waiting == nil:
@@ -144,6 +147,7 @@ func (a *Agent) giveUp(l *lease, why error) (released bool) {
 		return false
 	}
 	a.config.Logger.Warn("giving a lease back", "block", l.block(), "error", why)
+	l.job.outgrewDisk = l.job.outgrewDisk || errors.Is(why, errForCargo)
 	a.release(l)
 	return true
 }

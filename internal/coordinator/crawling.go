@@ -44,10 +44,21 @@ func (c *Chore) noteCrawl(name string, gateways []uint64) (leave bool) {
 	return leave
 }
 
-// isOutpaced reports whether a gateway's link is slow, and agents have a faster one.
+// isOutpaced reports whether a gateway's link is slow, and agents that are not paused have a faster one.
 func (r *valueFetcher) isOutpaced(now time.Duration, gateway uint64) bool {
 	isSlow := func(gateway uint64) bool { return now < r.keepers.slowUntil[way{gateway: gateway}] }
-	return isSlow(gateway) && slices.ContainsFunc(r.links, func(l *Link) bool { return len(l.sessions) > 0 && !isSlow(l.number) })
+	return isSlow(gateway) && slices.ContainsFunc(r.links, func(l *Link) bool { return !isSlow(l.number) && r.hasWorkingAgent(l) })
+}
+
+func (r *valueFetcher) hasWorkingAgent(l *Link) bool {
+	for _, s := range l.sessions {
+		if s.worker == nil {
+			continue
+		} else if offer, _ := r.dispatcher.Offer(s.worker.ID()); offer.Slots > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // waitsForSlowGateway reports whether a value cannot be stored without one that is outpaced.

@@ -43,3 +43,17 @@ func TestAValueAtASlowGatewayIsMadeAgainOnlyIfThereIsAnother(t *testing.T) {
 		t.Error("the job still waits for the slow gateway")
 	}
 }
+
+func TestAGatewayWhoseAgentsArePausedIsNoFaster(t *testing.T) {
+	m := newMapsRig(t, 1, 1, 2, 3)
+	chore, slow := m.crawlingChore(), m.link.number
+	chore.noteCrawl(chore.panel.Names[0], []uint64{slow})
+	m.link, m.sessions = m.core.OpenLink(func() {}), nil
+	m.add(4)
+	for _, slots := range []uint32{0, 1} {
+		m.send(&wire.Event{Session: 4, Capacity: &wire.Capacity{Slots: slots, MemoryBytes: 1 << 30, ContractVersion: wire.ContractVersion}})
+		if outpaced := m.core.reign.isOutpaced(m.now, slow); outpaced != (slots > 0) {
+			t.Errorf("beside an agent with %d slots, it is %v that the slow gateway is outpaced", slots, outpaced)
+		}
+	}
+}
