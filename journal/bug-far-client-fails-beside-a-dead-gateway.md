@@ -1,13 +1,15 @@
 # Far client fails beside a dead gateway
 
-This bug is open, and no fix has been tried here. It is what [far-pool-is-called-unavailable](bug-far-pool-is-called-unavailable.md) left.
+This is what [far-pool-is-called-unavailable](bug-far-pool-is-called-unavailable.md) left.
 
 **Found by** a tester, a model.
 
-**How it shows.** Over a round trip of about a second or more, a command can call a sound pool unavailable if its first gateway is frozen.
+**How it showed.** Over a round trip of about a second or more, a command can call a sound pool unavailable if its first gateway is frozen.
 
 **Cause.** The frozen gateway takes half of the command's patience. The rest ends before the first answer shows how far the pool is.
 
-**A fix to try.** Dial the other gateways too once the first has been silent for half a second.
+**Fix.** A client that has had no answer for half a second dials its other gateways too, once. Real commands then worked beside a silent gateway, over round trips of 0.8 to 2 s.
 
-**Test.** `TestKnownBug_far_client_fails_beside_a_dead_gateway`, in `client`, is expected to fail.
+**Cost.** One more connection to each gateway, and at most one small request.
+
+**Test.** `TestAFarClientGetsPastAFrozenGateway`, in `client`.

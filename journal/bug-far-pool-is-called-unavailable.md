@@ -8,6 +8,6 @@
 
 **Fix.** The client times each new connection's first answer. For what the round trip has over 0.6 s, up to 3 s, a call gets seven times as much more patience.
 
-**Cost.** A command that is so far away refuses later than after five seconds. So can one whose only connection was to a gateway that had frozen for a moment.
+**Cost.** A command that is so far away [can refuse late](bug-far-client-refuses-late.md).
 
 **Test.** `TestAPoolSecondsAwayAnswers` and `TestAGatewayThatOnceAnsweredLateDelaysNoRefusal`.

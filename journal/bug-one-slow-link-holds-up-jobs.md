@@ -13,5 +13,3 @@ Fixed before any release had it.
 **Cost.** A gateway whose whole link is slow repeats the start of some shipments every ten minutes: 148 MiB were sent for 120. A job makes a crate for each gateway.
 
 **Test.** `TestAChoreLeavesASlowKeeperOnlyForOneThatMayBeFaster`, `TestAValueAtASlowGatewayIsMadeAgainOnlyIfThereIsAnother` and `TestAllThatASlowMachineHoldsIsRunAgainTogether`.
-
-**What stays.** A gateway counts as faster even if all its agents are paused. A tester then saw 277 runs for 139, in about the usual time.
