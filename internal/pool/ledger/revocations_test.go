@@ -76,12 +76,7 @@ func TestNoOrderOfRestoresRevivesAnEndedSecretOrDropsTheNewest(t *testing.T) {
 					}
 					r.setToken(name, schema.Role_ROLE_ANALYST, newest[name], now)
 				case action == 3:
-					invitation := &schema.Invitation{Owner: name, Hash: keyOf(fmt.Sprint(step))}
-					if all := r.Invitations(); len(all) > 0 && random.IntN(2) == 0 {
-						invitation.Hash, invitation.Revoked = all[random.IntN(len(all))].Hash, true
-						revokedInvitations = append(revokedInvitations, invitation.Hash)
-					}
-					r.must("operator", &schema.Command{Time: now, Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
+					revokedInvitations = append(revokedInvitations, r.inviteOrRevoke(random, now)...)
 				case action == 4 || step <= upgradeAt || len(backups) == 0:
 					backups = append(backups, maps.Clone(r.records))
 				case action == 5:
@@ -143,4 +138,14 @@ func TestAnAnalystsTokenOpensNoOperatorsAccountOfTheSameName(t *testing.T) {
 	if canOperate(r.Account("bob")) {
 		t.Error(r.Accounts())
 	}
+}
+
+func (r *packRig) inviteOrRevoke(random *rand.Rand, now int64) (revoked [][]byte) {
+	invitation := &schema.Invitation{Owner: "library", Hash: keyOf(fmt.Sprint(random.Uint64()))}
+	if all := r.Invitations(); len(all) > 0 && random.IntN(2) == 0 {
+		invitation.Hash, invitation.Revoked = all[random.IntN(len(all))].Hash, true
+		revoked = append(revoked, invitation.Hash)
+	}
+	r.must("operator", &schema.Command{Time: now, Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
+	return revoked
 }
