@@ -71,6 +71,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
+| | [token-stamps](token-stamps.md) | Which token counts after a restore? |
 | | [whole-restores](whole-restores.md) | How does a restore know that it lacks something? |
 | | [salvage](salvage.md) | How does a restore get the most from damaged sources? |
 | | [what-a-job-needs](what-a-job-needs.md) | What must the pool keep, so that a job can still be checked? |
