@@ -2933,7 +2933,9 @@ type Set struct {
 	// From version 6 on: least_done for each analyst with whom a job is shared, in order of their names.
 	ReadersProgress []*ReadersProgress `protobuf:"bytes,17,rep,name=readers_progress,json=readersProgress,proto3" json:"readers_progress,omitempty"`
 	// From version 6 on: the log indexes at which its last few earlier runs began, oldest first.
-	EarlierRuns   []uint64 `protobuf:"varint,18,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	EarlierRuns []uint64 `protobuf:"varint,18,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	// From version 6 on: if it has had new work since its run ended, the jobs by which its progress goes, in order of their ids.
+	NewWork       []uint64 `protobuf:"fixed64,19,rep,packed,name=new_work,json=newWork,proto3" json:"new_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3090,6 +3092,13 @@ func (x *Set) GetReadersProgress() []*ReadersProgress {
 func (x *Set) GetEarlierRuns() []uint64 {
 	if x != nil {
 		return x.EarlierRuns
+	}
+	return nil
+}
+
+func (x *Set) GetNewWork() []uint64 {
+	if x != nil {
+		return x.NewWork
 	}
 	return nil
 }
@@ -5824,7 +5833,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xed\x04\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\x88\x05\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -5846,7 +5855,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0eearlier_report\x18\x0f \x01(\bR\rearlierReport\x12\x16\n" +
 	"\x06shards\x18\x10 \x01(\x04R\x06shards\x12K\n" +
 	"\x10readers_progress\x18\x11 \x03(\v2 .tidepool.schema.ReadersProgressR\x0freadersProgress\x12!\n" +
-	"\fearlier_runs\x18\x12 \x03(\x04R\vearlierRuns\"J\n" +
+	"\fearlier_runs\x18\x12 \x03(\x04R\vearlierRuns\x12\x19\n" +
+	"\bnew_work\x18\x13 \x03(\x06R\anewWork\"J\n" +
 	"\x0fReadersProgress\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\tR\aanalyst\x12\x1d\n" +
 	"\n" +
