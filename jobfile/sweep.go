@@ -29,6 +29,9 @@ type Variant struct {
 var (
 	parameterName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]{0,39}$`)
 	placeholder   = regexp.MustCompile(`\{\w+\}`)
+	// loneName matches an argument or an option's value that is only a name in braces, and keptName one that is meant so.
+	loneName = regexp.MustCompile(`^([\w.-]+=)?\{([A-Za-z_]\w*)\}$`)
+	keptName = regexp.MustCompile(`^([\w.-]+=)?\{\{\}(\w+)\}$`)
 )
 
 // LoadSweep is [Loader.LoadSweep] without a pool.
@@ -56,6 +59,9 @@ func (f file) variants() (variants []Variant, err error) {
 			return nil, fmt.Errorf("sweep.%s changes nothing: put {%[1]s} in args, in an input's path or in the kernel's", name)
 		}
 	}
+	if err := f.checkSlips(); err != nil {
+		return nil, err
+	}
 	byFiles := map[string]*Job{}
 	for i, parameters := range f.sweep {
 		job, err := f.filled(parameters).jobSharing(byFiles)
@@ -65,6 +71,18 @@ func (f file) variants() (variants []Variant, err error) {
 		variants = append(variants, Variant{job, parameters})
 	}
 	return variants, nil
+}
+
+// checkSlips refuses a parameter that was left out of the sweep, which a model would read as 0. A table checks its job's names itself.
+func (f file) checkSlips() error {
+	for _, arg := range f.Args {
+		if found := loneName.FindStringSubmatch(arg); found != nil && f.tablePath == "" {
+			if _, isParameter := f.sweep[0][found[2]]; !isParameter {
+				return fmt.Errorf("args has {%s}, but [sweep] gives it no values. To keep that text as it is, write {{}%[1]s}", found[2])
+			}
+		}
+	}
+	return nil
 }
 
 // filled leaves other text in braces as it is, and does not look into what it has put in.
@@ -79,7 +97,9 @@ func (f file) filled(parameters map[string]string) file {
 	}
 	f.kernelPath, f.Args, f.InputPaths = fill(f.kernelPath), slices.Clone(f.Args), maps.Clone(f.InputPaths)
 	for i, arg := range f.Args {
-		f.Args[i] = fill(arg)
+		if f.Args[i] = fill(arg); f.tablePath == "" && keptName.MatchString(arg) {
+			f.Args[i] = strings.Replace(arg, "{{}", "{", 1)
+		}
 	}
 	for name, path := range f.InputPaths {
 		f.InputPaths[name] = fill(path)

@@ -36,3 +36,19 @@ func TestAParameterIsFilledInOnce(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAnArgumentThatNamesNoParameterIsRefused(t *testing.T) {
+	for arg, want := range map[string]string{
+		"{wind}": "args has {wind}", "--wind={wind}": "args has {wind}",
+		"--rain={rain}": "[--rain={wind}] <nil>", "--wind={{}wind}": "[--wind={wind}] <nil>", "print(f'{wind}')": "[print(f'{wind}')] <nil>", "{0}": "[{0}] <nil>",
+	} {
+		f := file{Spec: Spec{Args: []string{arg}}, sweep: []map[string]string{{"rain": "{wind}"}}}
+		if got := fmt.Sprint(f.filled(f.sweep[0]).Args, f.checkSlips()); !strings.Contains(got, want) {
+			t.Errorf("%s gave %s", arg, got)
+		}
+	}
+	f := file{Spec: Spec{Args: []string{"{rain}", "{wind}"}}, sweep: []map[string]string{{"rain": "1"}}}
+	if _, err := f.variants(); err == nil || !strings.Contains(err.Error(), "args has {wind}") {
+		t.Error(err)
+	}
+}

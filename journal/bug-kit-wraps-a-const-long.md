@@ -6,10 +6,10 @@
 
 **Cause.** The kit knows a `long` by the name that clang gives its type, which includes `const` and `volatile`.
 
-**Fix.** Those names count too.
+**Fix.** Those names count too, and so do `int_fast16_t` and `int_fast32_t`, which are longs on Linux.
 
 **Cost.** None.
 
-**Test.** `TestCPlusPlus` failed without it.
+**Test.** `TestCPlusPlus` and `TestAModelIsRightOrFails` failed without it.
 
 The tester also divided a negative `long` by an `unsigned`. That is unsigned arithmetic in a kernel, and [stays open](bug-kit-misses-unsigned-overflow.md).

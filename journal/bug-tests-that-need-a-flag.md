@@ -4,4 +4,4 @@ This weakness of the tests is open. A reviewer, a model, found it in reading the
 
 **How it shows.** The coverage on solved sites needs `-solved-seeds`, and the large export `-large`.
 
-**A fix to try.** Run both before each release.
+**What was done.** `docs/releases.md` now has both as a step before a release. The large export passed on this release, in 148 s on three busy cores. Nothing enforces the step.

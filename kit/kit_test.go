@@ -69,11 +69,13 @@ func TestAModelIsRightOrFails(t *testing.T) {
 	kernel := build(t, "./cc", "-std=c89", "-pedantic", "-Wall", "-Wextra", "-Werror", object)
 	for arg, want := range map[string]string{
 		"empty":         "it gave 1\n",
+		"sort":          "it gave 0\n",
 		"deep":          "it gave 7\n",
 		"deeper":        "out-of-bounds",
 		"sum":           "A signed integer overflowed",
 		"shift":         "A shift overflowed at stops.c:",
 		"narrow":        "did not fit a long",
+		"fast":          "did not fit a long",
 		"add wider":     "did not fit a long",
 		"unsigned":      "did not fit a long",
 		"truncate":      "did not fit a long",

@@ -103,6 +103,8 @@ class Pool:
     def submit(self, job_file: Path) -> Json:
         """A submission is a job file, with hashes in place of paths."""
         job = read_toml(job_file)
+        if not isinstance(job.get("whole_inputs", False), bool):
+            sys.exit("whole_inputs must be true or false, with no quotes")
         paths = {}
         for name, source in job.get("inputs", {}).items():
             if not isinstance(source, str):
@@ -149,8 +151,8 @@ class Pool:
 
 
 def read_number(text: str) -> int | float:
-    """A job file may write a count as 2e6."""
-    return int(number) if (number := float(text)).is_integer() else number
+    """A job file may write a count as 2e6. A larger float may have lost digits, so it is left for the pool to refuse."""
+    return int(number) if (number := float(text)).is_integer() and abs(number) < 2**53 else number
 
 
 def read_toml(path: Path) -> Json:

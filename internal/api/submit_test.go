@@ -252,6 +252,22 @@ Pool().submit(job)`
 	}
 }
 
+func TestThePythonExampleChangesNoValueOfAJobFile(t *testing.T) {
+	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {
+		t.Skip("Python 3.11 is not installed")
+	}
+	const script = `
+import submit, sys, pathlib
+print(submit.read_number("2e6"), submit.read_number("12345678901234567.0"), flush=True)
+submit.Pool.submit(None, pathlib.Path(sys.argv[1]))`
+	path := filepath.Join(t.TempDir(), "job.toml")
+	writeFile(t, path, "whole_inputs = 'false'")
+	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, path)
+	python.Dir = "../../examples/python"
+	output, _ := python.CombinedOutput()
+	contains(t, string(output), "2000000 1.2345678901234568e+16\nwhole_inputs must be true or false")
+}
+
 func TestThePythonExampleUploadsAgainWhatThePoolLacks(t *testing.T) {
 	tier.Long(t)
 	if exec.Command("python3", "-c", "import tomllib, ssl").Run() != nil {

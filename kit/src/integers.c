@@ -18,8 +18,14 @@ struct check {
 	const struct type *first, *second;
 };
 
+/* int_fast16_t and int_fast32_t are longs on Linux. */
+static int is_fast(const struct type *type) {
+	const char *found = strstr(type->name, "int_fast");
+	return found && found[-1] != 'u' && strchr("13", found[strlen("int_fast")]);
+}
+
 static int is_long(const struct type *type) {
-	return strstr(type->name, "'long'") || strstr(type->name, "const long'") || strstr(type->name, "volatile long'");
+	return strstr(type->name, "'long'") || strstr(type->name, "const long'") || strstr(type->name, "volatile long'") || is_fast(type);
 }
 static int is_unsigned_long(const struct type *type) { return strstr(type->name, "unsigned long'") != NULL; }
 

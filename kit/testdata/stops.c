@@ -1,6 +1,7 @@
 // Does what its argument names, and then says so.
 #include <math.h>
 #include <setjmp.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -10,6 +11,21 @@ static int descend(int mebibytes) {
 	volatile char frame[1 << 20];
 	frame[mebibytes] = 1;
 	return (mebibytes > 1 ? descend(mebibytes - 1) : 0) + frame[mebibytes];
+}
+
+static int by_thousands(const void *a, const void *b) { return *(const int *)a / 1000 - *(const int *)b / 1000; }
+
+// Counts the items that are out of order, or have passed an equal one, in lists of many lengths.
+static int missorted(void) {
+	int items[200], wrong = 0;
+	for (int count = 0; count <= 200; count++) {
+		for (int i = 0; i < count; i++)
+			items[i] = rand() % 7 * 1000 + i;
+		qsort(items, count, sizeof *items, by_thousands);
+		for (int i = 1; i < count; i++)
+			wrong += items[i] <= items[i - 1];
+	}
+	return wrong;
 }
 
 int main(int count, char **args) {
@@ -24,6 +40,8 @@ int main(int count, char **args) {
 		result = descend(7);
 	if (strcmp(args[1], "deeper") == 0)
 		result = descend(9);
+	if (strcmp(args[1], "sort") == 0)
+		result = missorted();
 	if (strcmp(args[1], "empty") == 0)
 		result = chdir("/out") == 0 && fopen("file", "w") && !fopen("", "r");
 	long long large = 1500000000LL * count;
@@ -31,6 +49,10 @@ int main(int count, char **args) {
 		result = 1500L * count << 20;
 	if (strcmp(args[1], "narrow") == 0)
 		result = large;
+	if (strcmp(args[1], "fast") == 0) {
+		int_fast16_t fast = 20000 * count;
+		result = fast;
+	}
 	if (strcmp(args[1], "add wider") == 0)
 		result += large;
 	if (strcmp(args[1], "unsigned") == 0)
