@@ -13,10 +13,7 @@ Deletion, eviction and rechecks each had their own test of what a job must keep,
 
 ## The votes of screened jobs
 
-These stay in one queue of 3,000 jobs or 3 million blocks. A job that leaves it keeps its outputs, and costs one more run of each shard if it is sealed. Two other rules were weighed, and neither was built:
-
-- With a queue for each of 60 analysts, the bound would rise from 0.3 GB to 18 GB. Screened jobs pile up, so a pool would reach it.
-- To take from the analyst who has most keeps the bound. But each analyst then holds 50 stale jobs, and a fresh sweep of 500 loses 450.
+Memory has those of the newest 3,000 jobs or 3 million blocks. Older ones [stay on disk](bug-screening-costs-anothers-votes.md).
 
 ## The seeded test
 

@@ -140,11 +140,15 @@ func (s *server) cancelJob(c *call, job snapshot) (any, error) {
 }
 
 func (s *server) sealJob(c *call, job snapshot) (any, error) {
+	var parked []uint64
 	err := s.check(func(l *ledger.Ledger) error {
 		reopened := slices.DeleteFunc(l.ToSeal(job.id), (*ledger.Job).Unfinished)
 		for _, j := range reopened {
 			if err := checkMayGoOn(l, j); err != nil {
 				return err
+			}
+			if j.Parked() {
+				parked = append(parked, j.ID())
 			}
 		}
 		if len(reopened) == 0 {
@@ -152,6 +156,9 @@ func (s *server) sealJob(c *call, job snapshot) (any, error) {
 		}
 		return checkOpenJobs(l, job.view.Analyst, len(reopened))
 	})
+	for i := 0; i < len(parked) && err == nil; i++ {
+		_, err = s.commit(c, &schema.Command{Op: &schema.Command_Unpark{Unpark: parked[i]}})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,16 +18,18 @@ import (
 
 // A holding is what a job had before a step.
 type holding struct {
-	job                 *ledger.Job
-	firstShards         uint64
-	hasResult, underWay bool
+	job                           *ledger.Job
+	firstShards                   uint64
+	hasResult, underWay, hasVotes bool
 }
+
+func keepsItsVotes(j *ledger.Job) bool { return !j.VotesDropped() || j.Parked() }
 
 func (l *life) checkedStep() {
 	var before []holding
 	for _, j := range l.unburied() {
 		if !j.Deleted() && j.Order().Mends == 0 {
-			before = append(before, holding{j, acceptedFirstShards(j), j.Result() != nil, j.Unfinished() && !j.Blank()})
+			before = append(before, holding{j, acceptedFirstShards(j), j.Result() != nil, j.Unfinished() && !j.Blank(), keepsItsVotes(j)})
 		}
 	}
 	l.asked = nil
@@ -121,6 +123,9 @@ func (l *life) checkKeptWork(had holding) {
 	}
 	if (had.hasResult || had.firstShards > 0) && j.Result() == nil && !j.Open() {
 		l.t.Fatalf("job %d lost its accepted work to %v: %s", j.ID(), asked, failure)
+	}
+	if had.hasVotes && j.Result() != nil && !keepsItsVotes(j) && j.Screening() && j.Snapshot().MendedBy == 0 {
+		l.t.Fatalf("screened job %d lost its votes to %v", j.ID(), asked)
 	}
 	analyst := "analyst"
 	if source := l.ledger.Job(named); source != nil {

@@ -23,9 +23,17 @@ func TestATicketFromBeforeTheRequestToSealGivesNoThirdVote(t *testing.T) {
 }
 
 func TestARestartedCoordinatorAgreesOnAJobThatStartsAgain(t *testing.T) {
-	const before = "rule RecheckBlocks 1\nrule RecountBudget 1\ntrusted ann bob cy dee\nsubmit 3 paired\n" +
+	wantAgreementOnAnOldScreenedJob(t, "5")
+}
+
+func TestARestartedCoordinatorAgreesOnAParkedJob(t *testing.T) {
+	wantAgreementOnAnOldScreenedJob(t, "6")
+}
+
+func wantAgreementOnAnOldScreenedJob(t *testing.T, version string) {
+	before := "rule RecheckBlocks 1\nrule RecountBudget 1\nversion " + version + "\ntrusted ann bob cy dee\nsubmit 3 paired\n" +
 		"vote ann 0-1 right\nvote bob 0-1 right drawn\nvote ann 2 right\nvote bob 2 right drawn\nfinish\n" +
-		"submit 1 paired\nvote cy 0 right\nvote dee 0 right drawn\nfinish\njob 1\n"
+		"submit 1 paired\nvote cy 0 right\nvote dee 0 right drawn\nfinish\nversion 6\njob 1\n"
 	steady, restarted := scriptOf(t, before), scriptOf(t, before)
 	if restarted.reload(); !steady.ledger.Job(1).VotesDropped() {
 		t.Fatal("the job has kept its votes")

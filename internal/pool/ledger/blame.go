@@ -41,7 +41,7 @@ func (c *clerk) EngineFaults(date int64) []*schema.EngineFault {
 	return slices.DeleteFunc(slices.Clone(c.pool.EngineFaults), func(f *schema.EngineFault) bool { return f.Time < date-faultSeconds })
 }
 
-// inheritFaults is for a job that has no votes yet.
+// inheritFaults is for a job that has no votes yet, or is to count them all again.
 func (c *clerk) inheritFaults(j *Job) { j.record.FaultyEngines |= uint32(c.faultsOf(j)) }
 
 func (c *clerk) faultsOf(j *Job) (faulty quorum.EngineSet) {
@@ -139,6 +139,10 @@ func (book *voteBook) goOnWarningSeals() {
 		book.recountBudget -= jobCost
 		book.oweChecksIfOld(j)
 		book.warnSeal(j)
+		if j.record.Parked && book.faultsOf(j)&^j.FaultyEngines() != 0 { // the pool may have forgotten the fault by its seal
+			book.saveJob(j)
+			book.inheritFaults(j)
+		}
 	}
 	book.pool.NextToWarn = 0
 }

@@ -121,6 +121,7 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 		}
 		l.checkpoints++
 		l.evictIdle()
+		l.evictParked()
 		if l.consultsStore() {
 			l.trimSets()
 			l.trimCache()

@@ -151,6 +151,9 @@ func (l *Ledger) raise(j *Job) {
 		return
 	}
 	l.holdProgress(j)
+	if j.record.Parked {
+		l.unpark(j)
+	}
 	if j.record.VotesDropped {
 		l.startAgain(j)
 	} else if j.Paired() {

@@ -35,7 +35,7 @@ func (l *Ledger) delete(j *Job) error {
 func (book *jobBook) checkDeletion(j *Job, deleted *Set) error {
 	for _, reader := range book.readersOf(j) {
 		switch {
-		case !reader.Open() || deleted != nil && book.SetOf(reader) == deleted:
+		case !reader.keepsItsBlocks() || deleted != nil && book.SetOf(reader) == deleted:
 		case reader.FirstShardsKept() && book.RulesVersion() < 6, reader.Deleted() && book.RulesVersion() >= 6:
 		case reader.record.Order.Extends == j.ID() && reader.FirstShardsKept():
 			return refuse("job %s extends job %s, and has kept its first shards: stop or delete it first", JobName(reader.ID()), JobName(j.ID()))

@@ -146,43 +146,10 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	}
 
 	if j.Open() && book.RulesVersion() >= 2 {
-		book.forgetOldestIdle(j)
+		book.parkOldestIdle(j)
 	}
 	book.weighIfSealed(j)
 	book.forgetOldestSealed()
-}
-
-// mostIdleJobs bounds the screened jobs that keep their votes, however small they are.
-const mostIdleJobs = 3000
-
-// forgetOldestIdle bounds the votes that are kept for screened jobs. The oldest lose their votes and their blocks'
-// values, but never the one that has just ended. Such a job keeps its outputs, and runs again if it is asked to seal.
-// Before version 6 of the rules, failed jobs are in the same queue, and lose all that they have.
-func (book *valueBook) forgetOldestIdle(newest *Job) {
-	isExempt := func(j *Job) bool { return j.needsItsWork() && book.RulesVersion() >= 6 }
-	if isExempt(newest) {
-		return
-	}
-	blocks := newest.blocks
-	book.endedOpen = slices.DeleteFunc(book.endedOpen, func(j *Job) bool { return j.Running() || !j.Open() })
-	for _, j := range slices.Backward(slices.Clone(book.endedOpen)) {
-		if j == newest || isExempt(j) {
-			continue
-		}
-		switch blocks += max(j.blocks, book.rules.RecheckBlocks/mostIdleJobs); {
-		case blocks <= book.rules.RecheckBlocks:
-		case j.isScreened():
-			book.closeScreened(j)
-		default:
-			book.dropKeptWork(j)
-		}
-	}
-}
-
-func (book *valueBook) closeScreened(j *Job) {
-	book.open, book.building, j.restsOn = unlist(book.open, j), unlist(book.building, j), nil
-	book.dropValues(j)
-	book.dropVotes(j)
 }
 
 func (book *valueBook) dropResult(j *Job) {
@@ -204,19 +171,28 @@ func (book *jobBook) weighIfSealed(j *Job) {
 }
 
 func (book *jobBook) dropVotes(j *Job) {
-	if j.record.VotesDropped {
+	if j.record.VotesDropped && !j.record.Parked {
 		return
 	}
-	book.saveJob(j) // first, so that it is in the lists that it now leaves
-	for _, p := range j.pages {
+	pages := j.pages
+	if j.parked != nil {
+		pages = j.parked.pages
+	}
+	for _, p := range pages {
 		p.unsaved = false // the checkpoint then passes over it
 	}
-	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
-	j.readBack, j.record.InheritedShards = nil, 0
+	book.unloadVotes(j)
+	j.record.Parked, j.parked, j.record.InheritedShards = false, nil, 0
+	book.unsaved.forgotten = append(book.unsaved.forgotten, j)
+}
+
+// unloadVotes leaves the job's pages in the store.
+func (book *jobBook) unloadVotes(j *Job) {
+	book.saveJob(j) // first, so that it is in the lists that it now leaves
+	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes, j.readBack = true, nil, nil, nil, nil, nil
 	book.forgetVoters(j)
 	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)
-	book.unsaved.forgotten = append(book.unsaved.forgotten, j)
 	book.announce(j)
 }
 

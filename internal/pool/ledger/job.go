@@ -48,6 +48,7 @@ type Job struct {
 	// readBack is set while its pages are evicted. idle says that they have not changed since the last checkpoint.
 	readBack          func(*Job)
 	idle, readingBack bool
+	parked            *parkedPages
 
 	// rests is [clerk.mayRest] as of the last command. uncached says that only those who hold the job have it in memory.
 	rests, uncached bool

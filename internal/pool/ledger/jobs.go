@@ -30,6 +30,7 @@ type jobBook struct {
 	open       []*Job // those that are running or screened
 	building   []*Job // those of them that have sources
 	endedOpen  []*Job // those of them that have ended, and some that no longer are both
+	justParked []*Job // those that may still have their pages in memory
 	disputed   []*Job
 	recounting []*Job // those with recounts left
 	restarted  []*Job // by the command being applied

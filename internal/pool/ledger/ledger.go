@@ -324,6 +324,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJobOrSet(op.Delete, l.delete, l.deleteSet)
 	case *schema.Command_Seal:
 		return l.withJobOrSet(op.Seal, l.raiseAssurance, l.sealSet)
+	case *schema.Command_Unpark:
+		return l.withJob(op.Unpark, l.unparkForASeal)
 	case *schema.Command_OpenSet:
 		return l.openSet(op.OpenSet)
 	case *schema.Command_StopSet:

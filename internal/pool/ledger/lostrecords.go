@@ -201,7 +201,7 @@ func (p *patcher) dropOrphans(w Writer) (err error) {
 }
 
 func (j *Job) lacksBatches(gaps keyvalue.Gaps) bool {
-	return j.Open() && gaps.Touch(numberKey(batchKind, j.ValueSerial()))
+	return j.keepsItsBlocks() && gaps.Touch(numberKey(batchKind, j.ValueSerial()))
 }
 
 // replaceJobs lets a lost job that others rest on pass for a deleted one, and lists all that are lost.

@@ -127,7 +127,7 @@ func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schem
 	if err != nil {
 		return Refusal(err.Error())
 	}
-	if j.Open() { // it is screened, and its blocks would not be those of the new crates
+	if j.keepsItsBlocks() { // it is screened, and its blocks would not be those of the new crates
 		l.closeScreened(j)
 	}
 	if stuck := l.MenderOf(j); stuck != nil {

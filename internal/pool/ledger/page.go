@@ -190,18 +190,23 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 		}
 		p.count(b, +1)
 		p.job.onTwo += bit(b.OnTwo) * spanOf(b).Size()
-		for _, v := range b.Votes {
-			l.noteVote(p, v)
-		}
-		for _, run := range b.Trial.GetRuns() {
-			l.noteVote(p, vote{Worker: run.Worker, Index: run.Index})
-		}
-		for _, id := range b.Trial.GetFormerCheckers() {
-			l.noteVote(p, vote{Worker: id})
-		}
-		if b.Checker != 0 {
-			l.noteVote(p, vote{Worker: b.Checker})
-		}
+		l.noteRuns(p, b)
+	}
+}
+
+// noteRuns is [voteBook.noteVote] for all who have run a block.
+func (book *voteBook) noteRuns(p *page, b *block) {
+	for _, v := range b.Votes {
+		book.noteVote(p, v)
+	}
+	for _, run := range b.Trial.GetRuns() {
+		book.noteVote(p, vote{Worker: run.Worker, Index: run.Index})
+	}
+	for _, id := range b.Trial.GetFormerCheckers() {
+		book.noteVote(p, vote{Worker: id})
+	}
+	if b.Checker != 0 {
+		book.noteVote(p, vote{Worker: b.Checker})
 	}
 }
 

@@ -123,6 +123,9 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 	}
 	err := loader(pageKind, func(key []byte, r *schema.Page) error {
 		j, number := l.jobsBySerial[binary.BigEndian.Uint64(key[1:])], binary.BigEndian.Uint64(key[9:])
+		if j != nil && j.record.Parked {
+			return nil
+		}
 		if j == nil || number >= uint64(j.Pages()) {
 			return fmt.Errorf("no job has page %d", number)
 		}

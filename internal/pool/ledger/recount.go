@@ -176,7 +176,11 @@ func (w *Worker) sortedPages() []pageRef {
 func (book *voteBook) unsettleScreened(p *page) {
 	for _, b := range p.blocks() {
 		neverHadQuorum := hasValue(b) && !b.Accepted
-		if b.Settled && !b.Inherited && (neverHadQuorum || !book.tally(p.job, b).settled) {
+		switch {
+		case !b.Settled || b.Inherited:
+		case neverHadQuorum && len(b.Votes) > 1 && book.RulesVersion() >= 6 && book.tally(p.job, b).settled:
+			book.toReview = append(book.toReview, BlockRef{p.job, spanOf(b)}) // a voter was vouched for while the job was parked
+		case neverHadQuorum || !book.tally(p.job, b).settled:
 			p.count(b, -1)
 			b.Settled = false
 			p.count(b, +1)

@@ -12,16 +12,27 @@ func (l *Ledger) startAgain(j *Job) {
 	r := j.record
 	r.VotesDropped, r.AcceptedBefore, r.Accepted, r.OneClassShards, r.TwoMakerShards = false, j.Accepted(), 0, 0, 0
 	r.ValueBytes, r.ValueShards, r.UnloggedBytes = 0, 0, 0
-	j.blocks, j.settled, j.waived, j.folded, j.onTwo = 0, 0, 0, 0, 0
-	j.need = room.NeedOf(j.contract, r.Order)
-	l.remembered, l.open, l.restarted = enlist(l.remembered, j), enlist(l.open, j), enlist(l.restarted, j)
-	l.linkSources(j)
-	l.inheritFaults(j)
+	j.clearTotals()
+	l.relistOpen(j)
+	l.restarted = enlist(l.restarted, j)
 	if base := l.Job(r.Order.Extends); base != nil && !base.Deleted() {
 		screened := r.Screened
 		_ = l.inherit(j, base) // if it cannot, it runs those shards too
 		r.Screened = screened
 	}
+}
+
+// clearTotals is for a job without pages.
+func (j *Job) clearTotals() {
+	j.waived, j.folded, j.onTwo = 0, 0, 0
+	j.countInherited()
+}
+
+func (l *Ledger) relistOpen(j *Job) {
+	j.need = room.NeedOf(j.contract, j.record.Order)
+	l.remembered, l.open = enlist(l.remembered, j), enlist(l.open, j)
+	l.linkSources(j)
+	l.inheritFaults(j)
 }
 
 // forgetOldVoters ends a command. A coordinator that has been restarted no longer lists the old votes of such jobs, and no rule may tell.

@@ -171,7 +171,7 @@ func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Wr
 		lacksSet := !j.Deleted() && j.Order().Set != 0 && l.SetOf(j) == nil && gaps.Have(numberKey(setKind, j.Order().Set))
 		lacksRecords := len(harm.Records) > 0 && l.recountCrates(j) || l.lacksRecords(j, gaps, patched)
 		cannotRun := lacksSet || lacksRecords || patched.earlierJobs[j.ID()] || j.lacksBatches(gaps)
-		lacksPages := !j.record.VotesDropped && (cannotRun || gaps.Touch(numberKey(pageKind, j.Serial())))
+		lacksPages := (!j.record.VotesDropped || j.record.Parked) && (cannotRun || gaps.Touch(numberKey(pageKind, j.Serial())))
 		if cannotRun && j.record.Archived {
 			l.saveJob(j)
 			j.record.Archived, lacksPages = false, true

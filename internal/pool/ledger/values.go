@@ -200,7 +200,7 @@ func (j *Job) ObjectBytes() uint64 { return j.objectBytes + j.record.CrateBytes 
 // StoredBytes returns the size of all values that are kept for the job now, in objects or not.
 func (j *Job) StoredBytes() uint64 {
 	bytes := j.ObjectBytes()
-	if j.Open() {
+	if j.keepsItsBlocks() {
 		bytes += j.record.ValueBytes - min(j.record.UnloggedBytes, j.record.ValueBytes)
 	}
 	if j.mayHaveResult() {
