@@ -22,6 +22,6 @@ A new leader counts the ten minutes from the seals that it finds unchecked. At f
 
 **Cost.** Jobs on a pool that is never idle keep at least 60% of the fleet. On 40 simulated machines, jobs of 3,000 shards followed each other at 38 minutes, where the first took 29. No forecast knows of a firm check, so a lease behind one can seem late.
 
-**What it leaves.** The samples of small jobs [can fall behind](bug-sample-can-fall-short.md). The shares are of the whole fleet, so a small group's own checks can take more of its machines.
+**Later fixes.** The samples of small jobs [fell behind](bug-sample-can-fall-short.md), and a small group's checks [took more than their share](bug-checks-can-swamp-a-group.md).
 
 **Test.** `TestAPoolThatIsNeverIdleGivesThirdVotes`, `TestThirdVotesKeepUpWithAPoolThatIsNeverIdle` and `TestAPoolThatIsNeverIdleFindsAMiscompile`.

@@ -11,6 +11,6 @@ The checker is kept apart from the votes, since as one of them it would change w
 
 **Cost.** About 25 bytes of log for each third vote, and each checked page is written once more. The count of shards on two votes can now rise, by whole pages.
 
-**What it leaves.** Checks of release 0.6.0 name nobody, and [nor do those of the sample](bug-sample-can-fall-short.md) or fourth votes.
+Checks of release 0.6.0 name nobody. The sample and fourth votes [were mended later](bug-sample-can-fall-short.md).
 
 **Test.** The transcripts `checker-is-banned.txt`, `checker-is-banned-early.txt` and `checker-is-banned-in-archive.txt`.

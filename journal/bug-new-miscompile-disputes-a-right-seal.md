@@ -4,7 +4,7 @@ This is what [the fix for known faults](bug-faulty-engine-disputes-a-right-seal.
 
 **Cause.** `Trial.isOrdinary` holds no trial when an engine contradicts its own earlier votes, since that is how every lie looks too.
 
-**Fix** (`Trial.tryChallenge`). From version 6 of the rules, once two owners contradict a seal on one compiler, the other compiler is asked. If five owners give the sealed answer on it, an ordinary trial follows. One run for the other answer leaves the quarrel to the votes.
+**Fix** (`Trial.tryChallenge`). From version 6 of the rules, once two owners contradict a seal on one compiler, the other compiler is asked. If five owners give the sealed answer on it, an ordinary trial follows. [Two runs](bug-one-liar-hides-a-new-miscompile.md) for the other answer leave the quarrel to the votes.
 
 **What failed.** At first the runs were counted as in any trial. Among five owners, two who had sealed a lie then kept it by answering first, in about one try of eight. `TestLiarsCannotDefendTheirSealOnTheOtherCompiler` shows that.
 

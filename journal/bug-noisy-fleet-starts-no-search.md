@@ -8,6 +8,6 @@
 
 **Fix** (`dispatch/slips.go`). A worker that has slipped runs the block again, and the same answer starts a search. To search after every slip would spend the funds on passing faults.
 
-**Cost.** One more run for each slip, which the seal waits for. The ledger keeps no slip's verdict, so a change of leader ends the searches that are under way for slips.
+**Cost.** One more run for each slip, which the seal waits for. At first [a change of leader ended these searches](bug-fail-over-ends-a-slips-search.md).
 
 **Test.** `TestASlipThatRepeatsStartsASearch`.

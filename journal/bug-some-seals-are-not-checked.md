@@ -29,7 +29,7 @@ A deleted job that others rest on is archived too.
 The pool simulator, which now archives on some seeds, found one fault in the first version: an answer that was sent again long after it had been counted passed for a new vote on a recalled block.
 
 **Cost.** One more command in the log. On a job of 1,048,576 blocks and 40,000 workers, the archive took 18 bytes for each block where the votes took 101, and 1.9 s to write, in steps of up to 28 ms. It stays until the job is deleted, so the fleet above adds about 400 MB a day.
-The search reads about 8,000 blocks at each tick, so a long past takes minutes or hours. `check-seal` [does not wait for it](bug-waiting-rechecks-stop-archive-search.md). A recalled block takes a whole quorum, where a remembered one takes one vote, and its other old backers are not caught by a dispute.
+The search reads about 8,000 blocks at each tick, so a long past takes minutes or hours. `check-seal` [does not wait for it](bug-waiting-rechecks-stop-archive-search.md). A recalled block takes a whole quorum, where a remembered one takes one vote.
 A deleted job's files stay for as long as another job rests on it. Votes that an earlier release dropped are gone.
 
 **Tests.** `recheck-from-archive.txt`, `archive-gains-backers.txt`, `TestAnArchiveIsSmallAndGoesWithItsJob`, and `FuzzArchives`, in which leaders change and workers are banned at any moment.

@@ -10,4 +10,4 @@
 
 **Cost.** Those shards can be sealed only once the source is shared again.
 
-**Test.** The tester's script passes. No committed test has this case.
+**Test.** `TestAFailedJobCannotBeStoppedOnUnsharedFiles`.

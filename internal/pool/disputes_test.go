@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -70,4 +72,54 @@ func TestTheAuditLineOfADisputeIsFoundByItsMark(t *testing.T) {
 		}
 		mark.Time++
 	}
+}
+
+// The liar passes its wasmtime's answer off as the other compiler's.
+func TestOneLiarBesideANewMiscompileDisputesNoRightSeal(t *testing.T) {
+	for _, others := range []string{"dee fay gil", "dee fay gil hal ida jo kit lou max ned ora pat"} {
+		for liar := range strings.FieldsSeq("bob cy " + others) {
+			s := scriptOf(t, "")
+			s.do("trusted ann bob cy " + others + "; engines; lead; attach ann bob cy; start; wait 10; submit 1; work; finish; attach " + others + "; work; skip 1; ban ann")
+			for range 3 {
+				s.do("work wasmtime=wrong " + liar + "=wrong; wait 10")
+			}
+			if j := s.ledger.Job(1); j.Dispute() != nil || !j.DistrustsAnEngine() {
+				t.Errorf("with %s as the liar among %s, the job is %s", liar, others, describeJob(j))
+			}
+		}
+	}
+}
+
+// falselyDisputed has five machines contradict the right seal of ann, bob and cy, once ann is banned.
+func falselyDisputed(t *testing.T, faultyEngines quorum.EngineSet) *script {
+	s := scriptOf(t, "trusted ann bob cy\nengines\nsubmit 1")
+	s.rewriteJobs(func(j *schema.Job) { j.FaultyEngines = uint32(faultyEngines) })
+	s.do("vote ann 0 right on=2; vote bob 0 right drawn on=2; vote cy 0 right drawn on=2; finish; ban ann")
+	s.do("trusted eve mal moe max mia; lead; attach eve mal moe max mia; start; wait 10; work eve=wrong mal=wrong moe=wrong max=wrong mia=wrong")
+	if s.ledger.Job(1).Dispute() == nil {
+		t.Fatal("the seal is not disputed")
+	}
+	return s
+}
+
+const banTheFive = "ban eve; ban mal; ban moe; ban max; ban mia"
+
+func (s *script) wantDisputeLifted() {
+	if s.do("trusted dee; vouch dee; attach bob cy dee; wait 10; work; wait 10; work"); s.ledger.Job(1).Dispute() != nil {
+		s.t.Errorf("the job is still %s", describeJob(s.ledger.Job(1)))
+	}
+}
+
+func TestBansOfAllWhoOutvotedAMachineClearIt(t *testing.T) {
+	s := falselyDisputed(t, 0)
+	s.wantCaught("ann bob cy")
+	s.do(banTheFive)
+	s.wantCaught("ann eve mal moe max mia")
+	s.wantDisputeLifted()
+}
+
+func TestAFalseDisputeIsLiftedInAJobThatDistrustsAnEngine(t *testing.T) {
+	s := falselyDisputed(t, quorum.EngineSet(0).With(quorum.Wasmtime))
+	s.do(banTheFive)
+	s.wantDisputeLifted()
 }

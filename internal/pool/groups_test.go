@@ -25,13 +25,16 @@ func newGroupRig(t *testing.T, version uint32) *groupRig {
 	r := &groupRig{setRig: &setRig{rig: newRigAt(t, ledger.DefaultRules(), version), lastID: 1000}}
 	r.mixed = true
 	for i := range 15 {
-		name := fmt.Sprint("machine", i)
-		hash := contract.HashOf([]byte(name))
-		r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: name, Group: someGroups[i%3], MaxUses: 1}}})
-		r.ids[name] = r.must(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: []byte(name), InvitationHash: hash[:], Name: name}}}).Worker
+		r.enrolIn(someGroups[i%3], fmt.Sprint("machine", i))
 	}
 	r.changeLeader()
 	return r
+}
+
+func (r *rig) enrolIn(group, name string) {
+	hash := contract.HashOf([]byte(name))
+	r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: hash[:], Owner: name, Group: group, MaxUses: 1}}})
+	r.ids[name] = r.must(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: []byte(name), InvitationHash: hash[:], Name: name}}}).Worker
 }
 
 func (r *groupRig) changeLeader() {

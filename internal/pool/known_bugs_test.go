@@ -71,24 +71,3 @@ func TestKnownBug_old_deletions_strand_a_recheck(t *testing.T) {
 		t.Error("the files are gone for good")
 	}
 }
-
-func TestKnownBug_sample_can_fall_short(t *testing.T) {
-	const steps = "trusted ann bob cy; engines; lead; attach ann bob cy; start; wait 10; submit 1; work wasmtime=wrong; " +
-		"trusted eve mal moe; attach eve mal moe; detach ann bob cy; finish; work wazero=wrong; ban eve; ban mal; ban moe"
-	if confirmed, _ := scriptOf(t, strings.ReplaceAll(steps, "; ", "\n")).ledger.Job(1).SecondEngineShards(); confirmed > 0 {
-		t.Error("a wrong block counts as confirmed on a second engine, on the word of a banned machine")
-	}
-}
-
-func TestKnownBug_archived_liars_go_free(t *testing.T) {
-	const steps = "rule RecheckBlocks 1; trusted eve mal ann bob cy dee; submit 1; vote eve 0 wrong; vote mal 0 wrong drawn; finish; recount; " +
-		"ban eve; lead; attach ann bob cy dee; start; wait 20; work"
-	s := scriptOf(t, "")
-	s.must(&schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: true}})
-	if s.steps(strings.ReplaceAll(steps, "; ", "\n")); s.ledger.Job(1).Dispute() == nil {
-		t.Skip("the lie was not found")
-	}
-	if s.ledger.Worker(s.ids["mal"]).MayVote() {
-		t.Error("the banned liar's friend still votes")
-	}
-}

@@ -1,8 +1,10 @@
 package pool
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
@@ -81,5 +83,37 @@ func TestAJobThatWasDeletedKeepsToTheGroupThatItsStudyGetsLater(t *testing.T) {
 		if r.reload(); r.ledger.GroupOf(r.ledger.Job(reader)) != "insurer" {
 			t.Errorf("the reader of a job that rules %d deleted may be checked outside the group", rules)
 		}
+	}
+}
+
+// keepTo gives all jobs a group that their orders lack, as when their study has got one since.
+func (r *rig) keepTo(group string, members ...string) {
+	for _, name := range members {
+		r.enrolIn(group, name)
+	}
+	r.rewriteJobs(func(j *schema.Job) { j.GroupOfSet = group })
+}
+
+func TestADisputeDoesNotWaitForAVouchedMachineOutsideItsGroup(t *testing.T) {
+	s := scriptOf(t, "")
+	s.do("novice old vic far; vouch old; vouch far; submit 1 vouched; vote old 0 wrong; vote vic 0 wrong drawn; finish")
+	s.keepTo("insurer", "ann", "bob", "cy")
+	if s.do("ban vic; vote ann 0 right; vote bob 0 right drawn; vote cy 0 right drawn; ban old"); s.ledger.Job(1).Dispute() == nil {
+		t.Error("the wrong seal is not disputed")
+	}
+}
+
+func TestOutsidersDoNotCountAmongTheOwnersOfALaterGroup(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	for i := range 20 {
+		r.enrol(fmt.Sprint("outsider", i), "", true)
+	}
+	if r.run(64, rightly); r.finish() != nil || r.submit(16) != nil {
+		t.Fatal("the first job was not sealed, or the second not taken")
+	}
+	r.dispatcher = nil
+	r.keepTo("insurer", "eve", "mal", "ann", "bob", "cy", "dee")
+	if r.outvoteAConfirmedLie("eve", "mal", "ann", "bob", "cy", "dee", "outsider0"); r.ledger.Job(r.job).Alarmed() {
+		t.Error("every block needs all four honest owners of the group")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -178,5 +179,17 @@ func TestSubmittingALargeJobAllocatesAFewKiB(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / jobs; each > mostBytes {
 		t.Errorf("each allocates %d bytes", each)
+	}
+}
+
+func TestAJobDoesNotWaitBehindOneThatDistrustsTheFleetsOnlyEngine(t *testing.T) {
+	s := scriptOf(t, "trusted ann.old\nengines\nsubmit 1\nsubmit 1")
+	s.rewriteJobs(func(j *schema.Job) {
+		if j.Order.Id == 1 {
+			j.FaultyEngines = uint32(quorum.EngineSet(0).With(quorum.Wasmtime))
+		}
+	})
+	if s.do("lead; attach ann.old; start; wait 5"); !slices.Equal(s.jobsHeldBy(s.ids["ann.old"]), []uint64{2}) {
+		t.Errorf("the machine holds %v", s.holds)
 	}
 }

@@ -157,7 +157,9 @@ func (r *rig) submit(shards uint64, options ...string) error {
 	}
 	order := &schema.Order{Id: uint64(len(r.ledger.Jobs()) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
 	for _, option := range options {
-		switch option {
+		switch option, value, _ := strings.Cut(option, "="); option {
+		case "group":
+			order.Group = value
 		case "extends":
 			order.Extends = r.job
 		case "rests-on":

@@ -29,3 +29,33 @@ func wantSearchIfRepeated(t *testing.T, slippers ...string) {
 		}
 	}
 }
+
+func TestANewLeaderTakesUpTheSearchAfterASlip(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, present string
+		wantCaught      bool
+	}{
+		"it is yet to be repeated": {"wait 2", "bug", true},
+		"it has been repeated":     {"answer bug 0 wrong", "bug", true},
+		"its machine has gone":     {"wait 2", "", true},
+		"it was a passing fault":   {"work", "bug", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scriptOf(t, "rule SearchPercent 300\ntrusted bug twin@bug ann bob cy dee")
+			s.ledger.PrimeNoisy()
+			s.do("submit 1 takes-a-minute; vote bug 0 wrong; lead; attach bug ann bob cy dee; start")
+			s.do("vote ann 0 right drawn; vote bob 0 right drawn; vote cy 0 right drawn; vote dee 0 right drawn")
+			if s.do(c.before); s.ledger.Worker(s.ids["bug"]).Slips() != 1 {
+				t.Fatal("it has not slipped")
+			}
+			s.reload()
+			s.do("forget bug; lead; attach ann bob cy dee twin " + c.present + "; start")
+			if s.dispatcher.Searching(s.job) != c.wantCaught {
+				t.Errorf("the seal waits for a search: %v", !c.wantCaught)
+			}
+			if s.do("work twin=wrong bug=wrong"); s.ledger.Worker(s.ids["twin"]).MayVote() == c.wantCaught {
+				t.Errorf("the machine with the same bug may vote: %v", c.wantCaught)
+			}
+		})
+	}
+}

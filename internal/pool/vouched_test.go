@@ -172,3 +172,17 @@ func TestAJobFailsIfTheOnlyMachinesThatItNeedsCannotFinishAShard(t *testing.T) {
 		t.Errorf("the job that needs another class is %v: %s", j.State(), r.dispatcher.Waiting(r.job))
 	}
 }
+
+func TestUnvouchingAFaultyMachineCatchesNobody(t *testing.T) {
+	s := scriptOf(t, "trusted lab eve ann bob cy")
+	s.do("vouch lab; submit 1 vouched; vote lab 0 wrong; vote eve 0 wrong drawn; finish; vote ann 0 right drawn; vote bob 0 right drawn; vote cy 0 right drawn")
+	for _, wantNamed := range []int{1, 0} {
+		s.do("unvouch lab")
+		if s.wantCaught(""); len(s.ledger.Pool().ObjectedTo) != wantNamed {
+			t.Errorf("the operator is told of the workers %v", s.ledger.Pool().ObjectedTo)
+		}
+	}
+	if s.do("ban lab"); s.ledger.Job(1).Dispute() == nil {
+		t.Error("its ban leaves the wrong seal undisputed")
+	}
+}

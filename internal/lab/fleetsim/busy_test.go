@@ -59,3 +59,33 @@ func TestAPoolThatIsNeverIdleFindsAMiscompile(t *testing.T) {
 		t.Errorf("after %v the wrong seal is disputed: %v, and %d machines are caught", s.Now(), isDisputed(), caught+framed)
 	}
 }
+
+func TestAPoolThatIsNeverIdleComesToEverySmallJobsSample(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	const wait = time.Hour
+	for _, leaderLasts := range []time.Duration{10 * wait, wait / 3} {
+		config := NewConfig(fleet.Profile{Agents: 20, Seed: 1, ShardTime: fleet.Duration{Duration: 15 * time.Second}})
+		config.Warm, config.Checked, config.Delays.Tick, config.Tuning.LongestCheckWait = true, false, time.Second, wait.Seconds()
+		s := New(config)
+		for at := leaderLasts; at < 6*wait; at += leaderLasts {
+			s.After(at, s.FailOver)
+		}
+		var all []*Job
+		for range 100 {
+			all = append(all, s.Submit(Order{Shards: 100}))
+		}
+		if s.Run(6 * wait); all[len(all)-1].Ended > 0 {
+			t.Fatal("the pool has been idle")
+		}
+		sealed, unchecked := 0, 0
+		for _, j := range all {
+			if _, left := s.Ledger().Job(j.ID).SecondEngineShards(); j.Ended > 0 && j.Ended < wait {
+				sealed, unchecked = sealed+1, unchecked+int(min(left, 1))
+			}
+		}
+		if t.Logf("%.0f shards were accepted", s.usage().allAccepted); sealed < 10 || unchecked > 0 {
+			t.Errorf("with a new leader every %v, %d of the first hour's %d jobs still lack some of their sample", leaderLasts, unchecked, sealed)
+		}
+	}
+}

@@ -169,6 +169,7 @@ func (d *Dispatcher) tend(w *work) {
 	}
 	d.prolongRecheck(w)
 	d.advanceSearches(w)
+	d.reportSlips(w)
 	d.tendCell(w)
 	d.giveUpIfHopeless(w)
 	d.giveUpOnNoise(w)

@@ -68,7 +68,7 @@ func (d *Dispatcher) drawChecker(c *check) {
 	}
 	c.agent, c.checkers = d.agentOf(c.Machine), c.checkers+1
 	if c.firm {
-		d.checking.kinds[payerOf(r.kind)].credit -= c.work()
+		r.purse.credit -= c.work()
 	}
 	d.lineUp(c)
 	d.sendChecks(c.agent)
@@ -192,8 +192,8 @@ func (d *Dispatcher) visitCheck(c *check) {
 		return
 	}
 	d.sendChecks(a)
-	if k := &d.checking.kinds[payerOf(c.round.kind)]; !c.sent && !c.awaitsCredit && d.checksAreOverdue() {
-		c.awaitsCredit, k.unfunded = true, append(k.unfunded, c)
+	if p := c.round.purse; !c.sent && !c.awaitsCredit && d.checksAreOverdue() {
+		c.awaitsCredit, p.unfunded = true, append(p.unfunded, c)
 	}
 }
 

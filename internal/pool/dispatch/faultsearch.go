@@ -23,8 +23,8 @@ type faultSearch struct {
 	catch    ledger.Catch
 	blockLie []byte // the answer that was caught
 	begun    bool
-	// mayBePassing says that it is for a slip, which its worker has yet to repeat.
-	mayBePassing bool
+	// mayBePassing says that it is for a slip, which its worker has yet to repeat. isResumed says that it may have been begun before.
+	mayBePassing, isResumed bool
 	// announced says that the other cells know of it as it stands.
 	announced bool
 
@@ -386,7 +386,7 @@ func (d *Dispatcher) Searching(job uint64) bool {
 	if j != nil && d.ledger.Spreads(j) {
 		return j.HeldSince(d.cell) != 0
 	}
-	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(d.ledger.CatchesIn(j), d.needsSearch)
+	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(append(d.ledger.CatchesIn(j), d.ledger.SlipsIn(j, d.cell)...), d.needsSearch)
 }
 
 // SearchedThrough returns a log index up to which all catches in a job have had their searches.

@@ -95,7 +95,7 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 // freshLease cuts a block for the agent, from the job that is next in the fair share.
 func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.moveUpStirred()
-	if !d.anyUncut || d.pace.isSpent() {
+	if !d.anyUncut || d.pace.isSpent() || d.isBehindWithChecks(a) {
 		return nil
 	}
 	d.sortAnalysts()

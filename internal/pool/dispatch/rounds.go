@@ -34,8 +34,9 @@ const (
 
 // checking is the dispatcher's part that has sealed jobs checked.
 type checking struct {
-	// Each kind has its own line and room, so that neither can crowd out the other.
-	kinds [len(ledger.CheckKinds)]checksOfKind
+	// due are the jobs that wait for a round, the next one last. Each kind has its own line and room, so that none can crowd out another.
+	due    [len(ledger.CheckKinds)][]turn
+	purses []*purse
 	// resting are the jobs that must wait for a time, in the order of that.
 	resting []turn
 	rounds  []*round
@@ -45,26 +46,18 @@ type checking struct {
 	unlisted uint64
 	// clock counts the seconds in which most of the fleet was idle.
 	clock float64
-	// leftFor counts the seconds since no check was left to do. hasTakenOver says that it includes those of earlier leaders.
-	leftFor      float64
-	hasTakenOver bool
+	// leftFor counts the seconds since no check was left to do. It includes those of earlier leaders, up to the date tookOverOn.
+	leftFor    float64
+	tookOverOn int64
 	// paused says that only firm checks should start. calmFrom is when that ends, even if jobs still run.
 	paused   bool
 	calmFrom float64
 }
 
-type checksOfKind struct {
-	// due are the jobs that wait for a round, the next one last.
-	due []turn
-	// credit is the seconds of work that may be made firm, and unfunded are the checks that wait for it.
-	credit   float64
-	unfunded []*check
-}
-
-func (s *checking) enqueue(t turn) { s.kinds[t.kind].due = append(s.kinds[t.kind].due, t) }
+func (s *checking) enqueue(t turn) { s.due[t.kind] = append(s.due[t.kind], t) }
 
 func (s *checking) hasWork() bool {
-	return len(s.rounds) > 0 || s.unlisted > 0 || slices.ContainsFunc(s.kinds[:], func(k checksOfKind) bool { return len(k.due) > 0 })
+	return len(s.rounds) > 0 || s.unlisted > 0 || slices.ContainsFunc(s.due[:], func(line []turn) bool { return len(line) > 0 })
 }
 
 type turnKey struct {
@@ -83,6 +76,7 @@ type round struct {
 	turn
 	job   *ledger.Job
 	trust *trust.Job
+	purse *purse
 	heavy bool
 	// crewSize is how many agents a heavy job has let in, and crewShards what they have checked since.
 	crewSize, crewShards float64
@@ -147,7 +141,7 @@ func (d *Dispatcher) IsChecking(job uint64) bool {
 
 // observeChecks comes before all else that follows from a command, so that no check is sent of a job that it has deleted.
 func (d *Dispatcher) observeChecks(command *schema.Command, outcome ledger.Outcome) {
-	if !d.checking.hasTakenOver && command.Time != 0 {
+	if d.checking.tookOverOn == 0 && command.Time != 0 {
 		d.takeOverWait(command.Time)
 	}
 	for _, j := range slices.Concat(outcome.Changed, outcome.ToCheck) {
@@ -202,8 +196,10 @@ func (d *Dispatcher) advanceChecks(elapsed float64) {
 	for _, r := range s.rounds {
 		d.visitChecks(r, elapsed, checkVisitsPerSecond*d.pace.stride/float64(len(s.rounds)))
 	}
+	for _, p := range s.purses {
+		d.spendCredit(p)
+	}
 	for _, kind := range slices.Backward(ledger.CheckKinds[:]) {
-		d.spendCredit(&s.kinds[kind])
 		d.openChecks(kind)
 	}
 }
@@ -255,6 +251,7 @@ func (d *Dispatcher) openChecks(kind schema.CheckKind) {
 // listOlderTurns puts some more behind those that are due.
 func (d *Dispatcher) listOlderTurns() {
 	jobs := d.ledger.JobsToCheck(d.checking.unlisted, mostRounds)
+	d.checking.inheritWait(jobs)
 	if d.checking.unlisted = 0; len(jobs) == mostRounds {
 		d.checking.unlisted = jobs[mostRounds-1].Serial()
 	}
@@ -265,24 +262,25 @@ func (d *Dispatcher) listOlderTurns() {
 				d.checking.hasTurn[key], older = true, append(older, turn{turnKey: key})
 			}
 		}
-		d.checking.kinds[kind].due = slices.Insert(d.checking.kinds[kind].due, 0, older...)
+		d.checking.due[kind] = slices.Insert(d.checking.due[kind], 0, older...)
 	}
 }
 
 func (d *Dispatcher) beginRound(kind schema.CheckKind) {
-	s, line := &d.checking, &d.checking.kinds[kind]
-	if len(line.due) == 0 && s.unlisted > 0 {
+	s := &d.checking
+	if len(s.due[kind]) == 0 && s.unlisted > 0 {
 		d.listOlderTurns()
 	}
-	for len(line.due) > 0 {
-		t := line.due[len(line.due)-1]
+	for len(s.due[kind]) > 0 {
+		t := s.due[kind][len(s.due[kind])-1]
 		j := d.ledger.Job(t.id)
-		if line.due = line.due[:len(line.due)-1]; !d.wantsChecks(j, t.kind) {
+		if s.due[kind] = s.due[kind][:len(s.due[kind])-1]; !d.wantsChecks(j, t.kind) {
 			delete(s.hasTurn, t.turnKey)
 			continue
 		}
 		r := &round{turn: t, job: j, edition: j.SampleEdition(), since: d.ledger.Pool().Applied, heavy: isHeavy(j.Contract()), pages: map[int]*checkedPage{}, report: &schema.Checked{}, reportedAt: d.now}
 		r.trust = d.referee.NewJob(j, r.heavy)
+		r.purse = s.purseFor(r.trust.Group(), kind)
 		if r.heavy {
 			d.growCrew(r)
 		}
@@ -312,9 +310,8 @@ func (r *round) list(blocks []ledger.OwedBlock) {
 }
 
 func (r *round) uphold(c *check, index uint64) {
-	if page := r.pages[c.Page]; r.kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE {
-		page.upheld = append(page.upheld, c.Upheld(c.agent.ID(), index))
-	}
+	page := r.pages[c.Page]
+	page.upheld = append(page.upheld, c.Upheld(c.agent.ID(), index))
 	r.report.Runs += c.Span.Size()
 	r.crewShards += float64(c.Span.Size())
 	r.finish(c)

@@ -9,11 +9,13 @@ type Tuning struct {
 	VotesPerSecond, KeeperBytesPerSecond float64
 	// Fault searches may take SearchShare of the fleet's time. Zero turns them off.
 	SearchShare float64
+	// Once checks have been left for LongestCheckWait seconds, the second engine gets as much of a busy fleet as it needs.
+	LongestCheckWait float64
 }
 
 // DefaultTuning is the tuning of every real pool.
 func DefaultTuning() Tuning {
-	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, KeeperBytesPerSecond: 2.4e9, SearchShare: 0.02}
+	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, KeeperBytesPerSecond: 2.4e9, SearchShare: 0.02, LongestCheckWait: 24 * 3600}
 }
 
 const (

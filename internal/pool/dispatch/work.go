@@ -73,6 +73,8 @@ type work struct {
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
 	retired  bool
+	// slipsReportedAt is when it last looked for slips whose searches are over.
+	slipsReportedAt float64
 
 	// awaits is the recheck that a running job last had to wait for, and lender the job that a recheck has its share from.
 	awaits, lender *work
@@ -89,7 +91,7 @@ func (d *Dispatcher) needsRuns(j *ledger.Job) bool {
 	if d.ledger.ReadsLostFiles(j) { // its shards would wait in the very slots that must make those again
 		return false
 	}
-	isLost := j.Dispute() != nil && j.DistrustsAnEngine() // to run all the rest again would tell nobody anything
+	isLost := j.Dispute() != nil && j.DistrustsAnEngine() && !d.ledger.AwaitsVindication(j) // to run all the rest again would tell nobody anything
 	return j.Running() && !j.Settings().Paused && j.AwaitedFiles() == nil || j.Sealed() && j.Unsettled() > 0 && !isLost
 }
 
@@ -155,6 +157,9 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.assess(w)
 	for _, c := range d.ledger.CatchesIn(j) {
 		d.followCatch(c) // the log does not say how far its search had come
+	}
+	for _, slip := range d.ledger.SlipsIn(j, d.cell) {
+		d.searchAfterSlip(w, slip)
 	}
 	if d.started {
 		d.admitBacklog(w, drawsPerCall)

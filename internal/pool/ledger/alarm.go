@@ -29,7 +29,7 @@ func (book *voteBook) alarmIfConfirmed(j *Job, b *block, wrong vote) {
 func (book *voteBook) hasManyOwners(j *Job) bool {
 	owners := map[uint32]bool{}
 	isNew, anyID := func(owner uint32) bool { return !owners[owner] }, func(WorkerID) bool { return true }
-	return book.HasWorker(j.Order().GetGroup(), isNew, anyID, func(w *Worker) bool {
+	return book.HasWorker(book.groupInForce(j), isNew, anyID, func(w *Worker) bool {
 		if !w.Banned() {
 			owners[w.Owner()] = true
 		}

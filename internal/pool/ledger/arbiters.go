@@ -6,25 +6,28 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
-// A faulty vouched machine can have every sound one caught, and its ban must clear them. The block that would show
-// whom goes with its job, which the analyst has every reason to cancel. So a verdict names the machines on whose word it was given.
+// A faulty vouched machine, or enough faulty volunteers, can have every sound one caught, and their bans must clear them. The block that would
+// show whom goes with its job, which the analyst has every reason to cancel. So a verdict names the machines on whose word it was given.
 
-// decisiveArbiters returns the vouched backers of a block's answer, unless the volunteers' votes would have settled it alone.
-func (counter *voteCounter) decisiveArbiters(j *Job, b *block) (ids []uint32) {
+// decisiveArbiters returns the vouched backers of a block's answer, or all its backers if the volunteers' votes would have settled it alone.
+func (counter *voteCounter) decisiveArbiters(j *Job, b *block) []uint32 {
 	if counter.RulesVersion() < 6 {
 		return nil
 	}
+	var all, vouched []uint32
 	votes := counter.appendVotes(nil, j, b)
 	for i, v := range votes {
-		if v.Vouched && !v.Void && isRight(b, b.Votes[i]) {
-			ids, votes[i].Void = append(ids, b.Votes[i].Worker), true
+		if votes[i].ArbiterAtHand = false; v.Void || !isRight(b, b.Votes[i]) {
+			continue
 		}
-		votes[i].ArbiterAtHand = false
+		if all = append(all, b.Votes[i].Worker); v.Vouched {
+			vouched, votes[i].Void = append(vouched, b.Votes[i].Worker), true
+		}
 	}
-	if alone := quorum.Count(votes, termsOf(j, b)); alone.Reached() && isRight(b, b.Votes[alone.First]) {
-		return nil
+	if alone := quorum.Count(votes, termsOf(j, b)); vouched == nil || alone.Reached() && isRight(b, b.Votes[alone.First]) {
+		return all
 	}
-	return ids
+	return vouched
 }
 
 // liftVerdictsOfBannedArbiters follows a ban. A true liar is caught again if its block is still there, and gets a quorum.

@@ -71,14 +71,12 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 				}
 				if book.RulesVersion() >= 6 {
 					part.SoleEngines = append(part.SoleEngines, byte(soleEngineOf(b)))
+					addSamplers(part, b)
 				}
 			}
 		}
 	}
-	if len(part.SpanSteps) > 0 {
-		book.store.Set(j.archiveKey(j.record.ArchiveParts), marshal(part))
-		j.record.ArchiveParts++
-	}
+	book.addToArchive(j, part)
 	if int(r.Page) < j.Pages() {
 		return
 	}
@@ -88,6 +86,21 @@ func (book *voteBook) advanceArchive(j *Job, r *schema.Recount) {
 	book.dropVotes(j) // the search finds again whatever a catch has reopened meanwhile
 	if j.Dispute() != nil && book.RulesVersion() >= 6 {
 		book.needingLess = append(book.needingLess, j)
+	}
+}
+
+func (c *clerk) addToArchive(j *Job, part *schema.ArchivePart) {
+	if len(part.SpanSteps)+len(part.Sampled) > 0 {
+		c.store.Set(j.archiveKey(j.record.ArchiveParts), marshal(part))
+		j.record.ArchiveParts++
+	}
+}
+
+func addSamplers(part *schema.ArchivePart, b *block) {
+	for _, id := range [...]uint32{b.Trial.GetSampler(), b.Trial.GetEarlySampler()} {
+		if id != 0 {
+			part.Sampled, part.Samplers = append(part.Sampled, uint64(pack(spanOf(b)))), append(part.Samplers, id)
+		}
 	}
 }
 
@@ -111,19 +124,20 @@ func (book *workerBook) addBackers(part *schema.ArchivePart, j *Job, b *block) {
 	add(0, false)
 }
 
-// vouchedVotes has those of a job's archive, by packed span. A block that has been rechecked is in several parts.
-type vouchedVotes map[uint64]*schema.ArchivedVotes
+// archivedVotes has those of some blocks of a job's archive, by packed span. A block that has been checked or rechecked is in several parts.
+type archivedVotes map[uint64]*schema.ArchivedVotes
 
-func (votes vouchedVotes) gather(part *schema.ArchivePart) {
+// gatherVotes adds what a part has for those blocks.
+func (c *clerk) gatherVotes(votes archivedVotes, part *schema.ArchivePart) {
 	span, at := uint64(0), 0
 	for _, step := range part.SpanSteps {
 		span += step
-		if votes[span] == nil {
-			votes[span] = &schema.ArchivedVotes{}
-		}
 		for block := votes[span]; part.Backers[at] != 0; at++ {
-			if at < len(part.Vouched) && part.Vouched[at] {
+			if block != nil && at < len(part.Vouched) && part.Vouched[at] {
 				block.Workers, block.Since = append(block.Workers, part.Backers[at]), append(block.Since, part.Since)
+			}
+			if block != nil && c.RulesVersion() >= 6 {
+				block.Backers, block.BackedAt = append(block.Backers, part.Backers[at]), append(block.BackedAt, part.Since)
 			}
 		}
 		at++

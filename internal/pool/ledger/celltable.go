@@ -181,6 +181,7 @@ func (l *Ledger) carryOutForCell(command *schema.Command) error {
 	case *schema.Command_Searched:
 		return l.withJob(op.Searched.Job, func(j *Job) error {
 			l.release(j, from, op.Searched.Through)
+			l.forgetSlips(j, from, op.Searched.Through)
 			return nil
 		})
 	}

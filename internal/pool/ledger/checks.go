@@ -11,15 +11,15 @@ import (
 // A check is one more run of a sealed block. Nobody waits for it.
 //
 // The leader compares its answer with the sealed one. Nearly all agree, and of those the log has only which pages are
-// done, and who gave each third vote. So a check needs no vote's memory, brings no archived block back, and puts no job in doubt. One that differs
+// done, and who gave each. So a check needs no vote's memory, brings no archived block back, and puts no job in doubt. One that differs
 // is logged as an ordinary vote, and the block is then rechecked as any other that is contested.
 
 // CheckKinds lists the reasons for a check.
-var CheckKinds = [...]schema.CheckKind{thirdVote, schema.CheckKind_CHECK_KIND_SECOND_ENGINE, fourthVote}
+var CheckKinds = [...]schema.CheckKind{thirdVote, secondEngine, fourthVote}
 
 // owed returns how many shards of a sealed job's block are due a check of some kind. If any are, the whole block is run.
 func (book *jobBook) owed(j *Job, kind schema.CheckKind, b OwedBlock) uint64 {
-	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
+	if kind == secondEngine {
 		return book.inLateSample(j, b.Span)
 	}
 	return bit(b.onTwo == (kind == thirdVote)) * b.Span.Size()
@@ -42,7 +42,7 @@ func (j *Job) Unchecked(kind schema.CheckKind) (shards uint64, known bool) {
 // NeedsChecks reports whether the job should be checked. Once it is disputed that could add nothing.
 func (j *Job) NeedsChecks(kind schema.CheckKind) bool {
 	shards, known := j.Unchecked(kind)
-	if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE && j.RunsAgainWhole() {
+	if kind == secondEngine && j.RunsAgainWhole() {
 		return false // its recheck runs on the engine that is left
 	}
 	return known && shards > 0 && j.hasVotes() && j.Dispute() == nil
@@ -74,7 +74,7 @@ func (b *OwedBlock) IsUpheldBy(hash []byte) bool {
 	return len(hash) >= fingerprintBytes && [fingerprintBytes]byte(hash) == b.Fingerprint
 }
 
-// Upheld returns what to log of a third vote that agrees, and was answered when the log had come so far.
+// Upheld returns what to log of a check that agrees, and was answered when the log had come so far.
 func (b *OwedBlock) Upheld(by WorkerID, index uint64) *schema.Upheld {
 	return &schema.Upheld{Span: uint64(pack(b.Span)), Fingerprint: b.Fingerprint[:], Worker: uint32(by), Index: index}
 }
@@ -103,7 +103,7 @@ func (l *Ledger) BlocksToCheck(j *Job, kind schema.CheckKind, cursor *CheckCurso
 	}
 	for i, b := range blocks {
 		blocks[i].Shards, blocks[i].Met = l.owed(j, kind, b), b.Met && kind == schema.CheckKind_CHECK_KIND_THIRD_VOTE
-		if kind == schema.CheckKind_CHECK_KIND_SECOND_ENGINE {
+		if kind == secondEngine {
 			blocks[i].Tried = j.engineAgainst(b.soleEngine)
 		}
 		if kind == fourthVote {

@@ -57,8 +57,9 @@ func (counter *voteCounter) isOverruled(j *Job, b *block, standing []quorum.Vote
 			vouched[v.Answer]++
 		}
 	}
+	group := counter.groupInForce(j)
 	couldVote := func(w *Worker) bool {
-		v, group := voteBy(b, w), j.record.Order.Group
+		v := voteBy(b, w)
 		return w.MayVote() && !w.Left() && (group == "" || group == w.Group()) && (v == nil || counter.lapsed(j, b, *v))
 	}
 	awaitsArbiter := (standing[len(standing)-1].ArbiterAtHand || counter.witnesses(b) == 0) && slices.ContainsFunc(counter.vouched, couldVote)

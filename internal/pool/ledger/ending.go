@@ -132,7 +132,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	if !j.Open() {
 		book.building = unlist(book.building, j)
 		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
-		j.record.ReferredPages, j.record.Holds = nil, nil
+		j.record.ReferredPages, j.record.Holds, j.record.Slips = nil, nil, nil
 		book.dropValues(j)
 	} else {
 		book.endedOpen = enlist(book.endedOpen, j)

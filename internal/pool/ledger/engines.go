@@ -11,6 +11,8 @@ import (
 
 // No vote shows a miscompile that the whole fleet shares. So a secret sample of each job is run on a second engine too.
 
+const secondEngine = schema.CheckKind_CHECK_KIND_SECOND_ENGINE
+
 const (
 	// The sample is one shard in sampleOneIn, and at least leastSample. A bug that spoils one shard in 200 shows in those 99 times in 100.
 	sampleOneIn, leastSample = 200, 1000
@@ -124,7 +126,7 @@ func (book *jobBook) oweEngineChecks(j *Job) {
 		sample.Width, sample.Windows = own, 1
 	}
 	j.record.EngineSample = sample
-	j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: schema.CheckKind_CHECK_KIND_SECOND_ENGINE, Shards: sample.Windows * sample.Width})
+	j.record.Checks = append(j.record.Checks, &schema.Checks{Kind: secondEngine, Shards: sample.Windows * sample.Width})
 }
 
 func (book *jobBook) firstOwnShard(j *Job) uint64 {
@@ -136,22 +138,21 @@ func (book *jobBook) firstOwnShard(j *Job) uint64 {
 
 // sampleWholeJob has every block of a sealed job checked, even those that have been.
 func (book *jobBook) sampleWholeJob(j *Job) {
-	const kind = schema.CheckKind_CHECK_KIND_SECOND_ENGINE
 	r, from := j.record, book.firstOwnShard(j)
 	r.EngineSample, r.EarlySampleShards = &schema.EngineSample{From: from, Windows: 1, Width: j.contract.Shards - from}, 0
-	r.Checks = slices.DeleteFunc(r.Checks, func(c *schema.Checks) bool { return c.Kind == kind })
-	r.Checks = append(r.Checks, &schema.Checks{Kind: kind, Shards: r.EngineSample.Width})
+	r.Checks = slices.DeleteFunc(r.Checks, func(c *schema.Checks) bool { return c.Kind == secondEngine })
+	r.Checks = append(r.Checks, &schema.Checks{Kind: secondEngine, Shards: r.EngineSample.Width})
 }
 
 // inLateSample returns how many of a block's shards are in the windows of its sealed job's sample.
 func (c *clerk) inLateSample(j *Job, span reduce.Block) (shards uint64) {
 	s := j.record.EngineSample
-	if s == nil || span.Start < s.From {
+	if s == nil || span.End() <= s.From {
 		return 0
 	}
 	own := j.contract.Shards - s.From
 	stretch := func(number uint64) uint64 { return s.From + number*own/s.Windows }
-	for number := (span.Start - s.From) * s.Windows / own; number < s.Windows && stretch(number) < span.End(); number++ {
+	for number := (max(span.Start, s.From) - s.From) * s.Windows / own; number < s.Windows && stretch(number) < span.End(); number++ {
 		room := stretch(number+1) - stretch(number) - s.Width
 		start := stretch(number) + c.secretNumber(j, forLateSample|number)%(room+1)
 		if from, to := max(start, span.Start), min(start+s.Width, span.End()); from < to {
@@ -165,7 +166,7 @@ func (c *clerk) inLateSample(j *Job, span reduce.Block) (shards uint64) {
 // None that is in doubt counts as confirmed.
 func (j *Job) SecondEngineShards() (confirmed, left uint64) {
 	s := j.record.EngineSample
-	left, _ = j.Unchecked(schema.CheckKind_CHECK_KIND_SECOND_ENGINE)
+	left, _ = j.Unchecked(secondEngine)
 	run := min(j.record.EarlySampleShards+s.GetWindows()*s.GetWidth()-left, j.contract.Shards-s.GetFrom())
 	return run - min(run, j.record.UntriedShards+bit(j.Sealed())*j.Unsettled()), left
 }

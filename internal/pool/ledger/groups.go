@@ -19,13 +19,20 @@ const Nobody = "\x00"
 // GroupOf returns the group whose machines alone may run the job now, or nothing if any may.
 //
 // That is the group that the job or its sources were submitted in. If they have none, it is the one that their
-// sets have been kept to since. It differs between releases under one version of the rules, so Apply must not ask it.
+// sets have been kept to since. It differs between releases under one version of the rules, so Apply asks [jobBook.groupInForce].
 func (book *jobBook) GroupOf(j *Job) string {
 	asSubmitted := func(j *Job) string { return book.originOf(j).record.Order.Group }
 	if group := book.inheritedGroup(j, asSubmitted, map[*Job]string{}); group != "" {
 		return group
 	}
 	return book.inheritedGroup(j, book.groupOfSet, map[*Job]string{})
+}
+
+func (book *jobBook) groupInForce(j *Job) string {
+	if book.RulesVersion() < 6 {
+		return j.record.Order.Group
+	}
+	return book.GroupOf(j)
 }
 
 // GroupFor is [jobBook.GroupOf] for an order that is no job yet.

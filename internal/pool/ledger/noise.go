@@ -157,8 +157,7 @@ func (book *voteBook) judgeWrong(j *Job, b *block, place int) {
 	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
 	book.saveWorker(w)
 	if j.Running() && book.RulesVersion() >= 6 {
-		book.hold(j, book.CellOf(w))
-		book.outcome.Slipped = append(book.outcome.Slipped, Catch{w, BlockRef{j, spanOf(b)}, &schema.Verdict{Index: book.index, Time: book.time}})
+		book.listSlip(j, w, spanOf(b))
 	}
 	if j.Open() && !slices.ContainsFunc(b.Votes[:place], book.stands) {
 		book.doubt(j, w, v.Index)

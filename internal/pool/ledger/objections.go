@@ -32,10 +32,10 @@ func (book *workerBook) object(j *Job, b *block, answer uint32) {
 	}
 }
 
-// arbitersOf returns the vouched machines whose votes stand for the block's answer.
+// arbitersOf returns the machines whose vouched votes stand for the block's answer. Such a vote outlasts its machine's vouching.
 func (book *workerBook) arbitersOf(b *block) (arbiters []*Worker) {
 	for _, v := range b.Votes {
-		if isRight(b, v) && book.stands(v) && book.voter(v).Vouched() {
+		if isRight(b, v) && book.stands(v) && (v.Vouched || book.voter(v).Vouched()) {
 			arbiters = append(arbiters, book.voter(v))
 		}
 	}
@@ -73,7 +73,19 @@ func (book *workerBook) noteObjection(arbiter *Worker, j *Job, b *block) {
 		return
 	}
 	objection := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(spanOf(b).Level), Index: book.index, Time: book.time}
+	if len(arbiter.Objections()) == 0 {
+		book.pool.ObjectedTo = append(book.pool.ObjectedTo, uint32(arbiter.id))
+	}
 	dropped := max(len(arbiter.Objections())+1-mostObjections, 0)
 	arbiter.record.Objections = append(arbiter.record.Objections[dropped:], objection)
 	book.saveWorker(arbiter)
+}
+
+// clearObjections is for a worker that the operator has dealt with.
+func (book *workerBook) clearObjections(w *Worker) {
+	if len(w.record.Objections) > 0 {
+		w.record.Objections = nil
+		book.pool.ObjectedTo = slices.DeleteFunc(book.pool.ObjectedTo, func(id uint32) bool { return WorkerID(id) == w.id })
+		book.saveWorker(w)
+	}
 }

@@ -205,8 +205,10 @@ func (book *voteBook) noteRuns(p *page, b *block) {
 	for _, id := range b.Trial.GetFormerCheckers() {
 		book.noteVote(p, vote{Worker: id})
 	}
-	if b.Checker != 0 {
-		book.noteVote(p, vote{Worker: b.Checker})
+	for _, id := range [...]uint32{b.Checker, b.Trial.GetSampler()} {
+		if id != 0 {
+			book.noteVote(p, vote{Worker: id})
+		}
 	}
 }
 

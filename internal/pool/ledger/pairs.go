@@ -86,7 +86,7 @@ func (book *voteBook) findPairs(p *page) {
 
 // offerChecks tells the leader of a job that has come to need checks in some other way than by its seal.
 func (c *clerk) offerChecks(j *Job) {
-	if j.NeedsChecks(thirdVote) {
+	if slices.ContainsFunc(CheckKinds[:], j.NeedsChecks) {
 		c.outcome.ToCheck = append(c.outcome.ToCheck, j)
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -19,12 +20,12 @@ type ArchiveSearch struct {
 	// unlisted on, unless that is zero. It then goes back to those that had no room.
 	ahead, postponed []uint64
 	unlisted         uint64
-	// part is the next of the first job ahead, and found says that some of its blocks have been recalled.
-	part  uint32
-	found bool
-	// vouched has the votes in so many of its parts, if it needs them.
-	vouched  vouchedVotes
-	gathered uint32
+	// The first job ahead is gone through three times. So many of its parts have been searched for
+	// suspects, so many have given up their votes on those, and so many of the recalls have been applied.
+	searched, gathered uint32
+	recalled           int
+	recalls            []*schema.Recall
+	votes              archivedVotes
 }
 
 // Postponed returns how many jobs are owed a recheck that must wait for others to end.
@@ -51,16 +52,19 @@ func (l *Ledger) SearchArchives(s ArchiveSearch) (next ArchiveSearch, _ *schema.
 			return s, nil
 		case !j.needsSearch(s.through):
 			s = s.nextJob()
-		case s.part < j.record.ArchiveParts:
-			part := l.readArchive(j, s.part)
+		case s.votes == nil && s.searched < j.record.ArchiveParts:
+			part := l.readArchive(j, s.searched)
 			if part == nil {
 				return s, nil
 			}
-			if recall := l.suspectsIn(part, j, s.through); len(recall.Spans) > 0 {
-				return l.offerRecall(s, recall)
-			}
-			s.part, budget = s.part+1, budget-readCost-len(part.SpanSteps)
-		case s.found:
+			s, budget = l.searchPart(s, j, part), budget-readCost-len(part.SpanSteps)
+		case len(s.recalls) > 0 && s.gathered < s.searched:
+			part := l.readArchive(j, s.gathered)
+			s, budget = l.gatherPart(s, part), budget-readCost-len(part.SpanSteps)
+		case s.recalled < len(s.recalls):
+			s.recalled++
+			return s, s.recalls[s.recalled-1].CloneVT()
+		case len(s.recalls) > 0:
 			return s.nextJob(), &schema.Recall{Job: j.ID(), SearchedThrough: s.through}
 		default:
 			s = s.nextJob()
@@ -79,31 +83,36 @@ func (l *Ledger) listArchives(s ArchiveSearch) ArchiveSearch {
 	return s
 }
 
-// offerRecall takes the suspects in the search's next part. It returns them once they can be recalled.
-func (l *Ledger) offerRecall(s ArchiveSearch, recall *schema.Recall) (ArchiveSearch, *schema.Recall) {
-	j := l.jobAt(s.ahead[0])
+// searchPart takes the suspects in the search's next part.
+func (l *Ledger) searchPart(s ArchiveSearch, j *Job, part *schema.ArchivePart) ArchiveSearch {
+	s.searched++
+	recall := l.suspectsIn(part, j, s.through)
 	// A job that is begun is finished, or its first blocks would be recalled again and again.
-	if !s.found && !l.hasRoomToRecall(j) && !l.Awaited(j) {
+	isBegun := slices.ContainsFunc(s.recalls, func(r *schema.Recall) bool { return len(r.Spans) > 0 })
+	switch {
+	case len(recall.Spans) > 0 && !isBegun && !l.hasRoomToRecall(j) && !l.Awaited(j):
 		s.postponed = append(s.postponed, j.Serial())
-		return s.nextJob(), nil
+		return s.nextJob()
+	case len(recall.Spans)+len(recall.Sampled) > 0:
+		s.recalls = append(s.recalls, recall)
 	}
-	if j.record.Order.Vouched {
-		if s.vouched == nil {
-			s.vouched = vouchedVotes{}
-		}
-		if s.gathered < j.record.ArchiveParts {
-			if part := l.readArchive(j, s.gathered); part != nil {
-				s.vouched.gather(part)
-				s.gathered++
+	return s
+}
+
+// gatherPart gives the recalls of a job the votes in its next part.
+func (l *Ledger) gatherPart(s ArchiveSearch, part *schema.ArchivePart) ArchiveSearch {
+	if s.votes == nil {
+		s.votes = archivedVotes{}
+		for _, recall := range s.recalls {
+			for _, span := range recall.Spans {
+				s.votes[span] = cmp.Or(s.votes[span], &schema.ArchivedVotes{})
+				recall.Votes = append(recall.Votes, s.votes[span])
 			}
-			return s, nil
-		}
-		for _, span := range recall.Spans {
-			recall.Votes = append(recall.Votes, s.vouched[span].CloneVT())
 		}
 	}
-	s.part, s.found = s.part+1, true
-	return s, recall
+	l.gatherVotes(s.votes, part)
+	s.gathered++
+	return s
 }
 
 // needsSearch reports whether the job's archive may have blocks that are owed a recheck for a catch or ban up to a log index.
@@ -126,7 +135,7 @@ func (l *Ledger) readArchive(j *Job, number uint32) (part *schema.ArchivePart) {
 	return part
 }
 
-// suspectsIn returns the blocks with a backer whose vote has become void since the job was last searched, and by a log index.
+// suspectsIn returns the blocks with a backer or a sampler whose word has become void since the job was last searched, and by a log index.
 func (book *workerBook) suspectsIn(part *schema.ArchivePart, j *Job, through uint64) *schema.Recall {
 	isSuspect := func(id uint32) bool {
 		voidAt := book.Worker(WorkerID(id)).firstVoidAfter(part.Since)
@@ -141,6 +150,11 @@ func (book *workerBook) suspectsIn(part *schema.ArchivePart, j *Job, through uin
 			recall.Fingerprints = append(recall.Fingerprints, part.Fingerprints[i*fingerprintBytes:][:fingerprintBytes]...)
 		}
 		backers = backers[end+1:]
+	}
+	for i, id := range part.Samplers {
+		if isSuspect(id) {
+			recall.Sampled = append(recall.Sampled, part.Sampled[i])
+		}
 	}
 	return recall
 }
@@ -165,8 +179,8 @@ func (l *Ledger) hasRoomToRecall(j *Job) bool {
 
 // needsNoMore reports whether any machines that can recheck another job can recheck j too.
 func (book *fileBook) needsNoMore(j, another *Job) bool {
-	order, others := j.record.Order, another.record.Order
-	return (!order.Vouched || others.Vouched) && (!j.Strict() || another.Strict()) && (order.Group == "" || order.Group == others.Group) &&
+	order, others, group := j.record.Order, another.record.Order, book.GroupOf(j)
+	return (!order.Vouched || others.Vouched) && (!j.Strict() || another.Strict()) && (group == "" || group == book.GroupOf(another)) &&
 		j.contract.MemoryBytes <= another.contract.MemoryBytes && book.DiskNeeded(j) <= book.DiskNeeded(another)
 }
 
@@ -189,6 +203,9 @@ func (l *Ledger) recall(recall *schema.Recall) error {
 			b.Archived = recall.Votes[i]
 		}
 		l.toReview = append(l.toReview, BlockRef{j, span}) // even if it is here already: one of those votes may now be void
+	}
+	for _, packed := range recall.Sampled {
+		l.dropArchivedSample(j, packed)
 	}
 	j.record.SearchedThrough = max(j.record.SearchedThrough, recall.SearchedThrough)
 	l.saveJob(j)

@@ -11,7 +11,7 @@ func (l *Ledger) startAgain(j *Job) {
 	l.dropResult(j)
 	r := j.record
 	r.VotesDropped, r.AcceptedBefore, r.Accepted, r.OneClassShards, r.TwoMakerShards = false, j.Accepted(), 0, 0, 0
-	r.ValueBytes, r.ValueShards, r.UnloggedBytes = 0, 0, 0
+	r.ValueBytes, r.ValueShards, r.UnloggedBytes, r.Slips = 0, 0, 0, nil
 	j.clearTotals()
 	l.relistOpen(j)
 	l.restarted = enlist(l.restarted, j)

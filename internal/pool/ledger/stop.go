@@ -66,6 +66,7 @@ func (l *Ledger) stopBy(j *Job, request *schema.Stop, do func(move func())) erro
 	if err != nil {
 		return Refusal(err.Error())
 	}
+	shorter.record.Slips = slices.DeleteFunc(shorter.record.Slips, func(s *schema.Slip) bool { return !shorter.fits(spanOfVerdict(s.Verdict)) })
 	var entangled []*block
 	shorter.page(shorter.Pages() - 1)
 	do(func() { entangled = l.moveBlocks(j, shorter) })

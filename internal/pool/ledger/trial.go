@@ -38,9 +38,10 @@ func (book *workerBook) runStands(j *Job, r *schema.TrialRun) bool {
 	return book.stands(vote{Worker: r.Worker, Index: r.Index, Slipped: r.Slipped}) && !j.Distrusts(quorum.Engine(r.Engine))
 }
 
-// hasRun reports whether the worker has a vote on the block, its check, or a run in its trial. A catch voids each.
+// hasRun reports whether the worker has a vote on the block, one of its checks, or a run in its trial. A catch voids each.
 func hasRun(w *Worker, b *block) bool {
-	return voteBy(b, w) != nil || WorkerID(b.Checker) == w.id || slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return WorkerID(r.Worker) == w.id })
+	return voteBy(b, w) != nil || WorkerID(b.Checker) == w.id || WorkerID(b.Trial.GetSampler()) == w.id ||
+		slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return WorkerID(r.Worker) == w.id })
 }
 
 // recordRun adds a run to its block's trial, unless it is there. The one ticket of a draw gives one run.
@@ -57,6 +58,9 @@ func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (is
 	run := &schema.TrialRun{Worker: v.Worker, Engine: v.Engine, Mark: markOf(v.Hash, v.Failure), Index: book.index, Drawn: v.Drawn}
 	if j.Open() && len(b.Trial.Runs) == 0 && b.Settled && run.Mark == winnerOf(b).mark() {
 		j.record.EarlySampleShards += spanOf(b).Size()
+		if book.RulesVersion() >= 6 {
+			b.Trial.EarlySampler = v.Worker
+		}
 	}
 	b.Trial.Runs = append(b.Trial.Runs, run)
 	book.noteVote(j.pageOf(b.Start), vote{Worker: run.Worker, Index: run.Index})

@@ -63,6 +63,7 @@ func (book *voteBook) judge(j *Job, b *block) {
 	book.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
 	for place, v := range b.Votes {
 		switch w, right := book.voter(v), isRight(b, v); {
+		case right && j.hasUpheldALie(w, b):
 		case right && !book.stands(v):
 			book.acquit(w, j, span)
 		case right && !v.Judged:
@@ -80,6 +81,9 @@ func (book *voteBook) judge(j *Job, b *block) {
 		}
 	}
 	book.judgeRuns(j, b)
+	if j.Sealed() && !j.isDisputedForGood() {
+		book.judgeUpholders(j, b)
+	}
 }
 
 func isRight(b *block, v vote) bool { return v.Answer == b.Winner-1 }

@@ -111,3 +111,8 @@ func (book *workerBook) Dissenters(j *Job) (ids []WorkerID) {
 	}
 	return ids
 }
+
+// AwaitsVindication reports whether the operator has banned all of those, so that a recheck could lift the dispute.
+func (book *workerBook) AwaitsVindication(j *Job) bool {
+	return j.record.Contradictions != nil && len(book.Dissenters(j)) == 0
+}

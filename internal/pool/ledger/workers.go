@@ -253,10 +253,7 @@ func (l *Ledger) vouch(vouch *schema.Vouch) error {
 	if w == nil {
 		return refuse("there is no worker %d", vouch.Worker)
 	}
-	if len(w.record.Objections) > 0 { // the operator has dealt with them
-		w.record.Objections = nil
-		l.saveWorker(w)
-	}
+	l.clearObjections(w)
 	if w.record.Vouched != vouch.Vouched {
 		l.stopAwaiting(w)
 		w.record.Vouched = vouch.Vouched

@@ -111,9 +111,7 @@ func (t *Trial) tryChallenge() (f Finding) {
 		other, isCompiled := otherCompiler[first.Engine]
 		agrees := func(v Vote) bool { return !v.Void && v.Answer == first.Answer }
 		isShared := slices.ContainsFunc(t.Votes, func(v Vote) bool { return agrees(v) && v.Owner != first.Owner })
-		// A miscompile never shows on both, so one such run leaves the quarrel to the votes.
-		isOnBoth := slices.ContainsFunc(slices.Concat(t.Votes, t.Runs), func(v Vote) bool { return agrees(v) && v.Engine == other })
-		if first.Void || first.Answer+1 == t.Sealed || first.Index <= t.Dismissed || !isCompiled || !isShared || isOnBoth {
+		if first.Void || first.Answer+1 == t.Sealed || first.Index <= t.Dismissed || !isCompiled || !isShared || t.isRepeatedOn(other, &first) {
 			continue
 		}
 		seal := first
@@ -130,6 +128,22 @@ func (t *Trial) tryChallenge() (f Finding) {
 		}
 	}
 	return f
+}
+
+// isRepeatedOn reports whether a challenge has been given on the other compiler too. A miscompile never shows on both, so that leaves
+// the quarrel to the votes. One owner may be a liar. Its word will do only if nobody is left to ask, and no full quorum has denied it.
+func (t *Trial) isRepeatedOn(other Engine, challenge *Vote) bool {
+	ownersOf := func(answer uint32) int {
+		var owners []uint32
+		for _, v := range slices.Concat(t.Votes, t.Runs) {
+			if !v.Void && v.Engine == other && v.Answer == answer {
+				owners = append(owners, v.Owner)
+			}
+		}
+		return distinct(owners)
+	}
+	repeats := ownersOf(challenge.Answer)
+	return repeats >= Repeats || repeats > 0 && t.Closed[other] > challenge.Index && ownersOf(t.Sealed-1) < Full
 }
 
 var otherCompiler = map[Engine]Engine{Wasmtime: Wazero, Wazero: Wasmtime}

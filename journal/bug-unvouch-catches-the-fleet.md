@@ -1,0 +1,9 @@
+# To unvouch a faulty machine had every sound one caught
+
+**Found by** a tester, a model. `doctor` had named a vouched machine that twelve sound ones contradicted. After `worker unvouch`, all twelve were caught, `doctor` was silent, and no job ran.
+
+**Cause.** A vote stays vouched after its machine no longer is, so it still won. But the rule that [spares those who object](bug-wrong-vouched-job-catches-the-fleet.md) asked only about the machine, and so did `doctor`.
+
+**Fix** (`ledger/objections.go`). That rule asks about the vote too. The pool's record lists the machines that have objections, and `doctor` names those.
+
+**Test.** `TestUnvouchingAFaultyMachineCatchesNobody`.
