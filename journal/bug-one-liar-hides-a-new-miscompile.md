@@ -6,6 +6,8 @@
 
 **Fix** (`Trial.isRepeatedOn`). It takes two owners. One will do only if nobody is left to ask, and fewer than three have given the sealed answer there. Two liars who are both drawn are [colluders](bug-colluders-win.md).
 
+`FuzzAgentsWithEngines` then found that a block which had just been overturned took its new winner for the sealed answer, and so was both settled and on trial. A trial now goes by the answer that was sealed.
+
 **Cost.** A true dispute waits for one more run on the other compiler.
 
 **Test.** `TestOneLiarBesideANewMiscompileDisputesNoRightSeal`.

@@ -70,17 +70,22 @@ func (book *voteBook) recordRun(j *Job, b *block, w *Worker, v *schema.Vote) (is
 // try holds the block's trial, given its votes and their ordinary count. A lone vote that is contradicted needs none yet.
 func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.Tally) quorum.Finding {
 	isChallenged := j.Sealed() && len(b.Answers) > 1 && j.Dispute() == nil && j.AvoidedEngines() == 0 && counter.RulesVersion() >= 6
-	if b.Trial == nil && !t.Contested() && !isChallenged || t.Backers < quorum.Trusted || counter.RulesVersion() < 5 {
+	if b.Trial == nil && !t.Contested() && !isChallenged || counter.RulesVersion() < 5 {
+		return quorum.Finding{}
+	}
+	leading, found := counter.answerToTry(votes, t)
+	if !found {
 		return quorum.Finding{}
 	}
 	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed(), SlowToBlame: counter.RulesVersion() >= 6}
+	trial.TriesLoneDissent = counter.RulesVersion() >= 6
 	if j.Sealed() && counter.RulesVersion() >= 6 {
 		isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First])
-		trial.Sealed, trial.TriesChallenges = b.Winner, isChallenged && !isUpheldByArbiter
+		trial.Sealed, trial.TriesChallenges = cmp.Or(b.Trial.GetContradiction().GetSealed(), b.Winner), isChallenged && !isUpheldByArbiter
 	}
 	for i, v := range b.Votes {
 		trial.Votes[i].Worker, trial.Votes[i].Engine = v.Worker, v.Engine
-		if v.Answer == votes[t.First].Answer { // an archive does not say what its backers ran
+		if v.Answer == leading { // an archive does not say what its backers ran
 			trial.Votes[i].Engine = cmp.Or(v.Engine, j.UsualEngine())
 		}
 	}
@@ -98,7 +103,19 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 			trial.Terms.Closing = quorum.Closing{Answer: b.numberOf(c.Mark), Backers: int(c.Backers), Index: c.Index}
 		}
 	}
-	return trial.Try(votes[t.First].Answer)
+	return trial.Try(leading)
+}
+
+// answerToTry returns one that at least two owners have given. A lone vouched vote leads however many volunteers agree on another.
+func (c *clerk) answerToTry(votes []quorum.Vote, t quorum.Tally) (answer uint32, found bool) {
+	if t.Backers < quorum.Trusted && t.Vouched && c.RulesVersion() >= 6 {
+		votes = slices.DeleteFunc(slices.Clone(votes), func(v quorum.Vote) bool { return v.Vouched })
+		t = quorum.Count(votes, quorum.Terms{})
+	}
+	if t.Backers < quorum.Trusted {
+		return 0, false
+	}
+	return votes[t.First].Answer, true
 }
 
 func (counter *voteCounter) findingOf(j *Job, b *block) quorum.Finding {
@@ -138,7 +155,9 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 	for place, v := range b.Votes {
 		// Later votes stand, or those who have won a trial by lying would leave the block no answer but theirs.
 		wasTried := slices.ContainsFunc(b.Trial.GetRuns(), func(r *schema.TrialRun) bool { return r.Index >= v.Index })
-		if wasTried && v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
+		// A volunteer's lone vote is outvoted anyway. If it were taken away its worker would not be caught, and could start one trial after another.
+		isLone := book.RulesVersion() >= 6 && !isShared(b, &v) && !v.Vouched && !book.voter(v).Vouched()
+		if wasTried && !isLone && v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
 			b.Votes[place].Slipped = true
 		}
 	}

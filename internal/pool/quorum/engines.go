@@ -82,6 +82,8 @@ type Trial struct {
 	TriesChallenges bool
 	// SlowToBlame asks for [RepeatsToBlame].
 	SlowToBlame bool
+	// TriesLoneDissent has a dissent go on to step 2 if nobody can repeat or deny it.
+	TriesLoneDissent bool
 }
 
 // A Finding is how far a trial has come. The zero value says that there is nothing to try.
@@ -133,17 +135,19 @@ func (t *Trial) tryChallenge() (f Finding) {
 // isRepeatedOn reports whether a challenge has been given on the other compiler too. A miscompile never shows on both, so that leaves
 // the quarrel to the votes. One owner may be a liar. Its word will do only if nobody is left to ask, and no full quorum has denied it.
 func (t *Trial) isRepeatedOn(other Engine, challenge *Vote) bool {
-	ownersOf := func(answer uint32) int {
-		var owners []uint32
-		for _, v := range slices.Concat(t.Votes, t.Runs) {
-			if !v.Void && v.Engine == other && v.Answer == answer {
-				owners = append(owners, v.Owner)
-			}
+	repeats := t.ownersFor(challenge.Answer, other)
+	return repeats >= Repeats || repeats > 0 && t.Closed[other] > challenge.Index && t.ownersFor(t.Sealed-1, other) < Full
+}
+
+// ownersFor counts those whose standing votes or runs give an answer on an engine.
+func (t *Trial) ownersFor(answer uint32, e Engine) int {
+	var owners []uint32
+	for _, v := range slices.Concat(t.Votes, t.Runs) {
+		if !v.Void && v.Engine == e && v.Answer == answer {
+			owners = append(owners, v.Owner)
 		}
-		return distinct(owners)
 	}
-	repeats := ownersOf(challenge.Answer)
-	return repeats >= Repeats || repeats > 0 && t.Closed[other] > challenge.Index && ownersOf(t.Sealed-1) < Full
+	return distinct(owners)
 }
 
 var otherCompiler = map[Engine]Engine{Wasmtime: Wazero, Wazero: Wasmtime}
@@ -161,7 +165,9 @@ func (t *Trial) tryDissent(leading uint32) (f Finding) {
 		if f.Next != NoEngine {
 			return f
 		}
-		if has && answer != leading {
+		// Nobody else has that engine. To take their silence for a denial would have its only machines caught for a miscompile of the other.
+		isUnanswered := !has && t.TriesLoneDissent && t.ownersFor(leading, e) == 0
+		if has && answer != leading || isUnanswered {
 			rival = answer
 		}
 	}
