@@ -126,7 +126,7 @@ func TestADeletedJobIsNotCheckedOutsideItsStudysGroup(t *testing.T) {
 		r.mustComplete(r.add("", "c", 1, reading(first, "depths"), func(s *schema.Submit) { s.Order.Set = 0 }), "")
 		isChecked := func() bool {
 			j := r.ledger.Job(first)
-			return slices.ContainsFunc(ledger.CheckKinds[:], j.NeedsChecks) && !r.ledger.OutsideItsGroup(j)
+			return slices.ContainsFunc(ledger.CheckKinds[:], j.NeedsChecks) && r.ledger.GroupOf(j) != "insurer"
 		}
 		if !isChecked() {
 			t.Fatal("it is owed no check")

@@ -117,3 +117,34 @@ func TestOutsidersDoNotCountAmongTheOwnersOfALaterGroup(t *testing.T) {
 		t.Error("every block needs all four honest owners of the group")
 	}
 }
+
+func TestAStudysEarlierSealsAreCheckedInsideItsNewGroup(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		r := newGroupRig(t, schema.Version)
+		r.engines = true
+		r.changeLeader()
+		r.must(&schema.Command{Op: &schema.Command_ChecksOff{ChecksOff: true}})
+		r.open(&schema.Set{Kind: study})
+		first := r.add("flows", "a", 8)
+		for range 10 {
+			r.work()
+		}
+		r.open(&schema.Set{Kind: study, Group: "north"})
+		r.add("years", "b", 1, inGroup("north"), func(s *schema.Submit) { s.Order.RestsOn = []uint64{first} })
+		if clear(r.issued); deleted {
+			r.does(r.remove(first))
+		}
+		r.must(&schema.Command{Op: &schema.Command_ChecksOff{}})
+		for range 60 {
+			r.work()
+		}
+		if confirmed, _ := r.ledger.Job(first).SecondEngineShards(); confirmed != 8 || r.ledger.Job(first).Runs() < 4*8 {
+			t.Errorf("deleted: %v. %d shards are confirmed, after %d runs", deleted, confirmed, r.ledger.Job(first).Runs())
+		}
+		for id := range r.issued {
+			if r.ledger.Worker(id).Group() != "north" {
+				t.Errorf("worker %d is no member, and got %v", id, r.issued[id])
+			}
+		}
+	}
+}

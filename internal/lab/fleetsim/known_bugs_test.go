@@ -64,7 +64,7 @@ func inJobsOf(shards uint64, shardTime, voteTime, watchFor time.Duration) *Sim {
 // A leader with many small jobs was measured at about 10,000 votes a second. To finish 20,000 shards, each can have half a vote.
 func TestKnownBug_votes_fall_short_of_the_brief(t *testing.T) {
 	votesPerShard := func(shards uint64) float64 {
-		s := inJobsOf(shards, 240*time.Millisecond, 0, time.Minute)
+		s := inJobsOf(shards, 100*time.Millisecond, 0, time.Minute)
 		return float64(s.answerCount) / s.usage().allAccepted
 	}
 	if control := votesPerShard(300_000); control > 0.5 {

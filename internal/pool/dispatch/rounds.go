@@ -110,7 +110,7 @@ type checkedPage struct {
 }
 
 func (d *Dispatcher) wantsChecks(j *ledger.Job, kind schema.CheckKind) bool {
-	return j.NeedsChecks(kind) && !d.ledger.OutsideItsGroup(j) && !d.ledger.ReadsLostFiles(j) && d.hasPartIn(j)
+	return j.NeedsChecks(kind) && !d.ledger.ReadsLostFiles(j) && d.hasPartIn(j)
 }
 
 // followChecks gives a job the turns that its state asks for, and ends the rounds that it no longer needs.

@@ -61,9 +61,6 @@ func (l *Ledger) deleteAll(jobs []*Job) {
 		if l.RulesVersion() >= 4 {
 			freed.blobs = append(freed.blobs, j.reports()...)
 		}
-		if l.RulesVersion() >= 6 && l.OutsideItsGroup(j) { // its set may go before it does
-			j.record.Checks = nil
-		}
 		l.removeMember(j)
 		l.noteEndedShares(j)
 		j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
