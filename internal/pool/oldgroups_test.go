@@ -148,3 +148,25 @@ func TestAStudysEarlierSealsAreCheckedInsideItsNewGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestAStudysEarlierScreenedJobIsSealedInsideItsNewGroup(t *testing.T) {
+	r := newGroupRig(t, schema.Version)
+	r.open(&schema.Set{Kind: study, Assurance: screening})
+	first := r.add("flows", "a", 200)
+	for range 100 {
+		r.work()
+	}
+	r.open(&schema.Set{Kind: study, Assurance: screening, Group: "north"})
+	clear(r.issued)
+	r.does(r.seal(first))
+	r.open(&schema.Set{Kind: study, Assurance: screening, Group: "north"}) // its next run
+	for range 200 {
+		r.work()
+	}
+	if j := r.ledger.Job(first); len(r.issued) == 0 || !j.Sealed() {
+		t.Errorf("it is %s, and %d machines have run it", describeJob(j), len(r.issued))
+	}
+	if leak := r.leak(); leak != "" {
+		t.Error(leak)
+	}
+}

@@ -22,7 +22,7 @@ func newCrowdedRig(t *testing.T) *setRig {
 
 func (r *setRig) screenForAColleague() {
 	for range 20 {
-		r.mustComplete(r.add("", fmt.Sprint(r.newID()), 1, assured(screening), byColleague), "outputs")
+		r.mustComplete(r.add("", fmt.Sprint(r.newID()), 1, assured(schema.Assurance_ASSURANCE_PAIRED), byColleague), "outputs")
 	}
 }
 
@@ -96,7 +96,7 @@ func TestAJobThatIsReadBackForASealStaysInMemoryForAnHour(t *testing.T) {
 func TestAParkedExtensionKeepsItsBase(t *testing.T) {
 	r := newCrowdedRig(t)
 	base := r.mustComplete(r.add("", "a", 2), "first sums")
-	longer := r.screenWithQuorums(6, extending(base))
+	longer := r.screenWithQuorums(7, extending(base))
 	r.screenForAColleague()
 	r.reload()
 	r.refuses(r.remove(base), ledger.JobName(longer))

@@ -252,7 +252,9 @@ func TestAStudyThatGetsAGroupLeavesNoJobThatCouldRunOutsideIt(t *testing.T) {
 	if r.ledger.Job(loose).Running() || r.ledger.Job(open).Running() || !r.ledger.Job(narrowed).Running() {
 		t.Error("it did not cancel just the jobs outside the group")
 	}
-	r.refuses(r.seal(screened), "outside the group")
+	if r.does(r.seal(screened)); r.ledger.GroupOf(r.ledger.Job(screened)) != r.ledger.Set(r.set).Record().Group {
+		t.Error("its seal would run outside the group")
+	}
 	r.refuses(r.offer("years", "b", 1, inGroup("other")).Err, "kept to the group")
 	if j := r.ledger.Job(r.add("years", "b", 1)); j.Order().Group != "insurer" {
 		t.Errorf("a new job has the group %q", j.Order().Group)

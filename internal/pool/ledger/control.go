@@ -137,7 +137,7 @@ func (l *Ledger) checkRaise(j *Job) error {
 	if j.record.VotesDropped && l.RulesVersion() < 5 {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
-	if s := l.SetOf(j); l.OutsideItsGroup(j) {
+	if s := l.SetOf(j); l.OutsideItsGroup(j) && l.RulesVersion() < 6 {
 		return s.refuseOutsider(j)
 	}
 	if j.isScreened() {
@@ -151,6 +151,9 @@ func (l *Ledger) raise(j *Job) {
 		return
 	}
 	l.holdProgress(j)
+	if l.OutsideItsGroup(j) && l.RulesVersion() >= 6 { // it runs where a recheck would, so the set's next run need not cancel it
+		j.record.GroupOfSet = l.groupOfSet(j)
+	}
 	if j.record.Parked {
 		l.unpark(j)
 	}

@@ -129,7 +129,7 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 	isNew := group != "" && group != s.record.Group
 	s.record.Group = group
 	for _, j := range s.jobs {
-		if j.Unfinished() && !s.allows(j.record.Order.Group) {
+		if j.Unfinished() && !s.allows(j.record.Order.Group) && j.record.GroupOfSet != group {
 			l.end(j, schema.State_STATE_CANCELLED)
 		}
 	}
