@@ -204,10 +204,12 @@ func (r *valueFetcher) reviewLostCrates(now time.Duration) {
 	if now < all.lossesDue || all.lossesAsked > 0 {
 		return
 	}
-	if all.lossesDue = now + lossReview; inventory == nil || inventory.Counts().Lost == 0 {
-		return
+	all.lossesDue = now + lossReview
+	losses := r.ledger.SourcesWithDroppedFiles(r.dispatcher.JobsLackingFiles())
+	if inventory != nil && inventory.Counts().Lost > 0 {
+		losses = append(losses, r.ledger.JobsLackingCrates(func(object *schema.Object) bool { return inventory.IsLost(nameOf(object)) })...)
 	}
-	for _, loss := range r.ledger.JobsLackingCrates(func(object *schema.Object) bool { return inventory.IsLost(nameOf(object)) }) {
+	for _, loss := range losses {
 		id := r.randomBytes()
 		loss.NewId = binary.BigEndian.Uint64(id[:])
 		all.lossesAsked++

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // The pool cannot tell one person's machines from strangers', once its operator has said that each is an owner.
@@ -54,20 +52,5 @@ func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
 	}
 	if left := r.ledger.Job(r.job).Unsettled(); left > 0 {
 		t.Errorf("%d shards still wait to be checked again", left)
-	}
-}
-
-// Version 5 of the rules dropped the files that this recheck reads, and nothing makes them again.
-func TestKnownBug_old_deletions_strand_a_recheck(t *testing.T) {
-	l := newLife(t, 1, 5)
-	floods := l.link(nil, false)
-	losses := l.link(floods, true)
-	l.link(losses, false)
-	if l.remove(losses.ID()) != nil || l.remove(floods.ID()) != nil {
-		t.Skip("a deletion was refused")
-	}
-	l.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
-	if floods.CrateBytes() == 0 && l.ledger.MenderOf(floods) == nil {
-		t.Error("the files are gone for good")
 	}
 }

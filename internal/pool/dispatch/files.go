@@ -63,11 +63,14 @@ func (d *Dispatcher) Offer(id ledger.WorkerID) (offer Capacity, attached bool) {
 	return offer, false
 }
 
+// JobsLackingFiles returns those that wait for a mender.
+func (d *Dispatcher) JobsLackingFiles() []uint64 { return slices.Sorted(maps.Keys(d.lackFiles)) }
+
 // followReaders is for a job that has changed, and may be a mender. One that is deleted no longer says that it was.
 func (d *Dispatcher) followReaders(j *ledger.Job) {
 	readers := d.ledger.JobsAwaiting(j)
 	if j.Deleted() {
-		for _, id := range slices.Sorted(maps.Keys(d.lackFiles)) {
+		for _, id := range d.JobsLackingFiles() {
 			readers = append(readers, d.ledger.Job(id))
 		}
 		clear(d.lackFiles)

@@ -116,6 +116,9 @@ func (d *Dispatcher) wantsChecks(j *ledger.Job, kind schema.CheckKind) bool {
 // followChecks gives a job the turns that its state asks for, and ends the rounds that it no longer needs.
 func (d *Dispatcher) followChecks(j *ledger.Job) {
 	for _, kind := range ledger.CheckKinds {
+		if j.NeedsChecks(kind) && d.ledger.ReadsLostFiles(j) {
+			d.lackFiles[j.ID()] = true
+		}
 		key := turnKey{j.ID(), kind}
 		switch wanted := d.wantsChecks(j, kind); {
 		case wanted && !d.checking.hasTurn[key]:

@@ -98,7 +98,7 @@ func (d *Dispatcher) needsRuns(j *ledger.Job) bool {
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
 	w, wanted := d.workByID[j.ID()], d.needsRuns(j) && d.hasPartIn(j)
-	if !wanted && d.ledger.ReadsLostFiles(j) {
+	if !wanted && (j.Running() || j.Unsettled() > 0) && d.ledger.ReadsLostFiles(j) {
 		d.lackFiles[j.ID()] = true
 	}
 	if w == nil {

@@ -153,7 +153,7 @@ func (book *valueBook) end(j *Job, state schema.State) {
 }
 
 func (book *valueBook) dropResult(j *Job) {
-	book.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
+	book.store.DeletePrefix(numberKey(keptKind, j.sumsSerial()))
 	book.store.DeletePrefix(j.RootKey())
 	book.dropSubtrees(j, 0, len(j.subtrees))
 	book.dropCrates(j)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -75,10 +76,12 @@ func ValueKey(serial, start uint64, hash contract.Hash) []byte {
 }
 
 // KeptKey names the value of the job's kept subtree at a place in [reduce.Kept].
-func (j *Job) KeptKey(page int) []byte { return numberKey(keptKind, j.record.Serial, uint64(page)) }
+func (j *Job) KeptKey(page int) []byte { return numberKey(keptKind, j.sumsSerial(), uint64(page)) }
 
 // RootKey names the value of the whole job.
-func (j *Job) RootKey() []byte { return numberKey(rootKind, j.record.Serial) }
+func (j *Job) RootKey() []byte { return numberKey(rootKind, j.sumsSerial()) }
+
+func (j *Job) sumsSerial() uint64 { return cmp.Or(j.record.SumsSerial, j.record.Serial) }
 
 // NeighbourPrefix returns what the keys of the values of 256 shards have in
 // common, if the piece is a block that starts so many before end. Otherwise it returns nil.

@@ -59,9 +59,11 @@ func (book *valueBook) MenderOf(j *Job) *Job {
 	return nil
 }
 
-// ReadsLostFiles reports whether one of the jobs whose files j reads has a mender.
+// ReadsLostFiles reports whether one of the jobs whose files j reads has a mender, or needs one.
 func (book *valueBook) ReadsLostFiles(j *Job) bool {
-	return slices.ContainsFunc(j.restsOn, func(source *Job) bool { return j.readsFilesOf(source) && book.MenderOf(source) != nil })
+	return slices.ContainsFunc(j.record.Order.KeptBy, func(id uint64) bool {
+		return id != 0 && (book.MenderOf(book.Job(id)) != nil || book.mayRemakeWhole(book.Job(id)))
+	})
 }
 
 // JobsAwaiting returns the readers of the job that a mender mends. It returns none for any other job.
@@ -100,7 +102,7 @@ func (l *Ledger) loseCrates(loss *schema.LoseCrates) error {
 		return found && l.mayRemake(loss, crate)
 	}
 	switch {
-	case !slices.ContainsFunc(l.crates[j.ID()], isLost):
+	case !slices.ContainsFunc(l.crates[j.ID()], isLost) && (len(loss.Crates) > 0 || !l.mayRemakeWhole(j)):
 		return ErrStale
 	case j.Result() != nil:
 		return l.startMender(j, loss, isLost)
@@ -145,11 +147,13 @@ func (l *Ledger) startMender(j *Job, loss *schema.LoseCrates, isLost func(*schem
 		}
 	}
 	for number, span := range reduce.Kept(j.contract) {
-		if !spoilt[number] {
+		if !spoilt[number] && !l.hasDroppedItsFiles(j) {
 			l.inheritBlock(mender, span)
 		}
 	}
-	order.FileBytes = l.cratedBytes(j, func(span reduce.Block) bool { return spoilt[mender.pageOf(span.Start).number] }) / float64(j.contract.Shards)
+	if !l.hasDroppedItsFiles(j) {
+		order.FileBytes = l.cratedBytes(j, func(span reduce.Block) bool { return spoilt[mender.pageOf(span.Start).number] }) / float64(j.contract.Shards)
+	}
 	mender.record.Bulky = j.Bulky()
 	j.record.MendedBy = id
 	l.saveJob(j)
@@ -189,6 +193,10 @@ func (l *Ledger) finishMender(mender *Job, finish *schema.Finish) error {
 		mender.record.Failure = &schema.Failure{Text: []byte(text)}
 		l.end(mender, schema.State_STATE_FAILED)
 		return nil
+	}
+	if l.hasDroppedItsFiles(j) {
+		l.keepTail(mender, mender.RootKey(), finish.Root)
+		l.handOverSums(mender, j)
 	}
 	remade := map[int]bool{}
 	for _, run := range l.CratedRuns(mender, 0, mender.contract.Shards) {

@@ -68,7 +68,7 @@ func (f needFinder) upholdsAResult(j *Job) bool {
 // hasFilesRead reports whether the job's kept files are among the inputs that another needs.
 func (f needFinder) hasFilesRead(j *Job) bool {
 	if _, known := f.read[j]; !known {
-		f.read[j] = j.isLive() && !f.book.hasDroppedItsFiles(j) && slices.ContainsFunc(f.book.readersOf(j), func(reader *Job) bool {
+		f.read[j] = j.isLive() && (!f.book.hasDroppedItsFiles(j) || j.record.MendedBy != 0) && slices.ContainsFunc(f.book.readersOf(j), func(reader *Job) bool {
 			if reader.Deleted() && f.book.RulesVersion() < 6 { // which overlook its rechecks
 				return reader.readsFilesOf(j) && f.hasFilesRead(reader)
 			}
@@ -78,7 +78,7 @@ func (f needFinder) hasFilesRead(j *Job) bool {
 	return f.read[j]
 }
 
-// hasDroppedItsFiles is true of a deleted job whose files went under earlier rules, though a recheck may read them.
+// hasDroppedItsFiles is true of a deleted job whose files went under earlier rules, though a recheck may read them. See droppedfiles.go.
 func (c *clerk) hasDroppedItsFiles(j *Job) bool {
 	return j.Deleted() && j.record.CratedShards == 0 && c.RulesVersion() >= 6
 }

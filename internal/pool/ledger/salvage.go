@@ -246,6 +246,6 @@ func (l *Ledger) lacksValues(j *Job, gaps keyvalue.Gaps, patched patches) bool {
 		return false
 	}
 	touched := patched.earlierJobs[j.ID()] || gaps.Touch(numberKey(subtreeKind, j.Serial())) ||
-		gaps.Touch(numberKey(keptKind, j.Serial())) || gaps.Touch(numberKey(valueKind, j.ValueSerial()))
+		gaps.Touch(numberKey(keptKind, j.sumsSerial())) || gaps.Touch(numberKey(valueKind, j.ValueSerial()))
 	return touched && l.NeedsOf(j).Outputs && slices.ContainsFunc(l.FirstPieces(j), lacksPiece) || slices.ContainsFunc(j.blobsInUse(), lacksChunk)
 }

@@ -3395,6 +3395,8 @@ type Job struct {
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
 	FirstId     uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	ValueSerial uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	// The same for its kept subtrees and its root.
+	SumsSerial uint64 `protobuf:"varint,703,opt,name=sums_serial,json=sumsSerial,proto3" json:"sums_serial,omitempty"`
 	// The shards of its votes, by the number of the engine that they were run on.
 	EngineRuns []uint64 `protobuf:"varint,230,rep,packed,name=engine_runs,json=engineRuns,proto3" json:"engine_runs,omitempty"`
 	// The shards that a second engine has confirmed before the seal.
@@ -3793,6 +3795,13 @@ func (x *Job) GetFirstId() uint64 {
 func (x *Job) GetValueSerial() uint64 {
 	if x != nil {
 		return x.ValueSerial
+	}
+	return 0
+}
+
+func (x *Job) GetSumsSerial() uint64 {
+	if x != nil {
+		return x.SumsSerial
 	}
 	return 0
 }
@@ -5873,7 +5882,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xc6\x13\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xe8\x13\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -5928,6 +5937,8 @@ const file_record_proto_rawDesc = "" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
 	"\fvalue_serial\x18H \x01(\x04R\vvalueSerial\x12 \n" +
+	"\vsums_serial\x18\xbf\x05 \x01(\x04R\n" +
+	"sumsSerial\x12 \n" +
 	"\vengine_runs\x18\xe6\x01 \x03(\x04R\n" +
 	"engineRuns\x12/\n" +
 	"\x13early_sample_shards\x18\xe7\x01 \x01(\x04R\x11earlySampleShards\x12C\n" +

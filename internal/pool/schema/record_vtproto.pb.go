@@ -999,6 +999,7 @@ func (m *Job) CloneVT() *Job {
 	r.StoppedAs = m.StoppedAs
 	r.FirstId = m.FirstId
 	r.ValueSerial = m.ValueSerial
+	r.SumsSerial = m.SumsSerial
 	r.EarlySampleShards = m.EarlySampleShards
 	r.EngineSample = m.EngineSample.CloneVT()
 	r.FaultyEngines = m.FaultyEngines
@@ -4413,6 +4414,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SumsSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SumsSerial))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.UnparkedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnparkedUntil))
@@ -8042,6 +8050,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.UnparkedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnparkedUntil))
+	}
+	if m.SumsSerial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SumsSerial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17629,6 +17640,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnparkedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 703:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumsSerial", wireType)
+			}
+			m.SumsSerial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SumsSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30846,6 +30876,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnparkedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 703:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumsSerial", wireType)
+			}
+			m.SumsSerial = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SumsSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
