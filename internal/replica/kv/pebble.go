@@ -134,6 +134,12 @@ func failureListener(fail func(error)) *pebble.EventListener {
 }
 
 func (s *Pebble) open(dir string, options *pebble.Options) (err error) {
+	if options.ReadOnly {
+		options.FS = mendingFS{options.FS}
+	} else {
+		removeStraySpares(options.FS, dir)
+		options.FS = sparingFS{options.FS}
+	}
 	s.options, s.files = options, &summingFS{FS: options.FS, sums: map[string]*fileSum{}}
 	options.FS = s.files
 	if fs := guard(options, dir); options.ErrorIfNotExists {

@@ -32,6 +32,7 @@ func TestSalvageGivesEachRecordOrAGapAroundIt(t *testing.T) {
 	}
 	for seed := range uint64(4) {
 		files, _ := filepath.Glob(filepath.Join(dir, []string{"*" + tableSuffix, "*" + blobSuffix}[seed%4/3]))
+		_ = os.Remove(sparePath(vfs.Default, files[0])) // which would mend a table
 		sound, _ := os.ReadFile(files[0])
 		spoilt, random := bytes.Clone(sound), rand.New(rand.NewPCG(seed, 0))
 		for range 2 {

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package backup
 
 import (
@@ -13,20 +11,20 @@ import (
 )
 
 // The folder is that of a restored pool, whose log does not go back to the founding.
-func TestKnownBug_damaged_record_voids_a_store(t *testing.T) {
+func TestOneBadBitCostsASmallPoolNothing(t *testing.T) {
 	restore := func(from string) (string, error) {
 		member := replica.Config{Name: "c1", Address: "127.0.0.1:1", Dir: t.TempDir()}
-		_, err := Restore(t.Context(), coordinator.Config{Replica: member}, []string{from}, Options{AcceptLoss: true})
+		_, err := Restore(t.Context(), coordinator.Config{Replica: member}, []string{from}, Options{})
 		return member.Dir, err
 	}
 	folder, err := restore("../../node/testdata/0.6.0.backup")
 	tables, _ := filepath.Glob(filepath.Join(folder, "store-*", "*.sst"))
 	if err != nil || len(tables) == 0 {
-		t.Skip("there is no store to damage:", err)
+		t.Fatal("there is no store to damage:", err)
 	}
 	table, _ := os.ReadFile(tables[0])
 	if err := os.WriteFile(tables[0], bytes.Replace(table, []byte("analyst"), []byte("Analyst"), 1), 0o600); err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	if _, err := restore(folder); err != nil {
 		t.Errorf("one bad bit has cost every job: %v", err)

@@ -1,0 +1,136 @@
+package kv
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// One bad sector in a table or in the manifest, which lists the tables, can cost records that all others rest on.
+// So each has a spare beside it: a table its [parity], and the manifest a copy. A blob file needs none, since each of its values stands alone.
+//
+// Only a restore reads spares, and it checks them first. So they are never synced, and the store goes on if one cannot be written.
+const sparePrefix, spareSuffix, manifestPrefix = "spare-", ".bin", "MANIFEST-"
+
+func sparePath(fs vfs.FS, path string) string {
+	return fs.PathJoin(fs.PathDir(path), sparePrefix+fs.PathBase(path)+spareSuffix)
+}
+
+func isManifest(fs vfs.FS, path string) bool {
+	return strings.HasPrefix(fs.PathBase(path), manifestPrefix)
+}
+
+func readParity(fs vfs.FS, table string) (p parity, sound bool) {
+	if !strings.HasSuffix(table, tableSuffix) {
+		return p, false
+	}
+	file, err := fs.Open(sparePath(fs, table))
+	if err != nil {
+		return p, false
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file) // the sum tells
+	return decodeParity(data)
+}
+
+func writeParity(fs vfs.FS, table string) error {
+	const readBytes = 256 << 10
+	file, err := fs.Open(table)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	p, err := parityOf(bufio.NewReaderSize(file, readBytes), int(info.Size()))
+	if err != nil {
+		return err
+	}
+	spare, err := fs.Create(sparePath(fs, table), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = spare.Write(p.encode())
+	return errors.Join(err, spare.Close())
+}
+
+// renewParity is for a table that has just been found sound.
+func renewParity(fs vfs.FS, path string) {
+	if _, sound := readParity(fs, path); !sound && strings.HasSuffix(path, tableSuffix) {
+		_ = writeParity(fs, path) // or the next check does
+	}
+}
+
+// A sparingFS writes and deletes spares along with their files.
+type sparingFS struct{ vfs.FS }
+
+func (s sparingFS) Unwrap() vfs.FS { return s.FS }
+
+func (s sparingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(path, category)
+	switch {
+	case err != nil:
+	case strings.HasSuffix(path, tableSuffix):
+		return newTable{file, s.FS, path}, nil
+	case isManifest(s, path):
+		if spare, err := s.FS.Create(sparePath(s, path), category); err == nil {
+			return copiedFile{file, spare}, nil
+		}
+	}
+	return file, err
+}
+
+func (s sparingFS) Remove(path string) error {
+	_ = s.FS.Remove(sparePath(s, path)) // most kinds of file have none
+	return s.FS.Remove(path)
+}
+
+// removeStraySpares deletes those whose files an earlier release has deleted.
+func removeStraySpares(fs vfs.FS, dir string) {
+	names, _ := fs.List(dir) // or the next start does it
+	slices.Sort(names)
+	for _, name := range names {
+		original, isSpare := strings.CutPrefix(strings.TrimSuffix(name, spareSuffix), sparePrefix)
+		if _, found := slices.BinarySearch(names, original); isSpare && !found {
+			_ = fs.Remove(fs.PathJoin(dir, name))
+		}
+	}
+}
+
+type newTable struct {
+	vfs.File
+	fs   vfs.FS
+	path string
+}
+
+func (t newTable) Close() error {
+	err := t.File.Close()
+	if err == nil {
+		_ = writeParity(t.fs, t.path) // or the next check of the files does
+	}
+	return err
+}
+
+type copiedFile struct {
+	vfs.File
+	spare vfs.File
+}
+
+func (f copiedFile) Write(data []byte) (int, error) {
+	same := bytes.Clone(data) // a file may change the data that it is given
+	written, err := f.File.Write(data)
+	_, _ = f.spare.Write(same[:written])
+	return written, err
+}
+
+func (f copiedFile) Close() error {
+	_ = f.spare.Close()
+	return f.File.Close()
+}
