@@ -249,10 +249,9 @@ func (f bucketFolder) Read(ctx context.Context, name Name, part Range) ([]byte, 
 // Copies are the places that list each object.
 type Copies map[Name][]Source
 
-// Check returns nil once it has read a sound copy.
-func (c Copies) Check(ctx context.Context, name Name) error {
-	_, err := readAny(ctx, c[name], name, name.Whole())
-	return err
+// Get returns the first sound copy.
+func (c Copies) Get(ctx context.Context, name Name) ([]byte, error) {
+	return readAny(ctx, c[name], name, name.Whole())
 }
 
 // InAnyFolder lists the objects of all epochs.

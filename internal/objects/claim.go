@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // A folder in a bucket outlives the disks that name it. Coordinators that are started on earlier
@@ -20,6 +21,7 @@ import (
 //
 // A later state may also have ended before its floor rose. Its last objects then look just like those of puts that
 // a crash has cut short. So a pool that knows its disks to be copies gives each such object a keptMark, and never deletes it.
+// Any other pool that has restarted whole gives it a [doubt].
 const (
 	floorMark = "floor-%d"
 	forkMark  = "used-by-two-states"
@@ -32,10 +34,11 @@ type marks struct {
 	forked   bool
 	forwards []forward
 	kept     []Name
+	doubts   []doubt
 }
 
 func marksAmong(keys []string) (found marks) {
-	found.forwards = forwardsAmong(keys)
+	found.forwards, found.doubts = forwardsAmong(keys), doubtsAmong(keys)
 	for _, key := range keys {
 		var floor uint64
 		if _, err := fmt.Sscanf(path.Base(key), floorMark, &floor); err == nil {
@@ -59,6 +62,8 @@ type claim struct {
 	spent []forward
 	// made says that this coordinator has claimed some folder since it started.
 	made bool
+	// madeElsewhere says that it has seen another that had.
+	madeElsewhere atomic.Bool
 
 	// written are the marks of the floor that it has left since it last cleared old ones away. A put needs them during a listing too.
 	writtenMu sync.Mutex
@@ -93,15 +98,12 @@ func (s *Store) surveyBucket(ctx context.Context) error {
 		}
 		found.forked = true
 	}
-	if !c.made && !found.forked && s.Group().FromCopies {
-		for _, name := range s.Inventory.unexplainedAmong(namesAmong(keys)) {
-			s.Logger.Warn("an object may belong to a later state of this pool, so it stays in the bucket", "object", folder+name.String())
-			if err := s.Bucket.put(ctx, folder+keptMark+name.String(), nil); err != nil {
-				return err
-			}
-			found.kept = append(found.kept, name)
+	if !c.made && !found.forked {
+		if err := s.spareUnexplained(ctx, folder, namesAmong(keys), &found); err != nil {
+			return err
 		}
 	}
+	found.doubts = s.endDoubts(ctx, folder, namesAmong(keys), found.doubts)
 	c.made, c.epoch, c.marks, c.spent = true, epoch, found, s.spentAmong(found, namesAmong(keys))
 	finish(namesAmong(keys))
 	s.Inventory.setClaimed(epoch, found)

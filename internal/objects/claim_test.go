@@ -326,7 +326,7 @@ func TestAPutIsConfirmedOnlyOnceItsFloorIsMarked(t *testing.T) {
 	}
 }
 
-func TestAPoolOnCopiesKeepsWhatALaterStateStoredUnderTheSameFloor(t *testing.T) {
+func TestARestartedPoolKeepsWhatALaterStateStoredUnderTheSameFloor(t *testing.T) {
 	for _, fromCopies := range []bool{true, false} {
 		bucket := startMockBucket(t)
 		h, dropped, later := startHolders(t, 1, bucket.config("pool"))[0], NameOf(1, []byte("old")), NameOf(2, []byte("depths"))
@@ -337,7 +337,7 @@ func TestAPoolOnCopiesKeepsWhatALaterStateStoredUnderTheSameFloor(t *testing.T) 
 			s := h.restarted(t, Change{Epoch: 7, Floor: floor}, fromCopies && start == 0)
 			eventually(t, "what was dropped was deleted", func() bool { return !has(dropped) })
 			s.Inventory.Follow(Change{Epoch: 7, Floor: 3})
-			if s.deleteDead(t.Context()); has(later) != fromCopies || s.Report().Forked {
+			if s.deleteDead(t.Context()); !has(later) || s.Report().Forked {
 				t.Fatalf("from copies: %v, at start %d the object is kept: %v; %+v", fromCopies, start, has(later), s.Report())
 			}
 		}

@@ -100,16 +100,25 @@ func (s *Store) Successors(ctx context.Context) (map[Name][]Name, error) {
 	if counts := s.Inventory.Counts(); s.Bucket == nil || counts.Missing+counts.Lost == 0 {
 		return nil, nil
 	}
-	next, err := s.Bucket.forwards(ctx)
+	return s.Bucket.Successors(ctx, func(former Name) (lost bool) {
+		if lost = s.Inventory.isMissing(former) && !s.mayFind(ctx, former); lost {
+			s.Inventory.SetLost(former)
+		}
+		return lost
+	})
+}
+
+// Successors returns the objects that have followed each lost one, in any epoch.
+func (b *Bucket) Successors(ctx context.Context, isLost func(Name) bool) (map[Name][]Name, error) {
+	next, err := b.forwards(ctx)
 	if err != nil {
 		return nil, err
 	}
 	successors := map[Name][]Name{}
 	for former := range next {
-		if !s.Inventory.isMissing(former) || s.mayFind(ctx, former) {
+		if !isLost(former) {
 			continue
 		}
-		s.Inventory.SetLost(former)
 		line := []Name{former}
 		for i := 0; i < len(line); i++ {
 			for _, name := range next[line[i]] {

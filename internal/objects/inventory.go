@@ -74,7 +74,9 @@ type Inventory struct {
 	shelfPerEpoch bool
 	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
 	claimed, forked bool
-	kept            set
+	kept, doubted   set
+	// justDropped are those that the ledger has dropped before the floor passed them.
+	justDropped set
 	// pinnedElsewhere is as [Pin.below], for the backups that the coordinators report.
 	pinnedElsewhere uint64
 	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
@@ -83,7 +85,7 @@ type Inventory struct {
 
 // NewInventory returns one that wants and holds nothing.
 func NewInventory() *Inventory {
-	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, pins: map[*Pin]bool{}}
+	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, justDropped: set{}, pins: map[*Pin]bool{}}
 }
 
 // A Change is what one command did to the ledger's objects.
@@ -117,6 +119,14 @@ func (v *Inventory) follow(change Change) {
 		v.setStock(absent, slices.Collect(maps.Keys(v.states))...)
 		v.claimed, v.forked = false, false
 	}
+	if change.Floor != v.floor {
+		maps.DeleteFunc(v.justDropped, func(name Name, _ struct{}) bool { return name.Stamp < change.Floor })
+	}
+	for _, name := range change.Dropped {
+		if name.Stamp >= change.Floor && v.states[name].wanted() {
+			v.justDropped.add(name)
+		}
+	}
 	v.floor, v.epoch = change.Floor, change.Epoch
 	v.setNeed(required, change.Added)
 	v.setNeed(spared, change.Spared)
@@ -133,6 +143,7 @@ func (v *Inventory) follow(change Change) {
 func (v *Inventory) setNeed(to need, names []Name) {
 	for _, name := range names {
 		v.edit(name, func(s *state) { s.need, s.lost = to, false })
+		delete(v.doubted, name)
 	}
 }
 
@@ -322,6 +333,10 @@ func (v *Inventory) setClaimed(epoch uint64, found marks) {
 	defer v.mu.Unlock()
 	if epoch == v.epoch {
 		v.claimed, v.forked, v.kept = true, found.forked, setOf(found.kept)
+		v.doubted = set{}
+		for _, d := range found.doubts {
+			v.doubted.add(d.name)
+		}
 	}
 }
 
@@ -329,7 +344,9 @@ func (v *Inventory) setClaimed(epoch uint64, found marks) {
 func (v *Inventory) unexplainedAmong(listed []Name) []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.DeleteFunc(listed, func(name Name) bool { return name.Stamp < v.floor || v.states[name] != state{} })
+	return slices.DeleteFunc(listed, func(name Name) bool {
+		return name.Stamp < v.floor || v.justDropped.has(name) || v.states[name] != state{}
+	})
 }
 
 func (v *Inventory) allWanted() []Name        { return v.all(state.wanted) }
@@ -349,7 +366,7 @@ func (v *Inventory) Dead() []Name {
 
 // mayBeNeeded is for an object that is not wanted now.
 func (v *Inventory) mayBeNeeded(name Name) bool {
-	if v.isPinned(name) || v.kept.has(name) {
+	if v.isPinned(name) || v.kept.has(name) || v.doubted.has(name) {
 		return true
 	}
 	return name.Stamp >= v.floor

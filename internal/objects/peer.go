@@ -38,8 +38,8 @@ func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.Ser
 
 func (s *Store) newRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
-	routes.Handle("PUT "+PathPrefix+"{name}", objectHandler(s.servePut))
-	routes.Handle("GET "+PathPrefix+"{name}", objectHandler(s.serveGet))
+	routes.Handle("PUT "+PathPrefix+"{name}", s.objectHandler(s.servePut))
+	routes.Handle("GET "+PathPrefix+"{name}", s.objectHandler(s.serveGet))
 	routes.HandleFunc("GET "+PathPrefix+reportName, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.Report()) // the peer asks again
 	})
@@ -66,14 +66,23 @@ func (s *Store) newRoutes() *http.ServeMux {
 	return routes
 }
 
-type objectHandler func(*http.Request, Name) ([]byte, error)
-
-func (serve objectHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var answer []byte
-	name, err := ParseName(r.PathValue("name"))
-	if err == nil {
-		answer, err = serve(r, name)
+func (s *Store) objectHandler(serve func(*http.Request, Name) ([]byte, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var answer []byte
+		name, err := ParseName(r.PathValue("name"))
+		if err == nil {
+			peer.PassingNews(w, r, func(ctx context.Context) {
+				if s.Bucket == nil {
+					peer.Tell(ctx, tellsProgress)
+				}
+				answer, err = serve(r.WithContext(ctx), name)
+			})
+		}
+		answerWith(w, answer, err)
 	}
+}
+
+func answerWith(w http.ResponseWriter, answer []byte, err error) {
 	if err == nil {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
@@ -91,8 +100,11 @@ func (serve objectHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Store) servePut(r *http.Request, name Name) ([]byte, error) {
 	data := make([]byte, name.Size)
-	if _, err := io.ReadFull(r.Body, data); err != nil {
-		return nil, err
+	for piece := range slices.Chunk(data, pieceBytes) {
+		if _, err := io.ReadFull(r.Body, piece); err != nil {
+			return nil, err
+		}
+		peer.Tell(r.Context(), peer.Moved)
 	}
 	if err := name.Check(data); err != nil {
 		return nil, err
@@ -127,7 +139,8 @@ func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
 // A remote is another coordinator's shelf.
 type remote struct {
 	Member
-	client peer.Client
+	client      peer.Client
+	standstills *standstills
 	// onPiece is called for each pieceBytes that a read has got.
 	onPiece func()
 }
@@ -135,7 +148,7 @@ type remote struct {
 const pieceBytes = 32 << 10
 
 func (s *Store) remote(member Member) remote {
-	return remote{member, s.client.To(member.Name), func() {}}
+	return remote{member, s.client.To(member.Name), &s.standstills, func() {}}
 }
 
 // peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
@@ -164,10 +177,20 @@ func (p remote) call(ctx context.Context, method, path string, body []byte, read
 }
 
 func (p remote) write(ctx context.Context, name Name, data []byte) error {
-	return p.call(ctx, http.MethodPut, name.String(), data, nil)
+	return p.standstills.watch(ctx, p.Name, name.Size, func(ctx context.Context) error {
+		return p.call(ctx, http.MethodPut, name.String(), data, nil)
+	})
 }
 
 func (p remote) Read(ctx context.Context, name Name, part Range) (data []byte, err error) {
+	err = p.standstills.watch(ctx, p.Name, part.Length, func(ctx context.Context) error {
+		data, err = p.read(ctx, name, part)
+		return err
+	})
+	return data, err
+}
+
+func (p remote) read(ctx context.Context, name Name, part Range) (data []byte, err error) {
 	err = p.call(ctx, http.MethodGet, fmt.Sprintf("%s?"+rangeQuery, name, part.Offset, part.Length), nil, func(body io.Reader) error {
 		data = make([]byte, part.Length)
 		for piece := range slices.Chunk(data, pieceBytes) {
@@ -175,6 +198,7 @@ func (p remote) Read(ctx context.Context, name Name, part Range) (data []byte, e
 				return err
 			}
 			p.onPiece()
+			peer.Tell(ctx, peer.Moved)
 		}
 		return nil
 	})

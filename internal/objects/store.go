@@ -67,9 +67,10 @@ type Store struct {
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
 	// robbed says that an object has gone from the shelf since it was last listed. What took one may have taken more.
-	robbed atomic.Bool
-	pace   Pace
-	streak streak
+	robbed      atomic.Bool
+	pace        Pace
+	streak      streak
+	standstills standstills
 
 	claim               claim
 	proof, objectsProof proof
@@ -126,7 +127,7 @@ func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *St
 
 func newStore(config Config, home Shelf) *Store {
 	return &Store{
-		Config: config, home: home, client: peer.NewClient(config.TLS),
+		Config: config, home: home, client: peer.NewClient(config.TLS), standstills: standstills{grace: time.Minute},
 		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{}, pins: map[*Pin]bool{},
 	}
 }

@@ -31,7 +31,7 @@ func TestAFetchGoesOnForAsLongAsItMoves(t *testing.T) {
 				}
 			}
 		}))
-		from := remote{Member: Member{Address: server.Listener.Addr().String()}, client: peer.NewClient(nil)}
+		from := remote{Member: Member{Address: server.Listener.Addr().String()}, client: peer.NewClient(nil), standstills: &standstills{}}
 		if _, err := unhurried(patience)(t.Context(), from, name, name.Whole()); (err != nil) != stalls {
 			t.Errorf("stalls %v: %v", stalls, err)
 		}
