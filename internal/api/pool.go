@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -92,6 +93,9 @@ func (s *server) setOldestAgent(c *call, change client.PoolChange) (any, error) 
 }
 
 func (s *server) raiseEpoch(c *call) (any, error) {
+	if later := s.node.Replica().Status().Replaced; later != nil && later.AtWork {
+		return nil, refuse(http.StatusConflict, "this pool has been replaced, and a new epoch would halt the one that %s leads: stop these coordinators, or stop those first if that pool is to be given up", later.Leader)
+	}
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
 	command := &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}}

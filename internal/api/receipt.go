@@ -212,8 +212,14 @@ func (r receipt) lostBy(l *ledger.Ledger) string {
 func (s *server) haltForRollback(ctx context.Context, holder, lost string, shown []shownPromise) (string, error) {
 	reason := "it was rolled back to an earlier state. " + holder + " holds its receipt for " + lost +
 		". An operator must restore the newer disks, or accept the loss with `tidepool pool new-epoch`"
+	halt, err := read(s, func(l *ledger.Ledger) (*schema.Command, error) {
+		own := timeline.Generation(l.Pool().Epoch)
+		if slices.ContainsFunc(shown, func(p shownPromise) bool { return timeline.Generation(p.epoch()) > own }) {
+			reason += ". But if a restore has replaced this pool, that would halt the restored one: stop these coordinators instead"
+		}
+		return haltCommand(l, reason, shown), nil
+	})
 	s.Logger.Error("halting the pool", "reason", reason)
-	halt, err := read(s, func(l *ledger.Ledger) (*schema.Command, error) { return haltCommand(l, reason, shown), nil })
 	if err == nil {
 		_, err = s.node.Do(ctx, halt)
 	}

@@ -207,6 +207,9 @@ func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *disp
 	return c.Peek(visit)
 }
 
+// Halted reports whether this coordinator's ledger says so, even if it does not lead.
+func (c *Coordinator) Halted() bool { return c.core.halted.Load() }
+
 // Peek is [Coordinator.Read] without asking the other coordinators, so a leader
 // that has been deposed unawares may show an old state.
 func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {

@@ -8,11 +8,10 @@ import (
 )
 
 // LedgerAfter returns the ledger that a coordinator would reach from a store at the index applied, and the entries after it. It writes nothing.
-// refused has the jobs of the submissions that it does not take.
-func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *ledger.Ledger, refused []ledger.Loss, _ error) {
+func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *ledger.Ledger, refused ledger.Refused, _ error) {
 	l, err := ledger.Load(ledger.DefaultRules(), store)
 	if err != nil {
-		return nil, nil, err
+		return nil, refused, err
 	}
 	for _, entry := range entries {
 		applied++
@@ -21,21 +20,19 @@ func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *led
 		}
 		command, err := decodeCommand(entry)
 		if err == nil {
-			order := command.GetSubmit().GetOrder()
-			if outcome := l.Apply(applied, command, discardedWrites{}); outcome.Err != nil && order != nil {
-				refused = append(refused, ledger.Loss{ID: order.Id, Analyst: order.Analyst})
-			}
+			refused.Note(l, command, l.Apply(applied, command, DiscardedWrites{}))
 			err = l.Err()
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("cannot apply log entry %d: %w", applied, err)
+			return nil, refused, fmt.Errorf("cannot apply log entry %d: %w", applied, err)
 		}
 	}
 	return l, refused, nil
 }
 
-type discardedWrites struct{}
+// DiscardedWrites is the store of a ledger that is only tried out.
+type DiscardedWrites struct{}
 
-func (discardedWrites) Set(_, _ []byte)     {}
-func (discardedWrites) Delete([]byte)       {}
-func (discardedWrites) DeletePrefix([]byte) {}
+func (DiscardedWrites) Set(_, _ []byte)     {}
+func (DiscardedWrites) Delete([]byte)       {}
+func (DiscardedWrites) DeletePrefix([]byte) {}

@@ -153,7 +153,9 @@ func Ready(ctx context.Context, n Node) error {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s: %s", n.Name, strings.TrimSpace(string(why)))
+		if why := strings.TrimSpace(string(why)); why != node.ErrHalted.Error() { // which only a running pool's operator can end
+			return fmt.Errorf("%s: %s", n.Name, why)
+		}
 	}
 	return nil
 }

@@ -259,3 +259,25 @@ func TestAPoolThatWasRestoredWithoutSomeValuesReplacesNoBackupThatHasThem(t *tes
 		t.Errorf("it may lack what the earlier backup has: %v, and what its own has: %v", head.MayLack(s.backup), head.MayLack(since))
 	}
 }
+
+func TestARestoreDoesNotNameAJobWhoseFilesWereOnlyMoved(t *testing.T) {
+	tier.Long(t)
+	p, bucket := poolWithABucket(t)
+	p.finishTiles("trial", 0, 1, 2, 3)
+	p.finishTiles("final", 0, 2)
+	s := p.takeStock()
+	p.check(os.CopyFS(p.config("c1").Data, os.DirFS(s.folder)))
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.check(p.analyst.Delete(t.Context(), p.ids["trial"]))
+	p.eventually("the trial's own tiles are gone", func() bool { return len(keysWith(bucket, noise(64, 1))) == 0 })
+	p.stop("g1", "c1")
+	if named := p.named(must(p.salvage(s.folder))); !slices.Equal(named, []string{"trial"}) {
+		t.Errorf("it names %q", named)
+	}
+	p.resume()
+	p.eventually("the other is whole", func() bool {
+		content, _ := p.contentOf(p.ids["final"])
+		return content == s.contents[p.ids["final"]]
+	})
+}

@@ -28,6 +28,9 @@ const (
 	ProfilePath = "/debug/pprof/" // for go tool pprof
 )
 
+// ErrHalted is the answer at [ReadyPath] of a coordinator that lacks nothing but an operator's decision.
+var ErrHalted = errors.New("the pool has halted, and serves only its operators: `tidepool doctor` says why")
+
 const (
 	// headerTimeout also bounds the TLS handshake. It allows for a whole fleet arriving at once.
 	headerTimeout = 20 * time.Second

@@ -14,6 +14,8 @@ const (
 	toReplaced = "(replaced)"
 	// noticeTicks is less than a group takes to start while a member is absent.
 	noticeTicks = graceTicks / 2
+	// atWorkTicks outlasts a change of the other pool's leader.
+	atWorkTicks = 10 * second
 )
 
 func (n *Node) tellReplaced() {
@@ -31,14 +33,15 @@ func (n *Node) tellReplaced() {
 
 // An otherPool is one with the same keys, whose leader has been heard.
 type otherPool struct {
-	group  uint64
-	leader string
+	group   uint64
+	leader  string
+	heardAt int64
 	timeline.Timeline
 }
 
 func (n *Node) hearOfOtherPool(m Message) {
-	if m.Hello.Leads && !m.Hello.Roster.Restored && m.Group != n.state.Group && m.Hello.Timeline.Epoch > n.otherPool.Epoch {
-		n.otherPool = otherPool{m.Group, m.From + " at " + m.Hello.Address, m.Hello.Timeline}
+	if m.Hello.Leads && !m.Hello.Roster.Restored && m.Group != n.state.Group && m.Hello.Timeline.Epoch >= n.otherPool.Epoch {
+		n.otherPool = otherPool{m.Group, m.From + " at " + m.Hello.Address, n.now, m.Hello.Timeline}
 	}
 }
 
@@ -47,6 +50,8 @@ type Replacement struct {
 	// Leader is that group's, in words.
 	Leader string
 	Epoch  uint64
+	// AtWork says that it has been heard in the last seconds.
+	AtWork bool
 }
 
 // replacement is nil unless this member serves, since only then is its own epoch known to be current.
@@ -55,5 +60,5 @@ func (n *Node) replacement() *Replacement {
 	if !n.office.serving || other.group == n.state.Group || !other.Supersedes(n.cfg.Timeline().Epoch) {
 		return nil
 	}
-	return &Replacement{other.leader, other.Epoch}
+	return &Replacement{other.leader, other.Epoch, n.now-other.heardAt < atWorkTicks}
 }

@@ -189,7 +189,7 @@ func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
 }
 
 func (c Config) restoredRoster(from checkpoint, former map[string]string, id uint64) Roster {
-	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces, Retired: from.Roster.Retired}
+	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces, Retired: from.Roster.Retired, Replaced: from.Roster.Replaced}
 	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
 	for name, address := range c.Peers {
 		if name != c.Name {

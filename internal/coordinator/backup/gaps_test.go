@@ -146,3 +146,40 @@ func partsOf(l *ledger.Ledger, id uint64) []string {
 	}
 	return slices.Sorted(slices.Values(parts))
 }
+
+func TestAJobThatOnlyTheLogHasMadeOrEndedIsNamedIfALostRecordUndoesThat(t *testing.T) {
+	whole := fourJobs(t)
+	before, _ := ledger.Load(ledger.DefaultRules(), whole)
+	running := before.Jobs()[slices.IndexFunc(before.Jobs(), (*ledger.Job).Running)]
+	order := running.Order().CloneVT()
+	order.Id, order.Key = 77, ""
+	var entries [][]byte
+	for _, command := range []*schema.Command{
+		{Actor: order.Analyst, Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}},
+		{Actor: order.Analyst, Op: &schema.Command_Stop{Stop: &schema.Stop{Job: running.ID(), NewId: 78, Shards: 1}}},
+	} {
+		entry, _ := command.MarshalVT()
+		entries = append(entries, entry)
+	}
+	named := func(gaps ...keyvalue.Gap) string {
+		store := maps.Clone(whole)
+		maps.DeleteFunc(store, func(key string, _ []byte) bool { return keyvalue.Gaps(gaps).Have([]byte(key)) })
+		harm, err := ledger.Salvage(memoryDraft{store}, gaps, nil)
+		l, unapplied := applyLog(replica.Draft{Reader: store, Applied: before.Pool().Applied, Entries: entries}, &harm)
+		if err = errors.Join(err, unapplied); err != nil {
+			t.Fatal(err)
+		}
+		var r restoration
+		r.nameLostRecords(l, harm)
+		return strings.Join(r.Losses, " ")
+	}
+	if said := named(); said != "" {
+		t.Errorf("with nothing lost: %s", said)
+	}
+	said := named(keyvalue.Gap{From: []byte("a"), To: []byte("c")})
+	for _, want := range []string{ledger.JobName(77), ledger.JobName(78), "undone for these jobs: " + ledger.JobName(running.ID())} {
+		if !strings.Contains(said, want) {
+			t.Errorf("%q is not in: %s", want, said)
+		}
+	}
+}

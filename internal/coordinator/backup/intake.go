@@ -103,7 +103,7 @@ func (in *intake) searchBucket(ctx context.Context) error {
 	reads.SetLimit(readsAtOnce)
 	for _, name := range slices.Collect(maps.Keys(in.lasting)) {
 		reads.Go(func() error {
-			err := copies.Check(ctx, objects.Name(name))
+			_, err := copies.Get(ctx, objects.Name(name))
 			if errors.Is(err, objects.ErrNotFound) {
 				return nil
 			} else if err == nil {

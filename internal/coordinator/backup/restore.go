@@ -104,17 +104,13 @@ func describe(newest replica.Salvage) Restored {
 func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 	store := r.newest.Store
 	var l *ledger.Ledger
-	var refused []ledger.Loss
 	harm, err := r.fillGaps(draft)
 	if err == nil {
-		l, refused, err = coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
+		l, err = applyLog(draft, &harm)
 	}
 	if err != nil {
 		store.Unusable = fmt.Errorf("%s: %w", store.Path, err)
 		return errChooseAgain
-	}
-	if len(harm.Records) > 0 { // for lack of which a job that was confirmed may now be refused
-		harm.Jobs = append(harm.Jobs, refused...)
 	}
 	store.Lossy = !harm.IsNone()
 	if best, _ := replica.Newest(r.ledgers...); best.Store != store {
@@ -138,6 +134,14 @@ func (r *restoration) complete(ctx context.Context, draft replica.Draft) error {
 		}
 	}
 	return err
+}
+
+func applyLog(draft replica.Draft, harm *ledger.Harm) (*ledger.Ledger, error) {
+	l, refused, err := coordinator.LedgerAfter(draft, draft.Applied, draft.Entries)
+	if len(harm.Records) > 0 { // for lack of which a command that was confirmed may now be refused
+		harm.Jobs, harm.Undone = append(harm.Jobs, refused.Jobs...), refused.Endings
+	}
+	return l, err
 }
 
 func (r *restoration) takeAll(ctx context.Context, in *intake, l *ledger.Ledger, harm ledger.Harm) (err error) {
@@ -166,6 +170,9 @@ func (r *restoration) gatherObjects(ctx context.Context, in *intake, l *ledger.L
 			return err
 		}
 	}
+	if unread == nil {
+		unread = in.findMovedFiles(ctx, l)
+	}
 	if len(in.interim) > 0 && unread == nil {
 		slog.Warn("some values of unfinished jobs were not found or do not fit, so their shards will run again", "objects", len(in.interim))
 	}
@@ -174,8 +181,7 @@ func (r *restoration) gatherObjects(ctx context.Context, in *intake, l *ledger.L
 	case unread != nil:
 		r.lose("The bucket cannot be read (%v), so nothing shows that it has the files or results of %s.", unread, r.name(lacking))
 	case in.bucket != nil:
-		r.lose("Neither the bucket nor a source has a sound copy of some files or results of %s. "+
-			"If a job's files were only moved, by a deletion that came after all these sources, the restored pool will find them.", r.name(lacking))
+		r.lose("Neither the bucket nor a source has a sound copy of some files or results of %s.", r.name(lacking))
 	default:
 		r.lose("No sound copy was found of some files or results of %s.", r.name(lacking))
 	}
@@ -192,6 +198,9 @@ func (r *restoration) nameLostRecords(l *ledger.Ledger, harm ledger.Harm) {
 	}
 	if len(harm.Jobs) > 0 {
 		r.lose("Nothing is left of %s.", r.name(harm.Jobs))
+	}
+	if len(harm.Undone) > 0 {
+		r.lose("The last result, stop, cancellation or deletion may be undone for %s. Those may run again.", r.name(harm.Undone))
 	}
 	if harm.Audit {
 		r.lose("The audit log may lack some entries.")

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -18,7 +17,7 @@ import (
 // A Rescuer is for a pool with a bucket that runs on earlier copies of its disks. A later state may have trimmed
 // packs that this one needs, so it takes back what is left of them: all but the files of jobs which that state deleted.
 type Rescuer struct {
-	store Store
+	site RescueSite
 	// left has the chunks that were found in each successor, which is so read only once unless it is of use.
 	left map[finding][]contract.Hash
 	// named has the chunks of some indexes, or nil for one that cannot be read just now.
@@ -30,40 +29,32 @@ type finding struct {
 	in   objects.Name
 }
 
-// NewRescuer returns one that is not safe for concurrent use.
-func NewRescuer(s Store) *Rescuer {
-	return &Rescuer{s, map[finding][]contract.Hash{}, map[contract.Hash]map[contract.Hash]bool{}}
+// A RescueSite is a pool at work, or a restore that tries what the pool will do.
+type RescueSite interface {
+	UsesOf(objects.Name) []ledger.PackUse
+	Get(context.Context, objects.Name) ([]byte, error)
+	ReadBlob(context.Context, contract.Hash) ([]byte, error)
+	// Put stores an object, and carries out the command that names it.
+	Put(ctx context.Context, data []byte, naming func(*schema.Object) *schema.Command) error
 }
 
-// Rescue asks to be called again soon if the pool is not ready, or if it has moved something, since more indexes may then be read.
-func (r *Rescuer) Rescue(ctx context.Context) (soonAgain bool, failed error) {
-	var ready bool
-	_ = r.store.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		ready = l.Pool().Halted == ""
-		return nil
-	})
-	if !ready {
-		return true, nil
-	}
+// RescuerAt returns one that is not safe for concurrent use.
+func RescuerAt(site RescueSite) *Rescuer {
+	return &Rescuer{site, map[finding][]contract.Hash{}, map[contract.Hash]map[contract.Hash]bool{}}
+}
+
+// RescueFrom takes the successors of lost objects. If it has moved something, more indexes may be read in another call.
+func (r *Rescuer) RescueFrom(ctx context.Context, all map[objects.Name][]objects.Name) (movedAny bool, failed error) {
 	defer clear(r.named)
-	all, failed := r.store.Node.Objects().Successors(ctx)
 	for former, successors := range all {
 		for _, successor := range successors {
-			for _, use := range r.usesOf(former) {
+			for _, use := range r.site.UsesOf(former) {
 				moved, err := r.rescue(ctx, use, successor)
-				soonAgain, failed = soonAgain || moved, cmp.Or(failed, err)
+				movedAny, failed = movedAny || moved, cmp.Or(failed, err)
 			}
 		}
 	}
-	return soonAgain, failed
-}
-
-func (r *Rescuer) usesOf(name objects.Name) (uses []ledger.PackUse) {
-	_ = r.store.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		uses = l.UseOfObject(ledger.ObjectName(name))
-		return nil
-	})
-	return uses
+	return movedAny, failed
 }
 
 func (r *Rescuer) rescue(ctx context.Context, use ledger.PackUse, successor objects.Name) (moved bool, err error) {
@@ -72,7 +63,7 @@ func (r *Rescuer) rescue(ctx context.Context, use ledger.PackUse, successor obje
 			return false, nil
 		}
 	}
-	data, err := r.store.Node.Objects().Get(ctx, successor)
+	data, err := r.site.Get(ctx, successor)
 	if errors.Is(err, objects.ErrNotFound) { // it has been trimmed in turn
 		return false, nil
 	} else if err != nil {
@@ -84,7 +75,7 @@ func (r *Rescuer) rescue(ctx context.Context, use ledger.PackUse, successor obje
 	if !mends {
 		return false, nil
 	}
-	_, err = r.store.Node.PutObject(ctx, found.data, func(stored *schema.Object) *schema.Command {
+	err = r.site.Put(ctx, found.data, func(stored *schema.Object) *schema.Command {
 		return &schema.Command{Op: &schema.Command_Rescue{Rescue: &schema.Rescue{Pack: use.Pack, Found: &schema.Pack{Object: stored, Table: found.table}, Jobs: jobs}}}
 	})
 	return err == nil, err
@@ -125,7 +116,7 @@ func (r *Rescuer) chunksOf(ctx context.Context, input contract.Input) map[contra
 		if len(r.named) == mostIndexes {
 			clear(r.named)
 		}
-		r.named[input.Hash], _ = r.store.chunksOf(ctx, input) // a deleted job's index has gone too
+		r.named[input.Hash], _ = chunksOf(ctx, r.site, input) // a deleted job's index has gone too
 	}
 	return r.named[input.Hash]
 }

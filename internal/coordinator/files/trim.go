@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"io"
 	"maps"
 	"slices"
 
@@ -62,7 +61,7 @@ func (s Store) neededChunks(ctx context.Context, uses []ledger.PackUse) (needed 
 		maps.Copy(all, use.Inputs)
 	}
 	for hash, input := range all {
-		named, err := s.chunksOf(ctx, input)
+		named, err := chunksOf(ctx, runningPool{s}, input)
 		failed = cmp.Or(failed, err)
 		for _, use := range uses {
 			if _, needs := use.Inputs[hash]; !needs || needed[use.Pack] == nil {
@@ -80,14 +79,8 @@ func (s Store) neededChunks(ctx context.Context, uses []ledger.PackUse) (needed 
 	return needed, failed
 }
 
-func (s Store) chunksOf(ctx context.Context, input contract.Input) (map[contract.Hash]bool, error) {
-	indexes, err := inputs.LoadIndexes([]contract.Input{input}, func(contract.Input) ([]byte, error) {
-		blob, err := s.OpenBlob(ctx, input.Hash)
-		if err != nil {
-			return nil, err
-		}
-		return io.ReadAll(blob)
-	})
+func chunksOf(ctx context.Context, site RescueSite, input contract.Input) (map[contract.Hash]bool, error) {
+	indexes, err := inputs.LoadIndexes([]contract.Input{input}, func(contract.Input) ([]byte, error) { return site.ReadBlob(ctx, input.Hash) })
 	if err != nil {
 		return nil, err
 	}

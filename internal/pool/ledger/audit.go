@@ -87,7 +87,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 	case *schema.Command_OpenSet:
 		return "began " + l.nameOf(l.outcome.Job)
 	case *schema.Command_StopSet:
-		return fmt.Sprintf("stopped %s early", l.nameOf(op.StopSet.Set))
+		return l.describeStop(l.Set(op.StopSet.Set))
 	case *schema.Command_PutAccount:
 		if l.outcome.newToken && l.RulesVersion() >= 4 {
 			return fmt.Sprintf(gaveNewToken, op.PutAccount.Name)
@@ -141,6 +141,20 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return op.Note
 	}
 	return ""
+}
+
+// describeStop names the jobs that the stop has made, so that a restore can if it loses their records.
+func (book *jobBook) describeStop(s *Set) string {
+	var made []string
+	for _, j := range s.jobs {
+		if j.LogIndex() == book.index && book.RulesVersion() >= 6 {
+			made = append(made, JobName(j.ID()))
+		}
+	}
+	if made == nil {
+		return "stopped " + book.nameOf(s.ID()) + " early"
+	}
+	return "stopped " + book.nameOf(s.ID()) + stoppedAsJob + strings.Join(made, ", job ")
 }
 
 // nameOf is for the id in a command that was carried out. A job's record outlives its deletion, and a set's does not.

@@ -27,7 +27,7 @@ func JobIn(key, value []byte) (job Loss, isJob bool) {
 }
 
 // JobsNeeding returns the jobs that could not be run, read or exported without some objects, in the order
-// of their submission, and then the sets. spoilt has the ids of jobs that are known to lack something else.
+// of their submission, and then the sets. spoilt has the ids of those that are known to lack something else.
 func (l *Ledger) JobsNeeding(objects map[ObjectName]bool, spoilt map[uint64]bool) (losses []Loss) {
 	isGone := func(object *schema.Object) bool { return objects[NameOf(object)] }
 	lacksBlob := func(hash contract.Hash) bool { return l.Blob(hash) != nil && l.BlobIsLost(l.Blob(hash), isGone) }
@@ -46,7 +46,7 @@ func (l *Ledger) JobsNeeding(objects map[ObjectName]bool, spoilt map[uint64]bool
 		}
 	}
 	for _, id := range l.setIDs() {
-		if s := l.Set(id); s != nil && slices.ContainsFunc(reportsIn(s.record.Settings), lacksBlob) {
+		if s := l.Set(id); s != nil && (spoilt[id] || slices.ContainsFunc(reportsIn(s.record.Settings), lacksBlob)) {
 			losses = append(losses, Loss{id, s.record.Analyst})
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
@@ -44,6 +43,15 @@ type patches struct {
 	earlierJobs map[uint64]bool
 	lostJobs    []Loss
 	lostWorkers []WorkerID
+	// deleted has the ids of the jobs and sets whose deletion is in the audit log.
+	deleted map[uint64]bool
+	// disputes has those that the audit log has not lifted, by the jobs' serials.
+	disputes map[uint64]*schema.Verdict
+}
+
+// hasRevived reports that a job is as a donor had it before its deletion.
+func (p patches) hasRevived(j *Job) bool {
+	return p.earlierJobs[j.ID()] && !j.Deleted() && (p.deleted[j.ID()] || p.deleted[j.Order().Set])
 }
 
 func kindsTouchedBy(gaps keyvalue.Gaps) (words []string) {
@@ -58,7 +66,7 @@ func kindsTouchedBy(gaps keyvalue.Gaps) (words []string) {
 
 func patchRecords(store Draft, gaps keyvalue.Gaps, donors []donor) (patches, error) {
 	p := &patcher{store: store, gaps: gaps, donors: donors, jobs: map[uint64]*schema.Job{}, known: map[uint64]string{}}
-	p.earlierJobs = map[uint64]bool{}
+	p.earlierJobs, p.deleted, p.disputes = map[uint64]bool{}, map[uint64]bool{}, map[uint64]*schema.Verdict{}
 	// Each step reads what the last has written.
 	for _, step := range []func(Writer) error{p.readJobs, p.takeJobs, p.takeTheirRecords, p.dropOrphans, p.replaceJobs, p.replaceWorkers} {
 		var err error
@@ -69,32 +77,10 @@ func patchRecords(store Draft, gaps keyvalue.Gaps, donors []donor) (patches, err
 	return p.patches, store.Change(func(w Writer) { w.Delete([]byte{censusKind}) }) // so the index is made anew
 }
 
-func (p *patcher) readJobs(Writer) error {
-	submitted := func(entry *schema.AuditEntry) {
-		if id := jobMadeBy(entry); id != 0 {
-			p.known[id] = entry.Actor
-		}
-	}
-	return errors.Join(
-		loader(poolKind, infallible(func(r *schema.Pool) { p.pool = r }))(p.store),
-		loader(jobKind, infallible(func(r *schema.Job) { p.jobs[r.Order.Id] = r }))(p.store),
-		loader(auditKind, infallible(submitted))(p.store),
-	)
-}
-
-// jobMadeBy returns the job that a submission or a stop has made, or zero.
-func jobMadeBy(entry *schema.AuditEntry) uint64 {
-	name, submitted := strings.CutPrefix(entry.Action, submittedJob)
-	if !submitted {
-		_, name, _ = strings.Cut(entry.Action, stoppedAsJob)
-	}
-	id, _ := ParseJobName(name)
-	return id
-}
-
 // isLater reports whether a record of a job has something that another lacks, and that a job only gains.
 func isLater(r, other *schema.Job) bool {
-	return r.Result != nil && other.Result == nil || r.Dispute != nil && other.Dispute == nil
+	isSealed := func(r *schema.Job) bool { return r.State == schema.State_STATE_SEALED }
+	return isSealed(r) && !isSealed(other) || r.Result != nil && other.Result == nil || r.Dispute != nil && other.Dispute == nil
 }
 
 // takeJobs leaves out their votes, which may have changed since, and so may who they are shared with.
@@ -104,6 +90,9 @@ func (p *patcher) takeJobs(w Writer) error {
 			r := &schema.Job{}
 			if key[0] != jobKind || !p.gaps.Have(key) || r.UnmarshalVT(value) != nil || cmp.Or(r.LogIndex, r.Serial) > p.pool.Applied {
 				return
+			}
+			if r.Result != nil {
+				r.Dispute = cmp.Or(r.Dispute, p.disputes[r.Serial])
 			}
 			if taken := p.jobs[r.Order.Id]; taken == nil || isLater(r, taken) {
 				r.Settings.SharedWith = nil
@@ -227,7 +216,8 @@ func (p *patcher) replaceJobs(w Writer) error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.known)) {
-		if p.jobs[id] == nil {
+		_, lacksSet := p.store.Get(numberKey(setKind, id))
+		if p.jobs[id] == nil && lacksSet != nil && (replaced[id] || !p.deleted[id]) {
 			p.lostJobs = append(p.lostJobs, Loss{id, p.known[id]})
 		}
 	}

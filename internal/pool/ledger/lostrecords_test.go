@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
@@ -31,7 +32,7 @@ func TestTheAuditLogNamesTheJobThatAStopMade(t *testing.T) {
 	for action, want := range map[string]uint64{
 		"submitted job " + JobName(7): 7, "stopped job " + JobName(7) + " early, as job " + JobName(8): 8, "cancelled job " + JobName(7): 0,
 	} {
-		if got := jobMadeBy(&schema.AuditEntry{Action: action}); got != want {
+		if got := jobsMadeBy(&schema.AuditEntry{Action: action}); len(got) > 1 || cmp.Or(got...) != want {
 			t.Errorf("%q made job %d", action, got)
 		}
 	}

@@ -26,7 +26,7 @@ type Draft interface {
 
 // Harm is what the gaps of a store have cost.
 type Harm struct {
-	// Spoilt has the ids of the jobs that lack values or files.
+	// Spoilt has the ids of the jobs and sets that lack values or files.
 	Spoilt map[uint64]bool
 	// Unvoted are the jobs that have lost votes.
 	Unvoted []Loss
@@ -35,6 +35,8 @@ type Harm struct {
 	// Records names the other kinds of which some may be lost, and Jobs has those that are known to be.
 	Records []string
 	Jobs    []Loss
+	// Undone is as [Refused.Endings], once the log has been applied.
+	Undone []Loss
 }
 
 // IsNone reports that nothing is lost.
@@ -166,6 +168,7 @@ func (l *Ledger) pageTaker(gaps keyvalue.Gaps, w Writer) func(key, part []byte) 
 // doWithout notes each job that lacks anything, and takes from it what rests on lost votes.
 func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Writer) {
 	l.index, l.store = l.pool.Applied, w
+	var deleted []*Job
 	for _, j := range slices.Clone(l.Jobs()) {
 		// Without its set nothing shows which machines may see a job, so that must not run again either.
 		lacksSet := !j.Deleted() && j.Order().Set != 0 && l.SetOf(j) == nil && gaps.Have(numberKey(setKind, j.Order().Set))
@@ -179,13 +182,17 @@ func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Wr
 		if lacksPages {
 			l.giveUpVotes(j)
 		}
-		if lacksPages || l.lacksArchive(j, gaps) {
-			harm.Unvoted = append(harm.Unvoted, lossOf(j))
-		}
 		if lacksRecords || l.lacksValues(j, gaps, patched) {
 			harm.Spoilt[j.ID()] = true
 		}
+		if patched.hasRevived(j) {
+			deleted = append(deleted, j)
+		} else if lacksPages || l.lacksArchive(j, gaps) {
+			harm.Unvoted = append(harm.Unvoted, lossOf(j))
+		}
 	}
+	l.deleteAll(deleted)
+	l.noteLostReports(harm)
 	for _, id := range patched.lostWorkers { // which may have been caught
 		l.recountBudget = l.fullRecountBudget()
 		_ = l.ban(&schema.Ban{Worker: uint32(id), Banned: true}) // it exists
@@ -195,6 +202,15 @@ func (l *Ledger) doWithout(gaps keyvalue.Gaps, patched patches, harm *Harm, w Wr
 	l.settleCharges()
 	l.reviewChanged()
 	l.Checkpoint(w)
+}
+
+func (l *Ledger) noteLostReports(harm *Harm) {
+	isLost := func(hash contract.Hash) bool { return l.Blob(hash) == nil }
+	for _, id := range l.setIDs() {
+		if s := l.Set(id); s != nil && slices.ContainsFunc(reportsIn(s.record.Settings), isLost) {
+			harm.Spoilt[id] = true
+		}
+	}
 }
 
 func (l *Ledger) giveUpVotes(j *Job) {
