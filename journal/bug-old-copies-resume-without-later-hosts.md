@@ -14,4 +14,4 @@ Part of this bug is open.
 
 **Tests.** `TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater` and `TestAMovedPoolDoesNotWaitForRetiredHosts`, in `internal/replica`. The second now really adds and removes its retired hosts.
 
-**What stays.** Copies whose settings name no later host cannot learn of one that is down. `TestKnownBug_old_copies_resume_without_later_hosts` fails on that.
+**What stays, and why no fix is possible.** Take a pool whose data and settings are copied, and two runs. In the first, the pool stops there, and is started on the copies. In the second, it first grows and confirms writes, and all that saw this are down when the copies start. The copies have the same bytes and hear the same in both. The first run is every move of a pool, and every `chown -R`, which must resume without an operator. So they resume in the second too. The growth can leave no word in copies that were made before it. `TestKnownBug_old_copies_resume_without_later_hosts` fails on that.

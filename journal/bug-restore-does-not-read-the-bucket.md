@@ -6,7 +6,7 @@
 
 **Cause.** It listed the bucket, and read nothing.
 
-**Fix.** It reads and hashes each object that no source has given, unless the pool can make that again. It still names a job whose files were only moved after the newest source was written, and says that they may come back.
+**Fix.** It reads and hashes each object that no source has given, unless the pool can make that again. It also [follows files that were moved](bug-restore-names-moved-files.md).
 
 **Cost.** A restore from data folders downloads the bucket once, eight objects at a time.
 

@@ -10,4 +10,4 @@
 
 **Cost.** It may name one that the pool had refused anyway. The job is still lost.
 
-**Test.** The tester's script passes. No committed test has this case.
+**Test.** `TestAJobThatOnlyTheLogHasMadeOrEndedIsNamedIfALostRecordUndoesThat`, in `internal/coordinator/backup`.

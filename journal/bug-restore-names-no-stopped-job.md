@@ -12,5 +12,4 @@
 
 **Test.** `TestTheAuditLogNamesTheJobThatAStopMade`, in `internal/pool/ledger`.
 
-**What stays.** The audit log does not name the jobs that the stop of a whole set made.
-The tester also saw a deleted job come back from an earlier backup, and a job that only the log had sealed run again after its voters' records were lost.
+What this left is in [lost-records-go-unnamed](bug-lost-records-go-unnamed.md).

@@ -10,8 +10,10 @@ Part of this bug is open.
 
 **Fix.** A put waits for the mark of the present floor. A pool that knows its disks to be copies also leaves `kept-NAME` for each object that is too new to have been dropped, and that it does not know. It never deletes those. Stopping all deletion would have been simpler, but then every move of a busy pool would need `pool new-epoch`.
 
-**Cost.** The first put after the floor has risen takes one more request. After an honest move, the objects of puts that the stop had cut short stay in that epoch's folder.
+Snapshots of whole hosts do not show as copies, but as a restart of every coordinator. So a leader that has seen no other since it started now keeps such objects too, for 30 days, under the mark `in-doubt-TIME-NAME`. They cannot stay for ever, since a deleted job's files must go.
 
-**What stays.** Snapshots of whole running hosts do not show as copies. If the later state's floor never rose, its objects look like those of puts that a crash has cut short, which must be deleted. The fix that is left to try is a mark of the log's position, written after the commit and before each answer that promises an object. That puts a write to the bucket before every status of a sealed job in a busy pool.
+**Cost.** The first put after the floor has risen takes one more request. After an honest move, the objects of puts that the stop had cut short stay in that epoch's folder. After a restart of all coordinators, they stay for 30 days, even if their job is deleted.
 
-**Tests.** `TestAPutIsConfirmedOnlyOnceItsFloorIsMarked` and `TestAPoolOnCopiesKeepsWhatALaterStateStoredUnderTheSameFloor`, in `internal/objects`. `TestKnownBug_rollback_deletes_last_second_from_bucket` fails on what stays.
+**What stays.** Hosts that go back with their memory have not restarted. If the later state's floor never rose, its objects look like those of a keeper whose work was given up, which happens daily. Keeping all of those would leave parts of many deleted jobs in the bucket. Only a write to the bucket between each commit and its answer could tell them apart, and then no status could be read while the bucket is down.
+
+**Tests.** `TestAPutIsConfirmedOnlyOnceItsFloorIsMarked`, `TestARestartedPoolKeepsWhatALaterStateStoredUnderTheSameFloor` and `TestAnUnknownObjectGoesOnceNoLaterStateCanBeMeant`, in `internal/objects`. The second had demanded the deletion after a plain restart. `TestKnownBug_rollback_deletes_last_second_from_bucket` fails on what stays.

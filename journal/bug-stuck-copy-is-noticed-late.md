@@ -1,6 +1,6 @@
 # Stuck copy is noticed late
 
-This bug is open, and no fix has been tried here. It is what [hangs-are-noticed-late](bug-hangs-are-noticed-late.md) left.
+Part of this bug is open. It is what [hangs-are-noticed-late](bug-hangs-are-noticed-late.md) left.
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-distant-bucket-never-seals.md).
 
@@ -8,6 +8,10 @@ This bug is open, and no fix has been tried here. It is what [hangs-are-noticed-
 
 **Cause.** `Pace` in `internal/objects` stretches each transfer's limit up to 64 times, and nothing watches its bytes.
 
-**A fix to try.** Have a coordinator that takes an object send `peer.News`, as a keeper does. A bucket sends none, so a put there needs the kernel's count of unsent bytes.
+**Fix.** A coordinator tells the other end that a copy moves, as a keeper does. A copy that is silent for a minute beyond its usual time is cut off, and earns the next one no more time.
 
-**Test.** `TestKnownBug_stuck_copy_is_noticed_late`, in `internal/objects`, is expected to fail.
+**Cost.** Each copy between servers has one more short message.
+
+**What stays.** A bucket tells nothing, and nor does a coordinator of 0.6.0. The kernel's count of unsent bytes would not do: a proxy may take a whole object at once and pass it on slowly, which looks just like a hang. A shorter limit would bring back [the earlier bug](bug-distant-bucket-never-seals.md).
+
+**Tests.** `TestACopyHasAllItsTimeOnlyWhileItMoves`, in `internal/objects`. `TestKnownBug_stuck_copy_is_noticed_late` fails on a write to a bucket.

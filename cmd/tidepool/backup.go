@@ -25,7 +25,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	return poolCommand("backup FILE", "Save a consistent copy of all that the pool stores, while it runs", "tidepool backup pool.backup",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			size, err := saveBackup(cmd.Context(), pool, args[0])
+			size, err := saveBackupAnewIfCut(cmd.Context(), pool, args[0])
 			if err != nil {
 				return err
 			}
@@ -34,12 +34,26 @@ func newBackupCommand() *cobra.Command {
 		})
 }
 
+var errBrokeOff = errors.New("the backup was cut short")
+
+// saveBackupAnewIfCut outlasts a change of leader. The next cannot continue the last one's copy.
+func saveBackupAnewIfCut(ctx context.Context, pool *client.Client, path string) (size int64, err error) {
+	const tries = 4 // enough for three coordinators to be restarted in turn
+	for try := 0; try == 0 || try < tries && errors.Is(err, errBrokeOff); try++ {
+		size, err = saveBackup(ctx, pool, path)
+	}
+	return size, err
+}
+
 // saveBackup never replaces a backup that may hold the last copy of something. It keeps one that lacks data under a new name.
 func saveBackup(ctx context.Context, pool *client.Client, path string) (int64, error) {
 	var lost error
 	size, err := atomicfile.Stream(path, 0o600, func(w io.Writer) error {
 		var head backup.Head
 		err := pool.Backup(ctx, io.MultiWriter(w, &head))
+		if len(head) > 0 && errors.Is(err, client.ErrUnavailable) {
+			return fmt.Errorf("%w: %w", errBrokeOff, err)
+		}
 		if err == nil && head.MayLack(path) {
 			return fmt.Errorf("%s has changes that the pool lacks, so it is left as it was. It is of another pool, or this one has been rolled back or restored since: keep it, and back up under a new name", path)
 		}

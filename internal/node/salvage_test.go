@@ -263,8 +263,8 @@ func TestAPoolThatWasRestoredWithoutSomeValuesReplacesNoBackupThatHasThem(t *tes
 func TestARestoreDoesNotNameAJobWhoseFilesWereOnlyMoved(t *testing.T) {
 	tier.Long(t)
 	p, bucket := poolWithABucket(t)
-	p.finishTiles("trial", 0, 1, 2, 3)
-	p.finishTiles("final", 0, 2)
+	p.finishTiles("trial", 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	p.finishTiles("final", 2, 3, 4, 5, 6, 7, 8, 9, 10) // too many to be sent again
 	s := p.takeStock()
 	p.check(os.CopyFS(p.config("c1").Data, os.DirFS(s.folder)))
 	p.start("c1", "g1")

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -42,7 +43,8 @@ func (d *Directory) Show(ctx context.Context, client Client, leader string) {
 		if err == nil {
 			_, err = d.compareRevocations(ctx, client, leader)
 		}
-		tooSlow = errors.Is(err, context.DeadlineExceeded)
+		failure, isOfLink := errors.AsType[net.Error](err)
+		tooSlow = isOfLink && failure.Timeout() // a dial and a handshake have limits of their own
 	}
 }
 

@@ -172,7 +172,7 @@ func (n *Node) whyOutside(leader *peer) string {
 		return why + "; it waits for " + leader.name + " to admit it"
 	case n.standing() == Copied && len(n.laterMembers()) > 0:
 		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
-			", so it waits for the pool's other coordinators. If those are gone for good, delete members.toml and added.toml beside its keys, and restart it"
+			", so it waits for the pool's other coordinators: start them. If they are gone for good, or were never added, delete members.toml and added.toml beside its keys, and restart it"
 	case n.condemned != nil && len(n.newest.Seats) > 1 && len(n.absentVoters()) == 0 && !n.newest.majority(n.isFit):
 		return why + "; too few coordinators have sound disks" + n.aboutPeers() + ". If that lasts, restore the pool from the newest data folder"
 	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):

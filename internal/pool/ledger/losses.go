@@ -34,14 +34,15 @@ func (l *Ledger) JobsNeeding(objects map[ObjectName]bool, spoilt map[uint64]bool
 	lacking := map[uint64]bool{}
 	for _, j := range l.Jobs() { // so each comes after its sources
 		needs, order := l.NeedsOf(j), j.record.Order
-		lacksInput := spoilt[j.ID()] || needs.Inputs && l.FilesAreLost(j, isGone)
+		lacksInput := spoilt[j.ID()] || (needs.Inputs || !j.Deleted()) && l.FilesAreLost(j, isGone)
 		lacksSource := slices.ContainsFunc(order.KeptBy, func(id uint64) bool { return lacking[id] }) || needs.Work && lacking[order.Extends]
 		lacksValue := false
 		for name := range l.outputObjectsOf(j, needs) {
 			lacksValue = lacksValue || objects[name]
 		}
 		lacking[j.ID()] = needs.Inputs && (lacksInput || lacksSource) || lacksValue
-		if lacking[j.ID()] || needs.Report && slices.ContainsFunc(j.reports(), lacksBlob) {
+		cannotBeFetched := lacksInput && !j.Deleted() // even if it will never run again
+		if lacking[j.ID()] || cannotBeFetched || needs.Report && slices.ContainsFunc(j.reports(), lacksBlob) {
 			losses = append(losses, lossOf(j))
 		}
 	}

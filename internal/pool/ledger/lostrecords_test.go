@@ -37,3 +37,15 @@ func TestTheAuditLogNamesTheJobThatAStopMade(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreNamesACancelledJobThatLacksItsInput(t *testing.T) {
+	r := newPackRig(t)
+	pack := r.add("ann", 1, "ab")
+	if err := r.submit("ann", 1, pack); err != nil {
+		t.Fatal(err)
+	}
+	r.must("ann", &schema.Command{Op: &schema.Command_Cancel{Cancel: 1}})
+	if named := r.JobsNeeding(map[ObjectName]bool{NameOf(r.pack(pack).Object): true}, nil); len(named) != 1 {
+		t.Errorf("it names %v", named)
+	}
+}

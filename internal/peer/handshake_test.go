@@ -1,0 +1,30 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAWitnessWaitsForALeaderWhoseHandshakesAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler))
+		d.receipts = []string{"receipt"}
+		client := NewClient(&tls.Config{})
+		client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+			unanswered, _ := net.Pipe()
+			return unanswered, nil
+		}
+		link, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		if d.Show(link, client, "leader"); link.Err() == nil {
+			t.Error("it would follow a leader that has not looked")
+		}
+		time.Sleep(time.Minute) // for the last handshake to end
+	})
+}
