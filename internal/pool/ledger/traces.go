@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"math/bits"
+	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -40,8 +40,10 @@ func (p *patcher) readAuditEntry(key []byte, entry *schema.AuditEntry) error {
 	case verb == "lifted" && namesSerial:
 		delete(p.disputes, serialIn(key[8:]))
 	case verb == "disputed" && namesSerial:
-		var first, last uint64
-		_, _ = fmt.Sscanf(rest[strings.LastIndex(rest, ":")+1:], " shards %d to %d", &first, &last) // the dispute counts without them
+		_, shards, _ := strings.Cut(strings.TrimSuffix(rest, " gave another answer when run again"), ": shards ")
+		from, to, _ := strings.Cut(shards, " to ")
+		first, _ := strconv.ParseUint(from, 10, 64) // the dispute counts without them
+		last, _ := strconv.ParseUint(to, 10, 64)
 		p.disputes[serialIn(key[8:])] = &schema.Verdict{Job: ids[0], Start: first, Level: uint32(bits.Len64(last - first)), Index: serialIn(key), Time: entry.Time}
 	}
 	return nil
