@@ -20,7 +20,7 @@ func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *led
 		}
 		command, err := decodeCommand(entry)
 		if err == nil {
-			refused.Note(l, command, l.Apply(applied, command, DiscardedWrites{}))
+			refused.Note(l, command, l.Apply(applied, command, discardedWrites{}))
 			err = l.Err()
 		}
 		if err != nil {
@@ -30,9 +30,11 @@ func LedgerAfter(store replica.Reader, applied uint64, entries [][]byte) (_ *led
 	return l, refused, nil
 }
 
-// DiscardedWrites is the store of a ledger that is only tried out.
-type DiscardedWrites struct{}
+// DiscardedWrites returns the store of a ledger that is only tried out.
+func DiscardedWrites() ledger.Writer { return discardedWrites{} }
 
-func (DiscardedWrites) Set(_, _ []byte)     {}
-func (DiscardedWrites) Delete([]byte)       {}
-func (DiscardedWrites) DeletePrefix([]byte) {}
+type discardedWrites struct{}
+
+func (discardedWrites) Set(_, _ []byte)     {}
+func (discardedWrites) Delete([]byte)       {}
+func (discardedWrites) DeletePrefix([]byte) {}

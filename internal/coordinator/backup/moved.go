@@ -69,5 +69,5 @@ func (r rehearsal) Put(_ context.Context, data []byte, naming func(*schema.Objec
 		}
 	}
 	command := naming(&schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size})
-	return r.ledger.Apply(r.ledger.Pool().Applied+1, command, coordinator.DiscardedWrites{}).Err
+	return r.ledger.Apply(r.ledger.Pool().Applied+1, command, coordinator.DiscardedWrites()).Err
 }
