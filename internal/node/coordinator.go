@@ -57,7 +57,12 @@ func (s *server) startCoordinator() error {
 		return err
 	}
 	s.registry.MustRegister(c.Collector())
-	s.checks = append(s.checks, func() error { return isReady(c.Replica().Status()) })
+	s.checks = append(s.checks, func() error { return isReady(c.Replica().Status()) }, func() error {
+		if c.Halted() {
+			return ErrHalted
+		}
+		return nil
+	})
 	s.keepRenewed(identity, func(context.Context) error {
 		leaf, err := authority.Renew(identity.Certificate(), time.Now())
 		if err != nil {
