@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The tester's script passes. It needs a mount, and no committed test has this case.
+**Test.** `scenarios/unlimited-temp-fails-a-replay.py`, which is the tester's script, and failed without it.
