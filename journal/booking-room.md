@@ -61,5 +61,4 @@ With the old rule back, 10 variants are accepted, and all end. When the first ha
 
 - Bookings are of uncompressed sizes, and a job cannot declare less than its contract allows. So a sweep of maps that are mostly zero is refused sooner than it must be.
 - The size of a held value is its holder's word until it has come. A liar can so make a job wait, where less than about 500 MiB of room or quota is left.
-- A paused job keeps what it had borrowed.
-- The API does not see what a job has booked beyond its declaration until that is stored, so a new submission goes ahead of it.
+- A paused job [keeps what it had borrowed](bug-paused-job-keeps-borrowed-room.md).

@@ -1,13 +1,13 @@
-# Slow readers block large outputs
-
-This bug is open, and no fix has been tried here.
+# Slow readers blocked large outputs
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-slow-exports-block-everyone.md).
 
-**How it shows.** Slow downloads of large outputs make other analysts' reads of over 16 MiB wait.
+**How it showed.** Slow downloads of large outputs made other analysts' reads of over 16 MiB wait.
 
-**Cause.** A read keeps its share of the leader's memory until its download ends.
+**Cause.** A read kept its share of the leader's memory until its download ended.
 
-**A fix to try.** Spool a slow reader's outputs to disk.
+**Fix** (`internal/api/spool.go`). After five seconds, the rest of such a download is made at once into a nameless file in the data folder. It gives its memory back, and is sent from there. To cut slow readers off would have refused ordinary work, since a browser cannot resume.
 
-**Test.** `TestKnownBug_slow_readers_block_large_outputs`, in `internal/api`, is expected to fail.
+**Cost.** Those files may take a quarter of the disk's room that no job has booked, up to 16 GiB. Beyond that, or if the disk fails, a download goes on from memory as before.
+
+**Test.** `TestASlowReaderGivesBackItsMemoryLongBeforeItHasAll`, in `internal/api`. It also fills the disk, and hangs up.

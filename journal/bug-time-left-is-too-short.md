@@ -34,6 +34,6 @@ The share that a job gets misled at first too: its first measure falls while the
 Regions for all jobs up to 2,047 shards cut the stretch of 500 rising shards from 3.47 to 3.26. But they moved the small jobs' wait in `TestAnalystsGetEqualShares` from 9.9 to 10.3 shard times, past its limit of 10.
 That is probably chance, since twelve seeds of one of its two fleets gave 10.3 either way. The range was narrowed to what flood studies need all the same.
 
-**What remains.** A job of under 32 shards, or of 129 to 2,047, has no regions, so its forecast is too short if its costs rise. A job that waits behind others, or has too few timings, shows no time left.
+**What remains.** Jobs of up to 2,047 shards [got regions later](bug-time-left-is-still-short.md). One of under 32 has none, so its forecast is too short if its costs rise. A job that waits behind others, or has too few timings, shows no time left.
 
 **Test.** `TestTheTimeLeftIsNearTheTruth` has three cases that the horizon misses.

@@ -121,7 +121,7 @@ func describeState(job client.Job) string {
 	case job.FailedShard != nil:
 		return fmt.Sprintf("failed at shard %d", *job.FailedShard)
 	case job.SecondsLeft > 0 && job.Members != nil && job.Members.MoreToCome:
-		return fmt.Sprintf("running, about %v left before its next jobs", roughly(job.SecondsLeft))
+		return fmt.Sprintf("running, about %v left for its jobs so far", roughly(job.SecondsLeft))
 	case job.State == client.Running && job.SecondsLeft > 0:
 		return fmt.Sprintf("running, about %v left", roughly(job.SecondsLeft))
 	}

@@ -41,7 +41,7 @@ type sample struct {
 	ShardsPerSecond float64   `json:"shards_per_second"`
 	StoredBytes     uint64    `json:"stored_bytes"`
 
-	// accepted counts all jobs' shards. inherited is the part of jobs that have come since the last sample, and began with another's work.
+	// accepted counts all jobs' shards, deleted ones' too. inherited is the part of jobs that have come since the last sample, and began with another's work.
 	accepted, inherited uint64
 	lastSerial          uint64
 }
@@ -57,7 +57,6 @@ func (s *samples) add(next sample) {
 	defer s.mu.Unlock()
 	if len(s.kept) > 0 {
 		last := s.kept[len(s.kept)-1]
-		// Deleting a job takes its shards out of the count.
 		next.ShardsPerSecond = float64(next.accepted-min(last.accepted+next.inherited, next.accepted)) / next.Time.Sub(last.Time).Seconds()
 	}
 	s.kept = append(s.kept, next)
@@ -84,7 +83,7 @@ func (s *server) keepSampling(ctx context.Context) {
 }
 
 func takeSample(l *ledger.Ledger, since uint64) sample {
-	taken := sample{Time: time.Now(), lastSerial: l.LastSerial(), accepted: l.JobCounts().Accepted}
+	taken := sample{Time: time.Now(), lastSerial: l.LastSerial(), accepted: l.JobCounts().Accepted + l.JobCounts().Deleted}
 	for j := range l.JobsAfter(min(since, taken.lastSerial)) { // a leader's first sample gives no rate
 		if j.Order().Extends != 0 || j.StoppedFrom() != 0 {
 			taken.inherited += j.Accepted()

@@ -26,7 +26,7 @@ func TestAStudyIsOneRowInABrowser(t *testing.T) {
 
 	b.finds(listedNames, "river,done "+hostile)
 	b.finds(`[".jobs .bar", "form[data-action=cancel]", ".jobs a.button"].map((s) => document.querySelectorAll(s).length)`, "2,1,1")
-	b.shows("study of 2 jobs so far", "left before its next jobs", "100%")
+	b.shows("study of 2 jobs so far", "left for its jobs so far", "100%")
 	b.click(".jobs a.button")
 	b.shows("The whole report", "attached it to study "+done)
 

@@ -42,10 +42,16 @@ func (s *server) writeDownload(c *call, file download) {
 	}
 	buffered := bufio.NewWriterSize(sent, downloadBuffer)
 	var err error
+	produce := file.write
+	file.write = nil // or the outputs would stay in memory while a spool is sent
 	if sent.refusal == nil {
-		err = writePromptly(buffered, http.NewResponseController(w), file.write)
+		err = writePromptly(buffered, http.NewResponseController(w), func(w io.Writer) error {
+			once := produce
+			produce = nil
+			return s.spools.write(c, w, once)
+		})
 	} else {
-		err = file.write(buffered)
+		err = produce(buffered)
 	}
 	if err == nil && !sent.started {
 		w.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))

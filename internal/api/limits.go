@@ -86,7 +86,7 @@ func (l *limits) beginUpload(analyst string) (end func(), err error) {
 	return l.uploads.takeOr(refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads), analyst, maxUploads)
 }
 
-// A request that reads a job's outputs holds them in memory until it has been answered: about
+// A request that reads a job's outputs holds them in memory until its answer has been made: about
 // three times their encoded size, at its peak. So requests for large ones wait for their turns.
 const (
 	// readingBytes bounds the encoded size of all that is being read. One analyst may take half.

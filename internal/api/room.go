@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 )
@@ -56,8 +57,19 @@ func (s *server) bookRoom(l *ledger.Ledger, analyst string, request room.Request
 	}, nil
 }
 
+// roomOf adds to the ledger's bookings those that running jobs have made since, which only the leader has.
+func roomOf(l *ledger.Ledger, health *coordinator.Health) *room.Standing {
+	standing := l.RoomOn(health.Disks)
+	for id, grown := range health.Grown {
+		if j := l.Job(id); j != nil && j.Running() {
+			standing.BookGrowth(j.Order().Analyst, j.Need(), grown, j.StoredBytes())
+		}
+	}
+	return standing
+}
+
 func (s *server) findRoom(l *ledger.Ledger, analyst, what string, request room.Request) error {
-	standing := l.RoomOn(s.node.Health().Disks)
+	standing := roomOf(l, s.node.Health())
 	for arriving, whose := range s.arrivals.requests {
 		standing.Book(whose, room.Use{Booked: arriving.Result, Jobs: arriving.Jobs}, arriving.Working)
 	}

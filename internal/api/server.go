@@ -39,7 +39,9 @@ type Options struct {
 	FirstTokenHash contract.Hash
 	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.
 	NodeKeys func() []client.NodeKeys
-	Logger   *slog.Logger
+	// SpoolFolder is where slow downloads wait to be sent. If it is empty, that is the temporary folder.
+	SpoolFolder string
+	Logger      *slog.Logger
 }
 
 type server struct {
@@ -54,6 +56,7 @@ type server struct {
 	owners      reused[[]ownerActivity]
 	samples     samples
 	reading     *readingRoom
+	spools      spools
 	arrivals    arrivals
 	submitters  submitters
 	editing     turns
@@ -83,6 +86,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) (p
 	s.admissions = newAdmissions(s.files)
 	s.pending.inAll = semaphore.NewWeighted(pendingInAll)
 	s.reading = newReadingRoom()
+	s.spools.folder, s.spools.limit = options.SpoolFolder, s.spoolBytes
 	go s.keepSampling(ctx)
 	go s.keepTrimming(ctx)
 	go s.keepRescuing(ctx)

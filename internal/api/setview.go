@@ -151,7 +151,10 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 		}
 	}
 	if len(running) == 0 {
-		row.Waiting = "its next jobs have not been submitted: if the command that submits them has ended, run it again"
+		row.Waiting = "its command has yet to finish it, or to submit more jobs: if that has ended, run it again"
+		if v.unfilled > 0 {
+			row.Waiting = "its next jobs have not been submitted: if the command that submits them has ended, run it again"
+		}
 		return
 	}
 	// A job comes after its sources, so the first is the one that others may be waiting for.

@@ -29,6 +29,8 @@ type Health struct {
 	room.Disks
 	// Hindrances says why a running job is slowed or stopped by storage, for each that is.
 	Hindrances map[uint64]string
+	// Grown has what each running job has booked, if it has passed what it declared.
+	Grown map[uint64]room.Need
 	// Stall is set if the pool has work and makes no progress, whatever the cause.
 	Stall string
 	// Overruled counts the servers that have lately got a value wrong.
@@ -76,7 +78,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 		return
 	}
 	r.watch.due = now + healthInterval + healthPausePerJob*time.Duration(len(r.sealers))
-	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
+	health := &Health{Disks: r.Storage(), Hindrances: map[uint64]string{}, Grown: map[uint64]room.Need{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
 	if r.keepersAreFull() && len(r.fetching.arrived) > 0 {
 		r.watch.keepersBehindUntil = now + lately
 	}
@@ -86,6 +88,9 @@ func (r *reign) reviewHealth(now time.Duration) {
 		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)
 		if why := r.hindrance(s); why != "" {
 			health.Hindrances[s.job.ID()] = why
+		}
+		if s.Grown != (room.Need{}) {
+			health.Grown[s.job.ID()] = s.Grown
 		}
 	}
 	r.config.OnHealth(health)

@@ -60,16 +60,26 @@ type watchedRun struct {
 	reader     string
 }
 
-// watchProgress holds that a set's progress does not fall until its run is all done. Under earlier rules it could, but not as they rise.
-func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRun]float64) {
+type shownProgress struct {
+	done float64
+	runs bool
+}
+
+func isUnderWay(s *ledger.Set) bool {
+	return s.Record().MoreToCome || slices.ContainsFunc(s.Jobs(), (*ledger.Job).Running)
+}
+
+// watchProgress holds that a set's progress does not fall until it is all done or has ended. Under earlier rules it could, but not as they rise.
+func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRun]shownProgress) {
 	run, now := watchedRun{s.ID(), s.Record().Began, reader}, r.ledger.Progress(s, reader)
 	if r.ledger.RulesVersion() < schema.Version {
-		shown[run] = now
+		delete(shown, run)
 	}
-	if before := shown[run]; now < before && before < 1 || now > 1 {
+	before, runs := shown[run], isUnderWay(s)
+	if startsAgain := before.done == 1 || runs && !before.runs; now < before.done && !startsAgain || now > 1 {
 		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d", reader, s.ID(), before, now, r.ledger.Pool().Applied)
 	}
-	shown[run] = max(shown[run], now)
+	shown[run] = shownProgress{now, runs}
 }
 
 func (l *life) checkProgress() {

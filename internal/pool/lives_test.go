@@ -55,7 +55,7 @@ type life struct {
 	// doomed are the jobs that the next steps try to delete.
 	doomed []uint64
 	// progress is what each run of a set has last shown.
-	progress map[watchedRun]float64
+	progress map[watchedRun]shownProgress
 
 	follower *rig
 	// tail is the log since the follower's last checkpoint.
@@ -69,7 +69,7 @@ func newLife(t testing.TB, seed uint64, version uint32) *life {
 	}
 	l := &life{
 		setRig: &setRig{rig: newRigAt(t, rules, version), lastID: 1000}, follower: newRigAt(t, rules, version),
-		random: rand.New(rand.NewPCG(seed, 7)), upgraded: version < schema.Version, progress: map[watchedRun]float64{},
+		random: rand.New(rand.NewPCG(seed, 7)), upgraded: version < schema.Version, progress: map[watchedRun]shownProgress{},
 	}
 	l.reload()
 	l.follower.reload()

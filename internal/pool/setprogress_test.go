@@ -56,7 +56,7 @@ func TestAnUpgradeKeepsTheProgressThatAStudyHasShown(t *testing.T) {
 
 func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 	for seed := range uint64(100) {
-		r, random, shown := newSetRig(t), rand.New(rand.NewPCG(seed, 3)), map[watchedRun]float64{}
+		r, random, shown := newSetRig(t), rand.New(rand.NewPCG(seed, 3)), map[watchedRun]shownProgress{}
 		for range 60 {
 			if s := r.ledger.Set(r.set); s != nil && len(s.Jobs()) > 0 && random.IntN(4) == 0 {
 				readers := &schema.Settings{SharedWith: oneOf(random, nil, []string{"reader"}, []string{"other", "reader"})}
@@ -68,8 +68,32 @@ func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 				isShared := func(j *ledger.Job) bool { return slices.Contains(j.Settings().SharedWith, reader) }
 				if s := r.ledger.Set(r.set); s != nil && slices.ContainsFunc(s.Jobs(), isShared) {
 					r.watchProgress(s, reader, shown)
+				} else if s != nil && !isUnderWay(s) { // it has ended while this reader could not look
+					delete(shown, watchedRun{s.ID(), s.Record().Began, reader})
 				}
 			}
 		}
+	}
+}
+
+func TestASweepThatIsExtendedStartsAgainOnceThoughAVariantHasFailed(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 3})
+	first, second, failed := r.mustComplete(r.add("1", "a", 8), ""), r.mustComplete(r.add("2", "b", 8), ""), r.add("3", "c", 8)
+	r.compute(failed, 7, "right")
+	r.failAt(failed, 7)
+	r.add("1", "a", 800, extending(first))
+	began := r.shown()
+	r.add("2", "b", 800, extending(second))
+	if r.reload(); began > 0.3 || r.shown() < began {
+		t.Errorf("it read %v after one extension, and %v after two", began, r.shown())
+	}
+}
+
+func TestDeletedShardsStillCountAsDone(t *testing.T) {
+	r := newSetRig(t)
+	r.does(r.remove(r.mustComplete(r.add("", "a", 8), "")))
+	if counts := r.ledger.JobCounts(); counts.Accepted+counts.Deleted != 8 {
+		t.Errorf("the pool's throughput would go by %+v", counts)
 	}
 }

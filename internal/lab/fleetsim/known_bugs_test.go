@@ -31,7 +31,7 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 func TestKnownBug_time_left_is_still_short(t *testing.T) {
 	var ratios []float64
 	for seed := range int64(3) {
-		ratios = append(ratios, forecastRatios(warmPool(fleet.Full(), 10, seed, func(p *fleet.Profile) { p.CostRise = 100 }), Order{Shards: 500})...)
+		ratios = append(ratios, forecastRatios(warmPool(fleet.Full(), 3, seed, func(p *fleet.Profile) { p.CostRise = 100 }), Order{Shards: 30})...)
 	}
 	if slices.Sort(ratios); ratios[len(ratios)/2] < 0.55 {
 		t.Errorf("the median forecast is %.2f times the truth", ratios[len(ratios)/2])

@@ -150,7 +150,7 @@ func (l *Ledger) raise(j *Job) {
 	if !j.isLive() { // the recount of another member of its set has ended it
 		return
 	}
-	l.holdProgress(j)
+	l.noteWork(j, true)
 	if l.OutsideItsGroup(j) && l.RulesVersion() >= 6 { // it runs where a recheck would, so the set's next run need not cancel it
 		j.record.GroupOfSet = l.groupOfSet(j)
 	}

@@ -9,6 +9,8 @@ type JobCounts struct {
 	Paused  int
 	// Accepted adds up [Job.Accepted].
 	Accepted uint64
+	// Deleted adds up the shards that have left Accepted since the ledger was loaded, so no rule may read it.
+	Deleted uint64
 }
 
 // JobCounts returns running totals, which the caller may not change or keep.
@@ -33,6 +35,7 @@ func (c *JobCounts) update(j *Job) {
 	}
 	c.Paused += int(now.paused - was.paused)
 	c.Accepted += now.accepted - was.accepted
+	c.Deleted += was.accepted - min(was.accepted, now.accepted)
 	j.counted = now
 }
 

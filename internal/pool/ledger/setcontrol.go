@@ -88,6 +88,9 @@ func (l *Ledger) cancelSet(s *Set) error {
 // closeSet keeps the client that is running a set from going on with it.
 func (book *jobBook) closeSet(s *Set) {
 	r := s.record
+	if r.MoreToCome || slices.ContainsFunc(s.jobs, (*Job).Running) {
+		s.ranAt = book.index
+	}
 	r.CutShort, r.MoreToCome, r.Settings.Paused = r.CutShort || r.MoreToCome, false, false
 	book.saveSet(s)
 }

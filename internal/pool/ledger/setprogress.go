@@ -16,7 +16,7 @@ import (
 const allDone = 1 << 40
 
 // Progress returns that of a set's latest run, from 0 to 1, by the jobs that an analyst may read. It never falls until those
-// are all done. From then on nothing holds it, so that the set does not read 100% while it is extended or sealed.
+// are all done, or the run has ended. If it is then extended or sealed, it starts again: see [jobBook.noteWork].
 func (c *clerk) Progress(s *Set, analyst string) float64 {
 	current, partial := s.CurrentFor(analyst)
 	if c.RulesVersion() < termsRules { // so that leaders of both releases show the same
@@ -50,6 +50,9 @@ func (s *Set) doneOf(current []*Job) uint64 {
 	if len(current) == 0 {
 		return 0
 	}
+	if slices.ContainsFunc(current, s.isNewWork) {
+		current = slices.DeleteFunc(slices.Clone(current), func(j *Job) bool { return !s.isNewWork(j) })
+	}
 	var jobsDone, shardsDone, shards uint64
 	for _, j := range current {
 		jobsDone += partDone(j.Done(), j.contract.Shards)
@@ -79,6 +82,43 @@ func (book *jobBook) holdProgress(j *Job) {
 	book.saveSet(s)
 }
 
+// noteWork is [jobBook.holdProgress] for a job that is about to take its place, or to be sealed.
+//
+// If that sets an ended set running again, its progress leaves out the jobs that were done. A sweep is extended one variant
+// at a time, and would otherwise read 98% after the first. It would then have to fall, or to stand there for all of the new work.
+func (book *jobBook) noteWork(j *Job, runs bool) {
+	s := book.SetOf(j)
+	if s == nil || book.RulesVersion() < termsRules {
+		return
+	}
+	book.holdProgress(j)
+	r, wasRunning := s.record, func(other *Job) bool { return other.Running() && (other != j || j.LogIndex() < book.index) }
+	hadEnded := !r.MoreToCome && s.ranAt != book.index && !slices.ContainsFunc(s.jobs, wasRunning)
+	if !hadEnded {
+		s.ranAt = book.index
+	}
+	switch {
+	case runs && (hadEnded || r.LeastDone == allDone):
+		r.LeastDone, r.NewWork = 0, []uint64{j.ID()}
+		if hadEnded {
+			r.ReadersProgress = nil
+		}
+		for _, other := range s.Current() {
+			if other != j && other.Done() < other.contract.Shards {
+				r.NewWork = append(r.NewWork, other.ID())
+			}
+		}
+	case len(r.NewWork) > 0 && !s.isNewWork(j):
+		r.NewWork = append(r.NewWork, j.ID())
+	}
+	slices.Sort(r.NewWork)
+}
+
+func (s *Set) isNewWork(j *Job) bool {
+	_, found := slices.BinarySearch(s.record.NewWork, j.ID())
+	return found
+}
+
 // holdEarlierProgress comes as the rules rise from version 5.
 func (s *Set) holdEarlierProgress() {
 	s.hold(func(current []*Job) uint64 { return uint64(math.Ceil(s.earlierDoneOf(current) * allDone)) })
@@ -87,14 +127,14 @@ func (s *Set) holdEarlierProgress() {
 // hold notes what the set shows now, to its analyst and to each reader of any of its jobs.
 func (s *Set) hold(doneOf func(current []*Job) uint64) {
 	r, whole, held := s.record, s.Current(), map[string]uint64{}
-	r.LeastDone = max(r.LeastDone, doneOf(whole))
+	r.LeastDone = max(r.LeastDone%allDone, doneOf(whole))
 	for _, j := range s.jobs {
 		for _, reader := range j.record.Settings.SharedWith {
 			held[reader] = 0
 		}
 	}
 	for _, earlier := range r.ReadersProgress {
-		held[earlier.Analyst] = earlier.LeastDone
+		held[earlier.Analyst] = earlier.LeastDone % allDone
 	}
 	r.ReadersProgress = nil
 	for _, reader := range slices.Sorted(maps.Keys(held)) {

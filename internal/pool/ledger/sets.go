@@ -19,8 +19,8 @@ type Set struct {
 	jobs   []*Job
 	places map[string][]*Job
 
-	// heldAt is the log index of the last command that has held its progress.
-	heldAt uint64
+	// heldAt is the log index of the last command that has held its progress, and ranAt that of the last that found it under way.
+	heldAt, ranAt uint64
 	// usedAt is the count of checkpoints when it was last asked for.
 	usedAt           uint64
 	listed           listing
@@ -160,7 +160,7 @@ func (book *jobBook) takePlace(j *Job) {
 	if s == nil || j.record.Order.Place == "" {
 		return
 	}
-	book.holdProgress(j)
+	book.noteWork(j, j.Running())
 	j.record.PlacedAt = book.index
 	book.saveJob(j)
 	book.widen(s, j)
@@ -201,7 +201,7 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 		s.noteRun()
 	}
 	r.Began, r.Submitted, r.MoreToCome, r.CutShort, r.Cancelled = l.index, l.time, true, false, false
-	r.Shards, r.LeastDone, r.ReadersProgress, s.heldAt = wanted.Shards, 0, nil, l.index
+	r.Shards, r.LeastDone, r.ReadersProgress, r.NewWork, s.heldAt = wanted.Shards, 0, nil, nil, l.index
 	if l.RulesVersion() >= termsRules {
 		r.EarlierReport = len(r.Settings.Report) > 0
 	} else {

@@ -24,6 +24,8 @@ type growth struct {
 	// written are in so many shards, and refused in the largest value that there was no room for.
 	written, refused rows
 	mayWrite         uint64
+	// Grown is what the job has booked in all, if it has passed what it declared.
+	Grown Need
 }
 
 type rows struct{ bytes, shards uint64 }
@@ -85,8 +87,10 @@ func (t *Tenant) forecast() uint64 {
 // shareGrowth sets how much each job may write, and has those wait that cannot store their next value.
 func (ts *Tenants) shareGrowth(s *Standing) {
 	for _, t := range ts.all {
+		t.Grown = Need{}
 		if t.catchUp(); t.excess() > 0 {
-			s.Book(t.Analyst, Use{Booked: t.booked() - less(t.Need.Result, t.Stored)}, t.working())
+			t.Grown = t.Need.with(t.excess())
+			s.BookGrowth(t.Analyst, t.Need, t.Grown, t.Stored)
 		}
 	}
 	for _, t := range ts.all {
@@ -102,7 +106,10 @@ func (ts *Tenants) shareGrowth(s *Standing) {
 			continue
 		}
 		grown := t.Need.with(t.excess() + more)
-		s.Book(t.Analyst, Use{Booked: less(grown.Result, t.Stored) - t.booked()}, grown.Working)
+		s.BookGrowth(t.Analyst, t.Need.with(t.excess()), grown, t.Stored)
+		if more == t.forecast()-has { // one that cannot fit anyway keeps no new job out
+			t.Grown = grown
+		}
 	}
 	headStarts := map[string]uint64{}
 	for _, t := range ts.all {
@@ -113,6 +120,11 @@ func (ts *Tenants) shareGrowth(s *Standing) {
 			t.mayWrite += headStarts[t.Analyst]
 		}
 	}
+}
+
+// BookGrowth adds what a job that stores so many bytes needs beyond what it had booked.
+func (s *Standing) BookGrowth(analyst string, had, has Need, stored uint64) {
+	s.Book(analyst, Use{Booked: less(has.Result, max(had.Result, stored))}, has.Working)
 }
 
 func (ts *Tenants) headStart(analyst string) uint64 {

@@ -58,7 +58,13 @@ func needOf(fixed, rows uint64) Need {
 }
 
 func (p *pool) submit(analyst string, need Need, rows uint64) (*job, *Shortage) {
-	if short := p.standing().Check(analyst, Request{Jobs: 1, Need: need}); short != nil {
+	standing := p.standing()
+	for _, j := range p.jobs {
+		if j.entered {
+			standing.BookGrowth(j.Analyst, j.Need, j.Grown, j.Stored)
+		}
+	}
+	if short := standing.Check(analyst, Request{Jobs: 1, Need: need}); short != nil {
 		return nil, short
 	}
 	j := &job{Tenant: Tenant{Analyst: analyst, Need: need, Shards: 20, Report: Report{Rest: math.Inf(1)}}, rows: rows}
@@ -226,5 +232,20 @@ func TestAQueueLeavesRoomForWhatLingersInTheLog(t *testing.T) {
 	}
 	if booked := p.totals.Of("ann").Booked; booked > 110*mb || booked < 90*mb {
 		t.Errorf("the queue has booked %d bytes", booked)
+	}
+}
+
+func TestANewJobTakesNoRoomThatARunningOneHasBookedSince(t *testing.T) {
+	p := newPool(1000*mb, "ann", "bob")
+	growing, _ := p.submit("ann", needOf(0, 160), 150*mb)
+	for range 4 {
+		p.step(growing)
+		p.review()
+	}
+	for j, _ := p.submit("bob", Need{Result: 10 * mb}, 0); j != nil; j, _ = p.submit("bob", Need{Result: 10 * mb}, 0) {
+		j.Paused = true
+	}
+	if p.run(); growing.done < growing.Shards || len(p.jobs) < 10 {
+		t.Errorf("beside %d later jobs, it has stopped at shard %d", len(p.jobs), growing.done)
 	}
 }

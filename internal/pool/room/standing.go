@@ -63,6 +63,12 @@ func (s *Standing) kept(analyst string, jobs int) (forJobs, forOthers uint64) {
 	return forJobs + s.beyondResults(forJobs), forOthers
 }
 
+// Unbooked returns the disks' room that no unfinished job counts on.
+func (s *Standing) Unbooked() uint64 {
+	forJobs, _ := s.kept("", 0)
+	return less(s.RoomBytes, forJobs)
+}
+
 // beyondResults returns what is kept free beside so many booked bytes: for one job to work in, or for what many leave behind.
 func (s *Standing) beyondResults(booked uint64) uint64 {
 	return max(s.Working, min(booked, lingeringBytes))
