@@ -19,4 +19,4 @@
 
 **Test.** `TestTheTimeLeftIsNearTheTruth`, in `internal/lab/fleetsim`, has both sizes.
 
-**What stays open.** A job of under 32 shards. Four regions took 30 shards from 0.39 to 0.73, and 15 from 0.45 to 0.78. But in that order `TestNoMiscompileStandsAndNobodyIsCaughtForIt` left a wrong seal undisputed among three owners, so they are not in use. `TestKnownBug_time_left_is_still_short` shows it.
+**What stays open.** A job of under 32 shards. Four regions took 30 shards from 0.39 to 0.73, and 15 from 0.45 to 0.78. But in that order `TestNoMiscompileStandsAndNobodyIsCaughtForIt` met [the wait of a small pool](bug-small-pools-wait-or-fail.md) and failed, so they are not in use. `TestKnownBug_time_left_is_still_short` shows it.
