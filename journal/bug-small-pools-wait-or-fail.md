@@ -25,8 +25,11 @@ Three machines that are wrong on one run in five now often end a job rightly, so
 **What stays open** is a recheck after a ban that leaves two owners. We let those two end it, if nobody had ever dissented, and had it begin again when an owner joined (8ca8ac5e).
 `TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt. To wait is the lesser bug, so we undid that.
 No rule on the votes alone can do both. Three sound machines and three that are wrong alike leave the same votes, and the same ban. So whatever ends the doubt of the first pool ends that of the second. An operator who knows more can vouch for one of the two machines, which ends the recheck of a `standard` job.
-An operator's replay could end it too. That needs a new command, and has not been tried.
+An operator's replay could end it too, but a command for that would add nothing. Any machine that can replay the job can join as the third owner, which ends every recheck.
+A sealed job's trial of engines waits likewise for a fifth owner, if a larger pool has shrunk. In three simulated pools whose owners had been replaced, each wrong seal stayed in doubt, and was disputed once more owners had joined.
 Jobs that rest on such a recheck [no longer wait for it](bug-extension-lets-two-owners-end-a-recheck.md), unless it is `strict` or vouched.
+We tried making them wait again, which is the simpler promise. Two owners could then never seal an extension or a reader, and `TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce` and three transcripts failed.
+The wait buys no safety within what such a pool withstands. The same two owners settle the later job's own blocks, and if only one is wrong, both cannot have given a wrong answer. So we kept the exception, and both pages of the manual state it.
 `TestKnownBug_small_pools_wait_or_fail` shows it. A `strict` job with a lasting fault among three waits too, as the manual says, since it lacks a quorum.
 
 **Tests.** `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.

@@ -38,7 +38,10 @@ On real processes, a wrong job was disputed 5 s after a ban, behind 400 newer jo
 ## Two keepers with one mistake: open
 
 Asking the third keeper too gains nothing. The pool then sees two words against one, exactly as when one keeper is faulty. If the two win, the mistake is sealed. If any dissent blocks the seal, one faulty server stops every job, which the manual rules out.
-More keepers only move the number. No code was tried. A replay shows such a seal.
+More keepers only move the number. So no rule can both refuse two keepers' mistake and go on past one keeper's: the words that it hears are the same.
+
+We built the second rule for 0.7.0, in `keeper.Agree`. The known bug's test then passed, but `TestAValueIsMadeOnlyIfTwoRunsAgree` failed, which has one faulty keeper overruled. It would also take half as much adding up again. We undid it.
+A dissent that only marks the seal would be a warning, and would mark every right seal beside one faulty server. A replay shows such a seal.
 
 ## A script that does not name its sources: open
 

@@ -5,5 +5,6 @@
 **Cause.** A vote stays vouched after its machine no longer is, so it still won. But the rule that [spares those who object](bug-wrong-vouched-job-catches-the-fleet.md) asked only about the machine, and so did `doctor`.
 
 **Fix** (`ledger/objections.go`). That rule asks about the vote too. The pool's record lists the machines that have objections, and `doctor` names those.
+The same tester had a lead that a source's dispute ended that protection too. It did, and now only the job's own does.
 
-**Test.** `TestUnvouchingAFaultyMachineCatchesNobody`.
+**Tests.** `TestUnvouchingAFaultyMachineCatchesNobody` and `TestASourcesDisputeGetsNobodyCaughtOnAVouchedMachinesWord`.

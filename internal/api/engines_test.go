@@ -44,6 +44,7 @@ func TestAMiscompileOfTheWholeFleetIsDisputedAndNotRepeated(t *testing.T) {
 	job := p.analyst.job("submit", path)
 	p.analyst.await(job.ID, func(job client.Job) bool { return job.Dispute != nil })
 	p.awaitBlame(sandbox.Wasmtime)
+	contains(t, pooltest.Run(t, p.operator.path, "doctor").Stdout, "If a replay with `--engine interpreter`")
 
 	p.analyst.sealsRightly(p.analyst.job("submit", path).ID, path)
 	if p.caught() > 0 {

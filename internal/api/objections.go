@@ -31,12 +31,17 @@ func describeObjections(l *ledger.Ledger) string {
 func describeDissenters(l *ledger.Ledger, j *ledger.Job) string {
 	const most = 32
 	var numbers []string
-	ids := l.Dissenters(l.Job(j.Dispute().Job))
+	contradicted := l.Job(j.Dispute().Job)
+	ids := l.Dissenters(contradicted)
 	for _, id := range ids[:min(len(ids), most)] {
 		numbers = append(numbers, fmt.Sprint(l.Worker(id).Number()))
 	}
 	if len(numbers) == 0 {
 		return ""
 	}
-	return ". If a replay gives its sealed hash, ban the workers who gave another answer instead: " + strings.Join(numbers, ", ")
+	replay := "a replay"
+	if contradicted.AvoidedEngines() != 0 { // one on the faulty engine would repeat a wrong seal
+		replay += " with `--engine interpreter`"
+	}
+	return ". If " + replay + " gives its sealed hash, ban the workers who gave another answer instead: " + strings.Join(numbers, ", ")
 }

@@ -186,3 +186,14 @@ func TestUnvouchingAFaultyMachineCatchesNobody(t *testing.T) {
 		t.Error("its ban leaves the wrong seal undisputed")
 	}
 }
+
+func TestASourcesDisputeGetsNobodyCaughtOnAVouchedMachinesWord(t *testing.T) {
+	s := scriptOf(t, "trusted lab eve mal moe max ann bob cy dee fay")
+	s.do("vouch lab; submit 1; vote mal 0 wrong; vote moe 0 wrong drawn; vote max 0 wrong drawn; finish")
+	s.do("submit 1 vouched rests-on; vote lab 0 wrong; vote eve 0 wrong drawn; finish")
+	s.do("job 1; vote ann 0 right; vote bob 0 right drawn; vote cy 0 right drawn")
+	if s.do("job 2; vote dee 0 right drawn; vote fay 0 right drawn"); s.ledger.Job(2).Dispute() == nil {
+		t.Fatal("the reader does not share the dispute")
+	}
+	s.wantCaught("")
+}

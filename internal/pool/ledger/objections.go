@@ -19,7 +19,7 @@ func (w *Worker) Objections() []*schema.Verdict { return w.record.Objections }
 
 // isObjection is for a dissent at a log index, on a block that has a quorum.
 func (book *workerBook) isObjection(j *Job, b *block, w *Worker, answer uint32, index uint64) bool {
-	if !j.Sealed() || j.Dispute() != nil || w.Vouched() || book.RulesVersion() < 6 || len(book.arbitersOf(b)) == 0 {
+	if !j.Sealed() || j.isContradicted() || w.Vouched() || book.RulesVersion() < 6 || len(book.arbitersOf(b)) == 0 {
 		return false
 	}
 	return book.volunteersFor(b, b.Winner-1, index) <= book.volunteersFor(b, answer, 0)

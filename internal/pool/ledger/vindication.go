@@ -20,6 +20,9 @@ func (j *Job) isDisputedForGood() bool {
 	return j.Dispute() != nil && j.Dispute().Job == j.ID() && j.record.Contradictions == nil
 }
 
+// isContradicted reports whether the job has a dispute of its own, and not only a source's.
+func (j *Job) isContradicted() bool { return j.record.Contradictions != nil || j.isDisputedForGood() }
+
 // mayListContradiction reports whether one of the block would be news to its sealed job.
 func (c *clerk) mayListContradiction(j *Job, b *block) bool {
 	return c.RulesVersion() >= 6 && !j.isDisputedForGood() && b.Trial.GetContradiction() == nil
