@@ -1,9 +1,11 @@
-# A scenario borrows the baseline's error of the cells
+# A scenario borrowed the baseline's error of the cells
 
-This bug is open, and no fix has been tried. A tester, which was a model, found it. A creek that a scenario's `terrain` cuts adds 68,100 ± 940 a year, and 84,900 on cells a third of the size.
+A tester, which was a model, found it. A creek that a scenario's `terrain` cuts added 68,100 ± 940 a year, and 84,900 on cells a third of the size.
 
-**Cause.** Only the baseline is solved on split cells.
+**Cause.** Only the baseline was solved on split cells. Return periods and maps had no error of the cells at all.
 
-**A fix to try.** Solve the split floods on each scenario's own terrain too.
+**Fix.** Each scenario whose floods differ is solved on split cells, with its own levees, and each is priced with its own buildings. The creek now adds 68,100 ± 50,900. In twelve smaller creeks, the stated error was 1.2 to 4.2 times what cells a third of the size did. Return periods and maps take theirs from the same floods.
 
-**Test.** `scenarios/known-bug-scenario-borrows-the-baselines-cell-error.py` is expected to fail.
+**Cost.** The time of 36 floods for each such scenario, and of 3 more for the baseline, or 4 in full mode.
+
+**Tests.** `TestTheErrorOfTheCellsIsMeasuredOnAScenariosOwnTerrain` and `TestEveryStatedErrorHoldsTheTruth`.

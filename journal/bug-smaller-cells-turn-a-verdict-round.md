@@ -1,9 +1,9 @@
-# Smaller cells turn a verdict round
+# Smaller cells turned a verdict round
 
-This bug is open, and no fix has been tried. A tester, which was a model, found it. A scenario's `terrain` is said to add 10,200 a year, and saves 7,300 on cells of half the size.
+A tester, which was a model, found it. A scenario's `terrain` was said to add 10,200 a year, and saved 7,300 on cells of half the size.
 
-**Cause.** A difference takes the baseline's share as its error of the cells, as if both terrains moved alike. The verdict now counts that error, which is still too small.
+**Cause.** A difference took the baseline's share as its error of the cells, as if both terrains moved alike.
 
-**A fix to try.** Solve the split floods on each scenario's own terrain too.
+**Fix.** [Each scenario measures its own](bug-scenario-borrows-the-baselines-cell-error.md), and a difference has what does not cancel, flood by flood. That study now says that there is no clear difference. Adding the two errors would have hidden every small change on a coarse terrain.
 
-**Test.** `scenarios/known-bug-smaller-cells-turn-a-verdict-round.py` is expected to fail.
+**Test.** `TestTheErrorOfTheCellsIsMeasuredOnAScenariosOwnTerrain`.

@@ -12,4 +12,14 @@ This bug is partly open: the loss states its error, but the flow is not mended.
 
 **Cost.** Four more floods on the finest cells for each scenario, where the pilots solve three for each terrain. A terrain that is too large for any pilot still says that its error is not known.
 
+**Mending the flow was tried**, on 18 dikes with a gap of one cell and no sill, in sub-grids of 2, 3, 4 and 6.
+
+| The sub-grid | Passes this much of the true flow | Of 72, off by over 30% |
+|---|---|---|
+| As it is | 0.66 to 1.88 | 18 |
+| With its cells parted at each gap, as at a crest | 0.67 to 1.62 | 11 |
+| The same, with friction over only the gap's length | 0.78 to 1.67 | 11 |
+
+Both made some gaps worse, and left the worst nearly as bad, so neither was kept.
+
 **Test.** `TestTheErrorOfASubgridTakesInANarrowOpening`. `TestKnownBug_subgrid_misses_narrow_openings`, in `models/flood/hydro`, is expected to fail.

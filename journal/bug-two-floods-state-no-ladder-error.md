@@ -6,4 +6,4 @@ A tester, which was a model, found it in attacking [the list of errors](flood-er
 
 **Fix.** Its water may then lie anywhere between the two floods'. That error is very wide: 600,000 in this study.
 
-**Test.** `TestALadderOfTwoFloodsHasAnError`.
+**Test.** `TestAShortLadderHasAnError`.

@@ -13,14 +13,18 @@ Only the last was built.
 
 ## The test
 
-`TestEveryStatedErrorHoldsTheTruth` runs whole studies of seven small sites: rivers, coasts and rain, with a dike, a breach, drawn floors, factors and roughness, and correlated gauges. Their right values share only the solver, the distributions and the refitted records with a study. They come from 51,200 floods at Halton's points, which the test prices itself. Both modes must hold the same values. The error of the cells is left out, since both have the same ones.
+`TestEveryStatedErrorHoldsTheTruth` runs whole studies of eight small sites: rivers, coasts and rain, with a dike, a breach, drawn floors, factors and roughness, and correlated gauges. Their right values share only the solver and the distributions with a study. They come from 51,200 floods at Halton's points, which the test prices itself. Both modes must hold the same values. Each figure must hold its value without the error of the cells, and with that error its value on cells a third of the size.
 
-Over 200 seeds, every average, difference, return period and map held in at least 90% at the first try. Ranges did not. An end counts as held if it falls short by under a twentieth of the true width.
+Over 200 seeds, every average, difference, return period and map held in at least 90% at the first try. Ranges did not, though an end then counted as held if it fell short by under a twentieth of the true width.
 
 | Range | Held in | Cause | Fix |
 |---|---|---|---|
 | A difference with a drawn `flow_factor`, in fast mode | 64 to 82% | The rare years draw the factor only 500 times. | Each end moves out by their margin. |
 | A nearly dry river's average, with 256 weighted years | 66% | Its top rests on the three rarest years, which shared one factor. | Their own factors gave 77%. The margin under that end's own refit then gave 99%. |
+
+An end must now reach the true one, which comes from 16,000 other records. Some fell short in every seed, by up to 2% of the width. No margin allowed for the study's having only 2,000 records, so each end now lies further out by the 95% margin of its rank.
+
+Two rules for the error of the cells were chosen on these sites. A figure that rests on one flood takes three times what halving does, since twice missed a coast's 25-year loss. And a map allows for a polder that fills between two of the floods, without which a quarter of one site's cells were missed.
 
 ## A lead that was no bug
 

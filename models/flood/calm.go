@@ -88,13 +88,16 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 	if unsure := p.describeBuildings(found.unsure, losses); unsure.Loss > mostInDoubt*total(losses) {
 		return fmt.Errorf("the study cannot tell whether %d of its buildings, such as %q, stand in the water on a calm day and so must be left out. "+
 			"They would be damaged about every year, and make %.0f%% of the average loss; give %s",
-			len(unsure.IDs), unsure.IDs[0], 100*unsure.Loss/total(losses), strings.Join(p.study.Calm.Keys, ", and "))
+			len(unsure.IDs), unsure.IDs[0], 100*unsure.Loss/total(losses), strings.Join(found.keys, ", and "))
 	}
 	return nil
 }
 
 // calmRows are those of the buildings that the yearly flood damages, and that a calm day may wet. See journal/calm-day.md.
-type calmRows struct{ wet, unsure, likelyDry []int }
+type calmRows struct {
+	wet, unsure, likelyDry []int
+	keys                   []string // that would settle the unsure ones
+}
 
 func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved) (found calmRows, err error) {
 	damaged, yearly, err := p.damagedYearly(ctx, plan, ladder)
@@ -108,6 +111,7 @@ func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved
 		return partRows(rows, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
 	}
 	calm, dry := &p.study.Calm, []int(nil)
+	found.keys = slices.Clone(calm.Keys)
 	found.wet, dry = part("calm", calm.Low, calm.Low.Flows, damaged, len(calm.Keys) == 0)
 	if len(calm.Keys) > 0 {
 		found.unsure, dry = part("calm_high", calm.High, calm.High.Flows, dry, true)
@@ -116,6 +120,12 @@ func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved
 		deep, shallow := byDepth(found.wet)
 		stillWet, onlyByGuess := part("calm_dry", calm.Low, calm.Dry, shallow, false)
 		found.wet, found.unsure = slices.Sorted(slices.Values(append(deep, stillWet...))), append(found.unsure, onlyByGuess...)
+	}
+	if calm.FarEbb != nil {
+		stillWet, onlyByGuess := part("calm_ebb", *calm.FarEbb, calm.Low.Flows, found.wet, len(calm.Keys) == 0)
+		if found.wet, found.unsure = stillWet, append(found.unsure, onlyByGuess...); len(onlyByGuess) > 0 {
+			found.keys = append(found.keys, "a sea.level that shows an ordinary tide's ebb between two high waters")
+		}
 	}
 	if !slices.Equal(calm.Steady, calm.High.Flows) {
 		covered, _ := part("calm_steady", calm.High, calm.Steady, dry, false)
@@ -162,33 +172,51 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 }
 
 // partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,
-// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water, for the buildings above its reach.
+// so its flows must have come all the way. A tide hides whether they have, so they are then solved again at low water.
+// That leaves them to fill any lagoon alone. If they cannot, it is enough that they come as far as the tide did.
 func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day study.CalmDay, size float64, rows []int, isLast bool) (wet, dry []int, err error) {
-	site, smallest := calmSite(p.study.Scenarios[0].Site, day), smallestShare(day.Flows, size)
+	smallest, dry := smallestShare(day.Flows, size), rows
 	mustComeThrough := isLast && smallest > 0
-	if mustComeThrough && !day.HasTide() {
-		site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
-	}
-	jobs, err := p.solveFlows(ctx, label, site, []float64{size})
-	if err != nil {
-		return nil, nil, err
-	}
-	plan.Trials = append(plan.Trials, jobs...)
-	depths := floodsOf(jobs)[0].later // a low flow takes longer than a flood to run down the river
-	wet, dry = partRows(rows, func(row int) bool { return depths[row] > damage.WetDepth })
-	switch balance := readBalances(jobs...)[0]; {
-	case !mustComeThrough || len(dry) == 0:
-	case day.HasTide():
-		ebbed, highTide := day.AtLowWater()
-		if above, below := partRows(dry, func(row int) bool { return site.Plots[row].Ground >= highTide }); len(above) > 0 {
-			inTheRiver, dry, err := p.partByWater(ctx, plan, label+"_river", ebbed, size, above, true)
-			return slices.Sorted(slices.Values(append(wet, inTheRiver...))), append(dry, below...), err
+	solve := func(suffix string, site *sim.Site) (flood solved, isFinal bool) {
+		if mustComeThrough && site.River.Steady {
+			site.River.MostSeconds = max(site.River.MostSeconds, longestCalmDays*24*3600)
 		}
-	case !balance.Settled() && balance.Filling > smallest/2:
-		return nil, nil, fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
+		var jobs []*Job
+		if jobs, err = p.solveFlows(ctx, label+suffix, site, []float64{size}); err != nil {
+			return flood, true
+		}
+		plan.Trials = append(plan.Trials, jobs...)
+		flood, balance := floodsOf(jobs)[0], readBalances(jobs...)[0]
+		// A low flow takes longer than a flood to run down the river.
+		wetted, left := partRows(dry, func(row int) bool { return flood.later[row] > damage.WetDepth })
+		wet, dry = slices.Sorted(slices.Values(append(wet, wetted...))), left
+		cameThrough := site.River.Steady && (balance.Settled() || balance.Filling <= smallest/2)
+		return flood, !mustComeThrough || len(dry) == 0 || cameThrough
+	}
+	first, isFinal := solve("", calmSite(p.study.Scenarios[0].Site, day))
+	if !isFinal && day.HasTide() {
+		ebbed := calmSite(p.study.Scenarios[0].Site, day.AtLowWater())
+		if _, isFinal = solve("_river", ebbed); !isFinal {
+			drainWhereTheTideCame(&ebbed.River, first, day.HighTide(size))
+			_, isFinal = solve("_mouth", ebbed)
+		}
+	}
+	if !isFinal {
+		err = fmt.Errorf("a calm day's flow has not come through in %d days, so the study cannot tell which buildings stand in the river; "+
 			"give a larger calm_flow, or raise the beds of lakes to their usual level", longestCalmDays)
 	}
-	return wet, dry, nil
+	return wet, dry, err
+}
+
+// drainWhereTheTideCame makes sea of the cells that a day wetted, and that its high tide can reach over the ground.
+func drainWhereTheTideCame(river *hydro.River, day solved, highTide float64) {
+	tidal, wetted := river.Terrain.Below(highTide, river.Sea.Cells), wetRungs{floods: []solved{day}, depths: river.Terrain.Subgrid.Size > 1}
+	river.Sea.Cells, river.Sea.Floors = nil, nil
+	for cell := range tidal {
+		if tidal[cell] && wetted.wet(0, cell, 0) {
+			river.Sea.Cells = append(river.Sea.Cells, cell)
+		}
+	}
 }
 
 // smallestShare returns that of the least of some flows in their sum. It is zero only if all are.
@@ -217,6 +245,9 @@ func calmSite(site sim.Site, day study.CalmDay) *sim.Site {
 	river := &site.River
 	site.Draws, site.Film, site.Runoff, river.Rain, river.Breaches = sim.Draws{Lead: site.Draws.Lead, Companions: site.Draws.Companions}, 0, false, nil, nil
 	river.Sea.Level, river.Sea.Surge = day.Sea, day.Surge
+	if day.HighestPool != nil {
+		river.Sea.PoolLevel = min(river.Sea.PoolLevel, *day.HighestPool)
+	}
 	river.Steady, river.Seconds = !day.HasTide(), max(river.Seconds, study.TideSeconds)
 	river.MostSeconds = max(river.MostSeconds, river.Seconds)
 	river.Inflows = slices.Clone(river.Inflows)

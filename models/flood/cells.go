@@ -1,8 +1,10 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -127,4 +129,43 @@ func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, 
 	}}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(peaks), sim.PilotsInput: sim.Encode(&pilots)}
 	return p.writeAndRun(ctx, label, file, inputs)
+}
+
+// measureSubgrid solves the same few floods on a scenario's sub-grid and on the finest cells, if it has had pilots. Those look at
+// the flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
+func (p planner) measureSubgrid(ctx context.Context, plan *Plan, index int, prepare func() error) error {
+	scenario, asRead, jobs, finest := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Scenarios[index], plan.Cells.Subgrid.Against
+	if finest == 0 {
+		return nil
+	}
+	fine := subgrid.New(&asRead.River, finest).Site(asRead)
+	fine.River.Settings.Tuning = subgrid.Untuned(finest).Tuning
+	for _, side := range []struct {
+		suffix string
+		site   *sim.Site
+	}{{"-finest", holding(fine)}, {"-coarse", holding(scenario.Site)}} {
+		var pilots sim.Pilots
+		for _, period := range sim.SplitPeriods {
+			pilots = append(pilots, sim.Pilot{Reference: sim.Reference{Period: period}, Tuning: side.site.River.Settings.Tuning})
+		}
+		job, err := p.solvePilots(ctx, scenario.Name+side.suffix, side.site, &scenario.Peaks, pilots)
+		if err != nil {
+			return err
+		}
+		jobs.subgridTrials = append(jobs.subgridTrials, job)
+	}
+	if err := prepare(); err != nil {
+		return err
+	}
+	onFine, onCoarse := jobs.subgridTrials[0].Result.Outputs[sim.DepthsOutput], jobs.subgridTrials[1].Result.Outputs[sim.DepthsOutput]
+	byPilots := cmp.Or(jobs.subgrid, &plan.Cells.Subgrid).Error
+	for row, near := range priceLadder(floodsOf(jobs.ladder()), &scenario.Portfolio).nearEach(sim.SplitPeriods) {
+		const unseen = 2 // the floods near it may differ by more
+		moved := float64(unseen * near.share * near.moved(onCoarse.Floats(row), onFine.Floats(row), &scenario.Portfolio))
+		jobs.subgridMoves, byPilots = append(jobs.subgridMoves, moved), byPilots-math.Abs(moved)
+		change := roughLoss(onFine.Floats(row)[1:], &scenario.Portfolio) - roughLoss(onCoarse.Floats(row)[1:], &scenario.Portfolio)
+		jobs.subgridFloods = append(jobs.subgridFloods, unseen*math.Abs(change)/cents)
+	}
+	jobs.subgridMoves = append(jobs.subgridMoves, max(byPilots, 0))
+	return nil
 }

@@ -37,17 +37,21 @@ type biases struct {
 	losses, ladder []float64 // of each building
 	cut, cutMargin float64
 	subgrid        []float64 // as in ScenarioJobs.subgridMoves
+	cells          cellErrors
 }
 
 // addErrors gives them to every average, difference and return period.
 func (r *Results) addErrors(plan *Plan) {
-	none := biases{losses: make([]float64, len(r.Study.Buildings)), subgrid: make([]float64, len(sim.SplitPeriods)+1)}
+	none := biases{losses: make([]float64, len(r.Study.Buildings))}
 	none.ladder = none.losses
 	all := slices.Repeat([]biases{none}, len(r.Scenarios))
 	for i := range r.Scenarios {
 		s, own := &r.Scenarios[i], &all[i]
 		own.read(plan, i, s)
 		s.Errors = own.against(&none, plan, Errors{Sampling: float64(z95 * s.StandardError)})
+		if i == 0 && plan.Scenarios[0].split != nil {
+			plan.Cells.SplitError = new(s.Errors.Cells / cmp.Or(s.AverageAnnualLoss, 1))
+		}
 		if d := s.Difference; d != nil {
 			d.Errors = own.against(&all[r.Study.Scenarios[i].Against], plan, Errors{Sampling: float64(z95 * d.StandardError), Walls: d.CellError})
 		}
@@ -60,23 +64,37 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 	if plan.LeftOut != nil {
 		leaveOut(portfolio, plan.LeftOut.Rows)
 	}
-	ofPeriod := func(int) Errors { return Errors{} }
+	ofPeriod, floods := func(int) Errors { return Errors{} }, floodsOf(jobs.Maps)
 	if rungs, isFast := s.passed.(wetRungs); isFast {
 		ladder := ladderErrors{rungs, portfolio}
 		b.ladder, b.cut = ladder.ofAverage(s.AverageAnnualLoss)
-		ofPeriod = ladder.ofPeriod
+		ofPeriod, floods = ladder.ofPeriod, slices.Clone(rungs.floods)
 	} else if s.weighted != nil {
 		unrest, perYear := sim.ReadUnrest(jobs.allYears().sums(sim.UnrestOutput)), cents*float64(plan.Study.Years)
 		b.cut, b.cutMargin = (unrest.Losses.Later-unrest.Losses.AtEnd)/perYear, z95*math.Sqrt(unrest.Scatter)/perYear
 	}
+	if jobs.split != nil {
+		b.cells = findCellErrors(readSplit(jobs.split), priceLadder(floods, portfolio), portfolio, s.AverageAnnualLoss)
+		s.MapErrors[0].Cells = b.cells.wetChance
+		for i, m := range s.DepthMaps {
+			s.MapErrors[1+i].Cells = aroundPeriod(b.cells.metres, m.ReturnPeriod)
+		}
+	}
+	var lastMeasured float64 // beyond the rarest flood on smaller cells, their error grows with the loss
 	for i, loss := range s.Losses {
-		found := ofPeriod(loss.ReturnPeriod)
+		found, growth := ofPeriod(loss.ReturnPeriod), 1.0
+		if float64(loss.ReturnPeriod) <= slices.Max(sim.SplitPeriods) {
+			lastMeasured = loss.Loss
+		} else if lastMeasured > 0 {
+			growth = loss.Loss / lastMeasured
+		}
 		found.Sampling = float64(z95 * loss.StandardError)
+		found.Cells, found.Subgrid = float64(growth*aroundPeriod(b.cells.losses, loss.ReturnPeriod)), float64(growth*aroundPeriod(jobs.subgridFloods, loss.ReturnPeriod))
 		s.Losses[i].Errors = found.addedUp()
 	}
-	b.losses, b.subgrid = s.BuildingLoss, slices.Clone(b.subgrid)
-	for i, share := range jobs.subgridMoves {
-		b.subgrid[i] = float64(share * s.AverageAnnualLoss)
+	b.losses = s.BuildingLoss
+	for _, share := range jobs.subgridMoves {
+		b.subgrid = append(b.subgrid, share*s.AverageAnnualLoss)
 	}
 }
 
@@ -89,12 +107,11 @@ func (b *biases) against(other *biases, plan *Plan, e Errors) *Errors {
 	for _, building := range plan.inDoubt {
 		e.Calm += change(building)
 	}
-	for i := range b.subgrid {
-		e.Subgrid += math.Abs(b.subgrid[i] - other.subgrid[i])
-	}
+	e.Subgrid = distance(b.subgrid, other.subgrid)
 	e.Cut = math.Abs(b.cut-other.cut) + math.Abs(b.cutMargin-other.cutMargin)
-	if cells := cmp.Or(plan.Cells, new(Cells)); cells.SplitError != nil {
-		e.Cells = float64(*cells.SplitError * math.Abs(total(b.losses)-total(other.losses)))
-	}
+	// Two errors may cancel by chance, so a difference is no surer than its two losses are. The walls' check has measured a part already.
+	loss, otherLoss := total(b.losses), total(other.losses)
+	share := (b.cells.less(new(cellErrors)) + other.cells.less(new(cellErrors))) / cmp.Or(loss+otherLoss, 1)
+	e.Cells = max(b.cells.less(&other.cells)-e.Walls, share*math.Abs(loss-otherLoss))
 	return e.addedUp()
 }

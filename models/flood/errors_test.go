@@ -171,11 +171,58 @@ scenario = [{ name = "wall", levee = [{ line = [[66, 0.1], [58, 60], [66, 119.9]
 	}
 }
 
-func TestALadderOfTwoFloodsHasAnError(t *testing.T) {
-	tier.Long(t)
+func TestAShortLadderHasAnError(t *testing.T) {
+	tier.Numerical(t)
 	t.Parallel()
-	got, want := unchecked(t, ringDike(11.2, ", sizes = 2, extra_sizes = 0"))[0], unchecked(t, ringDike(11.2, ""))[0]
-	if math.Abs(got.AverageAnnualLoss-want.AverageAnnualLoss) > got.Errors.Ladder {
-		t.Errorf("the loss is %.0f for %.0f, with the errors %+v", got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors)
+	const wetter = "\nscenario = [{ name = 'wetter', flow_factor = 1.4 }]"
+	for _, crest := range []float64{11.2, 12.2} {
+		want := unchecked(t, ringDike(crest, "").Append("study.toml", wetter))
+		for _, sizes := range []int{2, 3, 5} {
+			for i, got := range unchecked(t, ringDike(crest, fmt.Sprint(", extra_sizes = 0, sizes = ", sizes)).Append("study.toml", wetter)) {
+				if math.Abs(got.AverageAnnualLoss-want[i].AverageAnnualLoss) > got.Errors.Ladder {
+					t.Errorf("with %d sizes, %s loses %.0f for %.0f, with the errors %+v", sizes, got.Name, got.AverageAnnualLoss, want[i].AverageAnnualLoss, got.Errors)
+				}
+			}
+		}
 	}
+}
+
+func TestTheErrorOfTheCellsIsMeasuredOnAScenariosOwnTerrain(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	const keys = "years = 20_000\nuncertainty = false\n"
+	sites := []brook.Site{creeks(0.9, 0.96, false, keys), creeks(3.5, 0.9, true, keys)}
+	for i := range *moreSites {
+		sites = append(sites, creeks(0.8+halton(1+i, 0)/2, 0.8+halton(1+i, 1)/2, i%3 == 0, keys))
+	}
+	for i, site := range sites {
+		got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[1], unchecked(t, onSmallerCells(site, 3))[1]
+		checkError(t, fmt.Sprint("creek ", i), got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
+		checkError(t, fmt.Sprint("the change to creek ", i), got.Difference.Mean, want.Difference.Mean, got.Difference.Errors, got.Difference.Errors.Cells)
+	}
+}
+
+// All of the loss comes through a breach, and then along a creek that slants.
+func TestTheErrorOfTheCellsIsMeasuredBehindALeveeThatFails(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(10, 6, 100, func(x, y float64) float64 {
+		switch {
+		case x > 900:
+			return -4
+		case x < 400:
+			return 0.5
+		case x == 750 || x < 700 && (y == x-300 || y == x-200):
+			return 0.9
+		}
+		return 6
+	}, "house,150,350,RES,0,1000000,0\n", oneSeries+`years = 64
+mode = "full"
+uncertainty = false
+sea = { edge = "east", level = "storm_m", cut_off = "dry", location = 1.5, scale = 0.25, shape = 0 }
+reach = [{ name = "r", ends = [[950, 450], [750, 450]], fragility = [[1.6, 0], [2.2, 1]], breach_width = 100, breach_hours = 0.1 }]
+`).Append("s.csv", "hours,storm_m\n0,0.3\n0.3,1.5\n0.7,1.5\n1,0.3\n")
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 3))[0]
+	got.Errors.Sampling = 0 // both have the same years
+	checkError(t, "the polder", got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
 }

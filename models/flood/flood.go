@@ -43,7 +43,7 @@ type Plan struct {
 	walls   map[int]wallTrial // by scenario
 }
 
-// ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
+// ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same. Several goroutines fill its fields, so it must not be copied meanwhile.
 type ScenarioJobs struct {
 	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
 	Trials []*Job
@@ -61,14 +61,18 @@ type ScenarioJobs struct {
 	// the sim.SplitPeriods in subgridTrials, and then by whatever more its pilots found.
 	subgridMoves  []float64
 	subgridTrials []*Job
+	// subgridFloods is the error of each of those floods' own loss.
+	subgridFloods []float64
+	// split is what solveSplit returns, or nothing if the cells cannot be split.
+	split []*Job
 	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
 }
 
 // Solved returns the jobs that come before the years.
-func (s ScenarioJobs) Solved() []*Job {
-	return slices.Concat(s.Trials, s.subgridTrials, s.Flows, s.Maps, s.Worst)
+func (s *ScenarioJobs) Solved() []*Job {
+	return slices.Concat(s.Trials, s.subgridTrials, s.split, s.Flows, s.Maps, s.Worst)
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
@@ -139,9 +143,12 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 	p.leavingOut(ctx, plan, prepare)
 	if plan.Cells != nil && runYears {
 		p.tryingYears(ctx, plan, prepare)
-		group.Go(func() error {
-			return p.measureSplit(ctx, plan, func() error { return cmp.Or(prepare[0](), mapped[0]()) })
-		})
+		splits := shared{} // they take longest of all, so they wait for nothing
+		for i := 0; i < len(scenarios) && canSplit(&scenarios[0].Site.River); i++ {
+			_, _, inputs := floodKeys(&scenarios[i])
+			solve := splits.once(inputs, func() ([]*Job, error) { return p.solveSplit(ctx, plan, i) })
+			group.Go(func() (err error) { plan.Scenarios[i].split, err = solve(); return err })
+		}
 		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
 		for i := range scenarios {
 			group.Go(func() error { return p.measureSubgrid(ctx, plan, i, prepare[i]) })

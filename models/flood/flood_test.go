@@ -73,8 +73,9 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 		labels = append(labels, strings.TrimRight(job.Label, "1234567"))
 	}
 	if !slices.Equal(slices.Compact(labels), []string{
-		"split", "unsplit", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps",
-		"levee-whole_before", "levee-whole_after", "levee-halved_before", "levee-halved_after", "levee-whole_after", "levee-halved_after", "levee-years", "wetter-maps", "wetter-years",
+		"split", "unsplit", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-split", "levee-unsplit", "levee-flows", "levee-extra", "levee-maps",
+		"levee-whole_before", "levee-whole_after", "levee-halved_before", "levee-halved_after", "levee-whole_after", "levee-halved_after", "levee-years",
+		"wetter-split", "wetter-unsplit", "wetter-maps", "wetter-years",
 	}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
 	}
@@ -145,7 +146,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, years }), t.TempDir(), nil)
 	}
 	fast, full := inMode("fast", 100_000).Scenarios[0], inMode("full", 1024).Scenarios[0]
-	if len(full.Jobs) != 3 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {

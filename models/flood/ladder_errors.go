@@ -16,6 +16,9 @@ type ladderErrors struct {
 // negligibleRise, in metres, is only rounding.
 const negligibleRise = 1e-6
 
+// With under fewestToBend floods, the bands are too wide for one to say anything of the next.
+const fewestToBend = 8
+
 // ofAverage returns how far the first may move each building's average loss, and what the second adds to the whole.
 func (l ladderErrors) ofAverage(average float64) (between []float64, later float64) {
 	between = make([]float64, len(l.portfolio.Buildings))
@@ -74,7 +77,7 @@ func (l ladderErrors) offLine(band, building int) (cents float64) {
 	half := math.Abs(high - middle)
 	before, after := min(max(low+halfRise(band-1)-middle, -half), half), min(max(high-halfRise(band+1)-middle, -half), half)
 	metres := math.Abs(before-after) / 2
-	if len(l.floods) == 2 { // no other band says anything
+	if len(l.floods) < fewestToBend {
 		metres = half
 	} else if before*after > 0 {
 		metres = math.Abs(before * after / (before + after))

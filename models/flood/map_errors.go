@@ -21,6 +21,8 @@ type MapError struct {
 	Map     string  `json:"map"`
 	Typical float64 `json:"typical"`
 	High    float64 `json:"high"`
+	// Cells is how much further far smaller cells may move it, in nine of ten. It is zero if that was not measured.
+	Cells float64 `json:"cells,omitempty"`
 }
 
 func mapErrorOf(name string, margins []float64) MapError {
@@ -28,7 +30,7 @@ func mapErrorOf(name string, margins []float64) MapError {
 		return MapError{Map: name}
 	}
 	slices.Sort(margins)
-	return MapError{name, margins[len(margins)/2], margins[len(margins)*9/10]}
+	return MapError{Map: name, Typical: margins[len(margins)/2], High: margins[len(margins)*9/10]}
 }
 
 // weightedMapErrors finds those of full mode's maps from a sample of the cells, as periodError does for a loss.

@@ -98,7 +98,7 @@ func (p planner) solveReferences(ctx context.Context, label, mode string, site *
 // references is what a scenario's maps jobs found, and any deeper water that its years asked for.
 type references []sim.Map
 
-func (s ScenarioJobs) references() (r references) {
+func (s *ScenarioJobs) references() (r references) {
 	for _, job := range slices.Concat(s.Maps, s.Worst) {
 		for _, row := range bytesByRow(job.Result.Outputs[sim.MapOutput]) {
 			r = append(r, row)

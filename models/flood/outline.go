@@ -147,12 +147,6 @@ func floodsBeforeYears(s *study.Study) uint64 {
 		inputs  contract.Hash
 	}
 	floods, counted := 0, map[job]bool{}
-	if canSplit(&s.Scenarios[0].Site.River) {
-		floods = splitFloods * splitCost
-		if s.Mode == sim.Fast {
-			floods++
-		}
-	}
 	for i := range s.Scenarios {
 		bare := s.Scenarios[i] // since hashing a large terrain takes long
 		terrain := keyOf(&bare.Site.River.Terrain)
@@ -161,6 +155,9 @@ func floodsBeforeYears(s *study.Study) uint64 {
 		counts := map[contract.Hash]int{likeliest: len(sim.LikeliestPeriods(s.Mode))}
 		if counts[worst] = len(sim.References(s.Mode, &s.Scenarios[i].Site.Draws)) - counts[likeliest]; s.Mode == sim.Fast {
 			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
+		}
+		if canSplit(&s.Scenarios[0].Site.River) && s.Subgrid == 1 {
+			counts[worst] += (splitCost + 1) * len(splitFloods(&bare.Site))
 		}
 		for inputs, count := range counts {
 			if !counted[job{terrain, inputs}] {

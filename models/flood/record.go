@@ -70,10 +70,19 @@ func rangeOf(values []float64) *Range {
 	return &Range{low, high}
 }
 
+// outerRange sorts a figure's values under the refits. Those are only a sample of the records that could have been, so each end lies further out by the margin of its rank.
+func outerRange(values []float64) *Range {
+	const beyond = chance.LimitChance
+	slices.Sort(values)
+	count := float64(len(values))
+	rank := max(int(float64(beyond*count)-float64(z95*math.Sqrt(beyond*(1-beyond)*count))), 0)
+	return &Range{values[rank], values[len(values)-1-rank]}
+}
+
 // widenedRange returns a figure's, from its values under the refits. Those rest on simulated years, which may be few.
 // So each end moves out by the figure's own margin, or in proportion if it is the larger. None crosses zero, or passes every refit.
 func widenedRange(refitted []float64, figure, standardError float64) *Range {
-	r := rangeOf(refitted)
+	r := outerRange(refitted)
 	if standardError == 0 {
 		return r
 	}
@@ -148,7 +157,7 @@ func (r *Results) addRanges(records []*Job) {
 			continue // another fit may bring larger floods, and these years cannot say what those would cost
 		}
 		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), s.rare.rangeOfMean(averages, s.AverageAnnualLoss, s.StandardError)
-		s.Range.High = max(s.Range.High, rangeOf(averages).High+float64(z95*all[i].highError))
+		s.Range.High = max(s.Range.High, outerRange(averages).High+float64(z95*all[i].highError))
 		for j, loss := range s.Losses {
 			s.Losses[j].Range = widenedRange(periodLosses[j], loss.Loss, loss.StandardError)
 		}

@@ -60,18 +60,11 @@ func TestTheLossConvergesOnSmallerCellsWithinTheErrorThatTheStudyGives(t *testin
 		}
 		return average
 	}
-	p := planner{splitMuncie(t, 1), t.TempDir(), Local{}}
-	flows, err := p.solveFloods(t.Context(), &p.study.Scenarios[0])
-	plan := &Plan{Cells: new(Cells), Scenarios: []ScenarioJobs{{Flows: flows}}}
-	mapped := func() (err error) {
-		plan.Scenarios[0].Maps, err = p.solveLikeliest(t.Context(), &p.study.Scenarios[0])
-		return err
-	}
-	if err != nil || p.measureSplit(t.Context(), plan, mapped) != nil {
-		t.Fatal("the error was not measured", err)
-	}
+	s := splitMuncie(t, 1)
+	s.Years = s.YearsPerShard
+	results := run(t, s, t.TempDir(), nil)
 	whole, halves, thirds := loss(1), loss(2), loss(3)
-	if stated := *plan.Cells.SplitError; !(math.Abs(thirds/halves-1) < 0.01 && math.Abs(thirds/whole-1) < min(stated, 0.06)) {
+	if stated := *results.Cells.SplitError; !(math.Abs(thirds/halves-1) < 0.01 && math.Abs(thirds/whole-1) < min(stated, 0.06)) {
 		t.Errorf("the loss is %.0f with an error of %.3f, %.0f on cells of half the size, and %.0f on a third", whole/cents, stated, halves/cents, thirds/cents)
 	}
 }

@@ -36,6 +36,46 @@ flows = { unit = "m3/s", log_mean = 2.35, log_sd = 0.22, log_skew = 0.1, record_
 	onStilts   = "scenario = [{ name = 'stilts', raise_floors = 0.1 }]\n"
 )
 
+// creeks has a town behind a dune. The sea comes along a creek that slants, and in a scenario along another. One as high as the dune is none.
+func creeks(bed, laterBed float64, laterSlants bool, keys string) brook.Site {
+	with := func(bed float64, slants bool) brook.Site {
+		return madeUp(8, 6, 100, func(x, y float64) float64 {
+			switch {
+			case x > 700:
+				return -4
+			case x < 400:
+				return 0.5 + (400-x)/2000
+			case slants && (y == x-300 || y == x-200) || !slants && y == 250:
+				return bed
+			}
+			return 3.5
+		}, "near,350,450,RES,0,1000000,0\nfar,50,250,RES,0,1000000,0\n", keys)
+	}
+	return with(bed, true).Append("later.asc", with(laterBed, laterSlants)["terrain.asc"]).Append("s.csv", "hours,storm_m\n0,0.3\n0.5,1.5\n1,0.3\n").
+		Append("study.toml", oneSeries+`sea = { edge = "east", level = "storm_m", cut_off = "dry", location = 1.1, scale = 0.22, shape = -0.05, record_years = 60 }
+scenario = [{ name = "works", terrain = "later.asc" }]
+`)
+}
+
+// onSmallerCells cuts each cell of a site of [madeUp] into parts × parts.
+func onSmallerCells(site brook.Site, parts int) brook.Site {
+	const header = "ncols %d\nnrows %d\nxllcorner 0\nyllcorner 0\ncellsize %v\n"
+	site = maps.Clone(site)
+	for name, text := range site {
+		var columns, rows int
+		var size float64
+		if _, err := fmt.Sscanf(text, header, &columns, &rows, &size); err != nil {
+			continue
+		}
+		heights, split := strings.SplitAfter(text, "\n")[5:], fmt.Appendf(nil, header, parts*columns, parts*rows, size/float64(parts))
+		for cell := range parts * parts * columns * rows {
+			split = append(split, heights[cell/(parts*parts*columns)*columns+cell/parts%columns]...)
+		}
+		site[name] = string(split)
+	}
+	return site
+}
+
 // A coveredSite is run with each of its numbers of years, in each mode.
 type coveredSite struct {
 	brook.Site
@@ -48,7 +88,8 @@ var coveredSites = map[string]coveredSite{
 	"a coast":              {banks(1.6, 2.3, gaugedSea+oneSeries+onStilts), []int64{1000, 20_000}, []int64{128}},
 	"a coast with drawn floors": {banks(1.6, 2.3, gaugedSea+oneSeries+onStilts).Replace("study.toml", "curves =", "occupancy = 'o.csv', curves =").
 		Append("o.csv", "occtype,first_floor_sd_m,value_minus_pct,value_plus_pct\nRES,0.2,0,0\n"), []int64{200, 2000}, []int64{128}},
-	"rain": {banks(2, 2.6, gaugedRain+openEnd+oneSeries+onStilts), []int64{500, 10_000}, []int64{128}},
+	"a creek that is straightened": {creeks(0.9, 0.96, false, "years = 100\n"), []int64{5000}, []int64{128}},
+	"rain":                         {banks(2, 2.6, gaugedRain+openEnd+oneSeries+onStilts), []int64{500, 10_000}, []int64{128}},
 	"two gauges and a levee that fails": {Site: banks(1.8, 3, gaugedRiver+gaugedSea+onStilts+`hydraulics = { series = "s.csv", manning_n = [0.025, 0.035, 0.05] }
 correlation = { river_sea = 0.6 }
 reach = [{ name = "dike", ends = [[300, 300], [300, 700]], fragility = [[2, 0], [3, 0.6]], breach_width = 60, breach_hours = 0.2 }]
@@ -64,38 +105,48 @@ func (c coverage) add(figure string, got, want, stated float64) {
 	c[figure] = append(c[figure], struct{ off, stated float64 }{max(math.Abs(got-want)-rounding*math.Abs(want), 0), stated})
 }
 
-// addRange wants each end to reach the true one, to within a twentieth of the width.
+// addRange wants each end to reach the true one.
 func (c coverage) addRange(figure string, got *Range, want Range) {
 	if got != nil {
-		c.add("range of "+figure, max(got.Low-want.Low, want.High-got.High, 0), 0, 0.05*(want.High-want.Low))
+		c.add("range of "+figure+", low end", max(got.Low, want.Low), want.Low, 0)
+		c.add("range of "+figure+", high end", min(got.High, want.High), want.High, 0)
 		c.add("range of "+figure+", not far too wide", max(want.Low-got.Low, got.High-want.High, 0), 0, 2*(want.High-want.Low))
 	}
 }
 
-func (c coverage) addLosses(r *Results, t *truth, ranges [3]Range) {
-	chances := t.chances()
-	for i, s := range r.Scenarios {
-		c.add(s.Name+" average", s.AverageAnnualLoss, t.average(i, chances), s.Errors.Total-s.Errors.Cells) // the truth has the same cells
+// truths has the figures on a study's own cells. Those on smaller cells are too dear for so many floods, so they differ from them as a few floods do.
+type truths struct{ own, few, fewOnSmaller trueFigures }
+
+// addBoth wants a figure's errors to hold the truth on smaller cells, and on its own cells without the error of those.
+func (c coverage) addBoth(figure string, index int, got float64, t truths, stated, ofCells float64) {
+	want := t.own[figure][index]
+	c.add(figure, got, want, stated-ofCells)
+	c.add(figure+" on smaller cells", got, want+t.fewOnSmaller[figure][index]-t.few[figure][index], stated)
+}
+
+func (c coverage) addLosses(r *Results, t truths, ranges [3]Range) {
+	for _, s := range r.Scenarios {
+		c.addBoth(s.Name+" average", 0, s.AverageAnnualLoss, t, s.Errors.Total, s.Errors.Cells)
 		for _, loss := range s.Losses {
-			c.add(fmt.Sprintf("%s %4d-year loss", s.Name, loss.ReturnPeriod), loss.Loss, t.periodLoss(i, loss.ReturnPeriod, chances), loss.Errors.Total)
+			c.addBoth(periodFigure(s.Name, loss.ReturnPeriod), 0, loss.Loss, t, loss.Errors.Total, loss.Errors.Cells)
 		}
 	}
 	d := r.Scenarios[1].Difference
-	c.add("difference", d.Mean, t.average(1, chances)-t.average(0, chances), d.Errors.Total-d.Errors.Cells)
+	c.addBoth("difference", 0, d.Mean, t, d.Errors.Total, d.Errors.Cells)
 	c.addRange("the average", r.Scenarios[0].Range, ranges[0])
 	c.addRange("the 100-year loss", r.Scenarios[0].Losses[slices.Index(headlinePeriods, 100)].Range, ranges[1])
 	c.addRange("the difference", d.Range, ranges[2])
 }
 
 // addMaps takes each of the baseline's cells that flood. A map's error is for nine in ten of those.
-func (c coverage) addMaps(s *Scenario, want map[string][]float64) {
+func (c coverage) addMaps(s *Scenario, t truths) {
 	for i, stated := range s.MapErrors {
-		for cell, value := range want[stated.Map] {
-			if i == 0 && s.WetChance[cell] > 0 && value < 0.999 {
-				c.add("map "+stated.Map, s.WetChance[cell], value, stated.High*s.WetChance[cell])
+		for cell, value := range t.own[stated.Map] {
+			if chance := s.WetChance[cell]; i == 0 && chance > 0 && value < 0.999 {
+				c.addBoth(stated.Map, cell, chance, t, (stated.High+stated.Cells)*chance, stated.Cells*chance)
 			} else if i > 0 && value > 0 {
 				const code = 0.005 // metres, to which a map is rounded
-				c.add("map "+stated.Map, float64(s.DepthMaps[i-1].Depths[cell]), value, stated.High+max(s.MapStep, code))
+				c.addBoth(stated.Map, cell, float64(s.DepthMaps[i-1].Depths[cell]), t, stated.High+stated.Cells+max(s.MapStep, code), stated.Cells)
 			}
 		}
 	}
@@ -112,7 +163,7 @@ func (c coverage) check(t *testing.T) {
 				missed++
 			}
 		}
-		fmt.Fprintf(&text, "\n%-48s held %5.1f%%, off by %9.3g, stated as %9.3g", figure, 100-100*missed/count, math.Sqrt(squares), stated)
+		fmt.Fprintf(&text, "\n%-50s held %5.1f%%, off by %9.3g, stated as %9.3g", figure, 100-100*missed/count, math.Sqrt(squares), stated)
 		if allowed := 0.1 + max(1/float64(*coverageSeeds)-0.005, 0); missed/count > allowed {
 			text.WriteString(" TOO NARROW")
 			t.Fail()
@@ -128,15 +179,13 @@ func TestEveryStatedErrorHoldsTheTruth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want := findTruth(load(t, site.Site, nil), max(4096, 256**coverageSeeds))
-			records, err := planner{want.study, t.TempDir(), Local{}}.doubtRecords(t.Context())
-			if err != nil {
-				t.Fatal(err)
+			const parts = 3
+			few := max(256, 8**coverageSeeds)
+			ranges, figures := want.ranges(), truths{
+				own:          want.figures(headlinePeriods, 1),
+				few:          findTruth(want.study, few).figures(headlinePeriods, 1),
+				fewOnSmaller: findTruth(load(t, onSmallerCells(site.Site, parts), nil), few).figures(headlinePeriods, parts),
 			}
-			var seeds [][32]byte
-			for _, record := range records {
-				seeds = append(seeds, record.File.Contract.JobSeed())
-			}
-			ranges, wantMaps := want.ranges(seeds), want.maps()
 			for mode, lengths := range map[string][]int64{sim.Fast: site.fast, sim.Full: site.full} {
 				for _, years := range lengths {
 					t.Run(fmt.Sprint(mode, years), func(t *testing.T) {
@@ -144,8 +193,8 @@ func TestEveryStatedErrorHoldsTheTruth(t *testing.T) {
 						found, dir := coverage{}, t.TempDir()
 						for seed := range int64(*coverageSeeds) {
 							results := run(t, load(t, site.Site, func(f *study.File) { f.Seed, f.Mode, f.Years = seed, mode, years }), dir, nil)
-							found.addLosses(results, want, ranges)
-							found.addMaps(&results.Scenarios[0], wantMaps)
+							found.addLosses(results, figures, ranges)
+							found.addMaps(&results.Scenarios[0], figures)
 						}
 						found.check(t)
 					})

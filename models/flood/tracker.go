@@ -3,6 +3,7 @@ package flood
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -132,6 +133,10 @@ func (t *Tracker) shardWork(job *Job) float64 {
 		return 0
 	case sim.Split:
 		return splitCost
+	case sim.Unsplit:
+		if strings.HasSuffix(job.Label, "-split") { // the host has split its cells
+			return splitCost
+		}
 	case sim.Fast:
 		return float64(job.number(1))
 	case sim.Full:
@@ -150,7 +155,7 @@ func (t *Tracker) Outlook() Outlook {
 	fixed, others, years, yearsBegun := t.fixedFloods, 0.0, float64(t.likelyYears*float64(len(t.study.Scenarios))), false
 	for job, done := range t.done {
 		switch job.File.Contract.Args[0] {
-		case sim.Flows, sim.Maps, sim.Split:
+		case sim.Flows, sim.Maps, sim.Split, sim.Unsplit:
 			fixed -= float64(float64(done) * t.shardWork(job))
 		case sim.Fast, sim.Full:
 			years, yearsBegun = years-float64(done*job.number(1)), true

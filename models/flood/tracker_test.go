@@ -46,7 +46,7 @@ func TestTheTimeLeftCountsTheJobsThatAreNotWrittenYet(t *testing.T) {
 	s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = sim.Full, 1000 })
 	references := len(sim.LikeliestPeriods(sim.Full))
 	job := &Job{File: &jobfile.Job{Contract: &contract.Contract{Shards: uint64(references), Args: []string{sim.Maps}}}}
-	before := time.Duration(references-5+splitFloods*splitCost) * time.Minute
+	before := time.Duration(references-5+len(sim.SplitPeriods)*(splitCost+1)) * time.Minute
 	for _, c := range []struct {
 		runner Runner
 		want   Outlook

@@ -2,6 +2,7 @@ package flood
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// A truth is what a study of [madeUp] should find. It shares the solver, the distributions and their refits with the study,
+// A truth is what a study of [madeUp] should find. It shares the solver and the distributions with the study,
 // and nothing else: it integrates over Halton's points, solves each one's flood, and prices that itself.
 type truth struct {
 	study  *study.Study
@@ -105,6 +106,9 @@ func (t *truth) solve(index int) truePoint {
 			event.Size = peak(0) * factor.Quantile(ofFactor)
 			flood = scenario.Site.SolveEvent(event)
 		}
+		if !slices.Equal(scenario.Site.River.Terrain.Bed, t.study.Scenarios[0].Site.River.Terrain.Bed) {
+			flood = scenario.Site.SolveEvent(event)
+		}
 		p.losses = append(p.losses, priceTruly(flood, &scenario, func(building int) float64 { return halton(1+index, dimension+1+building) }))
 	}
 	return p
@@ -171,22 +175,22 @@ func (t *truth) maps() map[string][]float64 {
 	return found
 }
 
-// ranges returns those of the baseline's average, of its 100-year loss and of the difference, over the records that some seeds draw.
-func (t *truth) ranges(seeds [][32]byte) (found [3]Range) {
-	const perScore, lowest, steps = 10, -8, 170
+// ranges returns those of the baseline's average, of its 100-year loss and of the difference, over many more records than a study draws.
+func (t *truth) ranges() (found [3]Range) {
+	const perScore, lowest, steps, records = 10, -8, 170, 8 * sim.Refits
 	var values [3][]float64
 	var refits [][]chance.Frequency
 	gauges := t.study.Gauges()
 	peaks := make([][steps]float64, len(gauges))
 	for i, g := range gauges {
-		refits = append(refits, g.Fitted().Refits(chance.NewSource(seeds[i]), sim.Refits, g.RecordYears()))
+		refits = append(refits, g.Fitted().Refits(chance.NewSource([32]byte{byte(1 + i)}), records, g.RecordYears()))
 		for step := range steps {
 			peaks[i][step] = g.Fitted().OfScore(min(max(lowest+float64(step)/perScore, -5.6), 5.6))
 		}
 	}
 	r, chances := t.correlation(), make([]float64, len(t.points))
 	logDensity := func(z [2]float64) float64 { return -(z[0]*z[0] - 2*r*z[0]*z[1] + z[1]*z[1]) / (2 * (1 - r*r)) }
-	for refit := range sim.Refits {
+	for refit := range records {
 		var moved [2][steps]float64 // each peak's score under this refit
 		for i := range gauges {
 			for step, peak := range peaks[i] {
@@ -209,7 +213,34 @@ func (t *truth) ranges(seeds [][32]byte) (found [3]Range) {
 	}
 	for i := range found {
 		slices.Sort(values[i])
-		found[i] = Range{values[i][sim.Refits/20], values[i][sim.Refits*19/20]}
+		found[i] = Range{values[i][records/20], values[i][records*19/20]}
+	}
+	return found
+}
+
+// trueFigures has a value for each loss, and for each cell of each map, by their names.
+type trueFigures map[string][]float64
+
+func periodFigure(scenario string, period int) string {
+	return fmt.Sprintf("%s %4d-year loss", scenario, period)
+}
+
+// figures returns them for a terrain whose cells were cut into an odd number of parts. A map has the middle of each whole cell.
+func (t *truth) figures(periods []int, parts int) trueFigures {
+	chances, columns := t.chances(), t.study.Frame.Columns
+	found := trueFigures{"difference": {t.average(1, chances) - t.average(0, chances)}}
+	for i, s := range t.study.Scenarios {
+		found[s.Name+" average"] = []float64{t.average(i, chances)}
+		for _, period := range periods {
+			found[periodFigure(s.Name, period)] = []float64{t.periodLoss(i, period, chances)}
+		}
+	}
+	for name, values := range t.maps() {
+		for cell, value := range values {
+			if cell/columns%parts == parts/2 && cell%parts == parts/2 {
+				found[name] = append(found[name], value)
+			}
+		}
 	}
 	return found
 }

@@ -6,25 +6,29 @@ package hydro
 const (
 	// The parts are spread over easePerMetre seconds for each of a cell's side, up to longestEase. On larger cells, friction leaves no pile.
 	easedParts, easePerMetre, longestEase = 32, 16, 300
-	// harmlessLeap is the share of its peak by which an inflow may rise in that time. Its pile is then lower than the peak's own water.
-	harmlessLeap = 0.5
+	// An inflow may rise by harmlessRise of its peak in that time, and no faster by harmlessLeap. Its pile is then lower than the peak's own water.
+	harmlessRise, harmlessLeap = 0.5, 0.125
 )
 
 // An easedFlow is an inflow's in one flood.
 type easedFlow struct {
 	flow          Series
 	size, seconds float64 // it has no seconds unless it leaps
+	// start is its first flow, if that is its only leap. Only that much is eased, since averaging it all would blunt a sharp peak.
+	start float64
 }
 
 func ease(r *River, flow Series, size float64) easedFlow {
 	e, seconds := easedFlow{flow: flow, size: size}, min(easePerMetre*r.Terrain.CellSize, longestEase)
-	var peak, leap float64
+	var peak, rise, leap float64
 	for _, p := range flow {
-		now := e.asWritten(p.Seconds)
-		peak, leap = max(peak, now), max(leap, now-e.asWritten(p.Seconds-seconds))
+		now, justBefore := e.asWritten(p.Seconds), max(p.Seconds-float64(seconds*(harmlessLeap/harmlessRise)), 0)
+		peak, rise, leap = max(peak, now), max(rise, now-e.asWritten(p.Seconds-seconds)), max(leap, now-e.asWritten(justBefore))
 	}
-	if leap > harmlessLeap*peak {
+	if rise > harmlessRise*peak || leap > harmlessLeap*peak {
 		e.seconds = seconds
+	} else if start := e.asWritten(0); start > harmlessLeap*peak {
+		e.seconds, e.start = seconds, start
 	}
 	return e
 }
@@ -39,6 +43,9 @@ func (e easedFlow) asWritten(seconds float64) float64 {
 func (e easedFlow) at(seconds float64) (flow float64) {
 	if e.seconds == 0 {
 		return e.asWritten(seconds)
+	}
+	if e.start > 0 {
+		return e.asWritten(seconds) - float64(e.start*max(1-seconds/e.seconds, 0))
 	}
 	for part := range easedParts {
 		flow += e.asWritten(seconds - float64(e.seconds*float64(part)/easedParts))

@@ -21,6 +21,10 @@ func main() {
 		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
 	case len(args) == 1 && args[0] == sim.Split:
 		solveSplit()
+	case len(args) == 1 && args[0] == sim.Unsplit:
+		flood := solvePilot()
+		kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+		kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 	case len(args) == 1 && args[0] == sim.Observed:
 		solveObserved()
 	case len(args) == 1 && args[0] == sim.Grid:
@@ -34,7 +38,7 @@ func main() {
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, observed, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 
@@ -61,7 +65,7 @@ func writeRung(flood sim.Flood, chance float64) {
 }
 
 func solveSplit() {
-	site, reference := read[sim.Site](sim.SiteInput), sim.Reference{Period: sim.SplitPeriods[kernel.Shard()]}
+	site, reference := read[sim.Site](sim.SiteInput), (*read[sim.Pilots](sim.PilotsInput))[kernel.Shard()].Reference
 	depths, tiles := sim.SolveSplit(*site, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).EventOf(reference))
 	kernel.WriteF64(sim.DepthsOutput, depths...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)

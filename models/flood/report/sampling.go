@@ -55,7 +55,7 @@ func describeMapErrors(results *flood.Results, s *flood.Scenario) []Fact {
 	chances := s.MapErrors[0]
 	text := fmt.Sprintf("In %s, a cell's chance of being wet is within %.1f%% of itself in half of the cells that flood, and within %.1f%% in nine of ten.", s.Name, 100*chances.Typical, 100*chances.High)
 	if results.Mode != sim.Full {
-		return []Fact{{topic, text + " Each map of depth is one solved flood, and has no error of sampling."}}
+		return []Fact{{topic, text + " Each map of depth is one solved flood, and has no error of sampling." + describeMapCells(s.MapErrors)}}
 	}
 	var depths []string
 	for i, m := range s.MapErrors[1:] {
@@ -64,5 +64,16 @@ func describeMapErrors(results *flood.Results, s *flood.Scenario) []Fact {
 	if len(depths) > 0 {
 		text += fmt.Sprintf(" Likewise, the maps of depth are within %s. Counting depths in steps adds up to %.0f cm.", strings.Join(depths, ", "), 100*s.MapStep)
 	}
-	return []Fact{{topic, text + " All that is with 95% confidence."}}
+	return []Fact{{topic, text + " All that is with 95% confidence." + describeMapCells(s.MapErrors)}}
+}
+
+func describeMapCells(maps []flood.MapError) string {
+	metres := 0.0
+	for _, m := range maps[1:] {
+		metres = max(metres, m.Cells)
+	}
+	if metres == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" In nine cells of ten, far smaller cells could move a chance by another %.1f%% of itself, and a depth by %.0f cm.", 100*maps[0].Cells, math.Ceil(100*metres))
 }

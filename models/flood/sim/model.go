@@ -22,14 +22,15 @@ import (
 // The kernel's first argument. Fast and Full take the years in a shard as a second, and Full then the
 // counters in a word and the number of its first year. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
-	Flows  = "flows"
-	Grid   = "grid"
-	Record = "record"
-	Maps   = "maps"
-	Probe  = "probe"
-	Split  = "split"
-	Fast   = "fast"
-	Full   = "full"
+	Flows   = "flows"
+	Grid    = "grid"
+	Record  = "record"
+	Maps    = "maps"
+	Probe   = "probe"
+	Split   = "split"
+	Unsplit = "unsplit"
+	Fast    = "fast"
+	Full    = "full"
 
 	Observed = "observed" // solves an Event for a row of DepthsOutput and of NearestOutput
 )

@@ -2,7 +2,7 @@ package sim
 
 import "slices"
 
-// SplitPeriods are those of the references that a split job solves. They are among the LikeliestPeriods of full mode, and all but the first of fast mode too.
+// SplitPeriods are those of the floods that a study solves again on smaller cells.
 var SplitPeriods = []float64{2, 10, 50, 500}
 
 // SolveSplit floods a site with each cell cut into four, and returns rows of DepthsOutput and TilesOutput.

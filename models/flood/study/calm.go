@@ -16,7 +16,8 @@ type CalmDay struct {
 	Flows []hydro.Point // one for each inflow, where the size is that of the yearly flood
 	// Sea and Surge are as in [hydro.Sea].
 	Sea, Surge hydro.Series
-	staysOut   bool
+	// HighestPool, unless it is nil, lowers the level at which water that is cut off from the sea starts.
+	HighestPool *float64
 }
 
 // Calm is what a study's files say of a calm day. They describe floods, so they may only put it between two.
@@ -26,6 +27,8 @@ type Calm struct {
 	Keys []string
 	// Beyond those lie two less likely readings of the inflows: that they are usually Dry, and that one which never falls is not in flood at all.
 	Dry, Steady []hydro.Point
+	// FarEbb is the low day with a lower low water, if the table shows no tide. Its lowest row may then be the mean sea, or a high tide.
+	FarEbb *CalmDay
 }
 
 func (l *loader) calm(river *hydro.River) error {
@@ -89,7 +92,13 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	if err != nil {
 		return err
 	}
-	c.Low.Sea = ordinaryTide(levels, high, hydro.SettlingEnd(max(river.Seconds, river.MostSeconds)))
+	until, lowest := hydro.SettlingEnd(max(river.Seconds, river.MostSeconds)), extremesOf(levels).least
+	c.Low.Sea = ordinaryTide(levels, high, until)
+	if f.CalmLevel != nil && len(storm) > 1 && deepestEbb(storm) < leastTide {
+		mean := min(lowest, high-usualTide/2)
+		tide := hydro.Series{{Base: mean - (high - mean)}, {Seconds: TideSeconds / 2, Base: high}}
+		c.FarEbb = &CalmDay{Sea: ordinaryTide(tide, high, until), HighestPool: &mean}
+	}
 	if c.High.Sea = c.Low.Sea; known {
 		return nil
 	}
@@ -100,15 +109,18 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	return nil
 }
 
-// AtLowWater returns the day with a sea that ebbs from its high tide, and stays out. That leaves a lagoon full to its bar.
-func (d CalmDay) AtLowWater() (_ CalmDay, highTide float64) {
-	tide := extremesOf(d.Sea)
-	tide.most += extremesOf(d.Surge).most
-	return CalmDay{Flows: d.Flows, Sea: hydro.Series{{Base: tide.most}, {Seconds: TideSeconds / 2, Base: tide.least}}, staysOut: true}, tide.most
+// AtLowWater returns the day with a sea that stays there.
+func (d CalmDay) AtLowWater() CalmDay {
+	return CalmDay{Flows: d.Flows, Sea: hydro.Series{{Base: extremesOf(d.Sea).least}}}
 }
 
-// HasTide reports whether its sea keeps moving.
-func (d CalmDay) HasTide() bool { return len(d.Sea) > 1 && !d.staysOut }
+// HighTide returns its highest level, given the yearly flood's size.
+func (d CalmDay) HighTide(size float64) float64 {
+	return highestOf((&hydro.Sea{Level: d.Sea, Surge: d.Surge}).Levels(size))
+}
+
+// HasTide reports whether its sea moves.
+func (d CalmDay) HasTide() bool { return len(d.Sea) > 1 }
 
 // InTheSea counts the buildings whose ground an ordinary high tide can reach in a scenario.
 func (s *Study) InTheSea(scenario int) (buildings int) {

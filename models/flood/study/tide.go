@@ -10,6 +10,9 @@ import (
 // TideSeconds is the usual time from one high water to the next.
 const TideSeconds = 12.42 * hour
 
+// An ebb of under leastTide metres may be a gauge's ripple. usualTide is a common range.
+const leastTide, usualTide = 0.1, 2
+
 // tideShape is the share of its range that a tide has risen, at each twelfth of that time from low water.
 var tideShape = [...]float64{0, 0.067, 0.25, 0.5, 0.75, 0.933, 1, 0.933, 0.75, 0.5, 0.25, 0.067}
 
@@ -42,6 +45,10 @@ const sameLevel = 1e-6
 // highTideOf returns the high tide that a table of levels shows, or its first level if that is higher.
 // A surge lifts low water as much as high water, so the deepest ebb between two high waters is the tide's own range.
 func highTideOf(levels hydro.Series) float64 {
+	return max(extremesOf(levels).least+deepestEbb(levels), levels[0].Base)
+}
+
+func deepestEbb(levels hydro.Series) float64 {
 	later := make([]float64, len(levels)) // the highest from each row on
 	highest := levels[len(levels)-1].Base
 	for i, p := range slices.Backward(levels) {
@@ -53,5 +60,5 @@ func highTideOf(levels hydro.Series) float64 {
 		earlier = max(earlier, p.Base)
 		ebb = max(ebb, min(earlier, later[i])-p.Base)
 	}
-	return max(extremesOf(levels).least+ebb, levels[0].Base)
+	return ebb
 }

@@ -103,7 +103,7 @@ type trial struct {
 }
 
 func newTrial(site sim.Site, size int, solve Solver) trial {
-	site.Plots = probes(&site.River.Terrain)
+	site.Plots = Probes(&site.River.Terrain, mostProbes)
 	finest := Smallest(&site.River, PilotBytes)
 	return trial{&site, new(New(&site.River, finest).Site(site)), new(New(&site.River, size).Site(site)), finest, size, solve}
 }

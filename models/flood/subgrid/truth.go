@@ -40,9 +40,9 @@ func pilotsOf(tunings ...hydro.Tuning) (all sim.Pilots) {
 	return all
 }
 
-// probes returns a cell in each square of a lattice. Their places in the squares vary, so that they keep step with no blocks.
-func probes(t *hydro.Terrain) (plots []sim.Plot) {
-	apart, scatter := probesApart(t), uint32(1)
+// Probes returns a cell in each square of a lattice, which has at most about so many. Their places in the squares vary, so that they keep step with no blocks.
+func Probes(t *hydro.Terrain, most int) (plots []sim.Plot) {
+	apart, scatter := probesApart(t, most), uint32(1)
 	for top := 0; top < t.Rows; top += apart {
 		for left := 0; left < t.Columns; left += apart {
 			scatter = scatter*1664525 + 1013904223
@@ -55,8 +55,8 @@ func probes(t *hydro.Terrain) (plots []sim.Plot) {
 	return plots
 }
 
-func probesApart(t *hydro.Terrain) int {
-	return int(math.Ceil(math.Sqrt(float64(len(t.Bed)) / mostProbes)))
+func probesApart(t *hydro.Terrain, most int) int {
+	return int(math.Ceil(math.Sqrt(float64(len(t.Bed)) / float64(most))))
 }
 
 // truth is the pilot floods on the finest cells.
@@ -76,7 +76,7 @@ const groups = tiles * tiles * pilots
 
 func newTruth(site *sim.Site, depths [][]float64) *truth {
 	t, terrain := &truth{site: site, depths: depths, growth: make([]float64, groups*pilots), patches: map[[2]int][]int{}}, &site.River.Terrain
-	side, inRiver, onLand := patchSide*probesApart(terrain), 0, 0
+	side, inRiver, onLand := patchSide*probesApart(terrain, mostProbes), 0, 0
 	for probe, depth := range depths[0] {
 		if depth > river {
 			inRiver++

@@ -1,0 +1,72 @@
+package flood
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+)
+
+func TestNoSeaHidesAPierBelowALake(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	const gauged = `flows = { unit = "m3/s", log_mean = 1.8, log_sd = 0.1, log_skew = 0, sizes = 2, extra_sizes = 0 }
+inflow = { edge = "west", from = 100, to = 200, hydrograph = "q_m3s", calm_flow = `
+	for name, c := range map[string]struct {
+		columns    int
+		bank       float64
+		coast      func(x, y float64) float64
+		keys, want string
+	}{
+		"a storm that is written high": {17, 4, func(_, _ float64) float64 { return -4 }, `flows = { unit = "m3/s" }
+inflow = { edge = "west", from = 100, to = 200, flow = "q_m3s", calm_flow = 2 }
+sea = { edge = "east", level = "storm_m", cut_off = "dry", location = 1.5, scale = 0.5, shape = 0, sizes = 2, extra_sizes = 0 }`, `such as "pier"`},
+		"a wall": {17, 2, func(x, _ float64) float64 { return 6 - (x-1450)/10 }, gauged + `2 }
+culvert = [{ ends = [[1350, 150], [1550, 150]], width = 10, height = 3, flap = true }]
+sea = { edge = "east", level = "tide_m", cut_off = "dry" }`, "[pier]"},
+		"a lagoon that drains slowly": {47, 4, func(x, y float64) float64 {
+			switch {
+			case x != 4450:
+				return -2
+			case y == 150:
+				return 0.9
+			}
+			return 9
+		}, gauged + `0.4 }
+culvert = [{ ends = [[4350, 350], [4550, 350]], diameter = 2 }]
+sea = { edge = "east", level = "tide_m", cut_off = "wet" }`, "has not come through"},
+	} {
+		site := madeUp(c.columns, 5, 100, func(x, y float64) float64 {
+			if x > 1400 {
+				return c.coast(x, y)
+			}
+			return max(lakeAndRiver(x, y), 4.5) - 10 + c.bank
+		}, "pier,1150,150,RES,0,500000,0\n", "years = 20\nhydraulics = { series = 's.csv', highest_dam = 9 }\n"+c.keys).
+			Append("s.csv", hourly("hours,q_m3s,tide_m,storm_m", 48, func(h float64) string {
+				rise := math.Exp(-(h - 20) * (h - 20) / 60)
+				return fmt.Sprintf("%.2f,%.3f,%.3f", 1+100*rise, -math.Cos(h*math.Pi/6), 3.5*rise)
+			}))
+		if got := whoIsLeftOut(t, site, "fast"); !strings.Contains(got, c.want) {
+			t.Errorf("with %s: %s", name, got)
+		}
+	}
+}
+
+func TestATableOfSurgesIsNotTakenToShowLowWater(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	for _, lowest := range []float64{0, 1} { // the mean sea, and high tide
+		site := madeUp(12, 7, 100, func(x, y float64) float64 {
+			return []float64{-4, -4, 6, []float64{6, -2, -2, -2, 0.6, 1.6, 6}[int(y/100)] + x/20000}[min(int(x/100), 3)]
+		}, "low,650,450,RES,0,500000,0\n", `years = 20
+hydraulics = { series = "s.csv" }
+culvert = [{ ends = [[350, 250], [150, 250]], width = 2, height = 2 }]
+sea = { edge = "west", level = "storm_m", cut_off = "wet", calm_level = 1, location = 2.6, scale = 0.15, shape = 0, sizes = 2, extra_sizes = 0 }
+`).Append("s.csv", fmt.Sprintf("hours,storm_m\n0,%[1]v\n33,2\n78,%[1]v\n", lowest))
+		if got := whoIsLeftOut(t, site, "fast"); !strings.HasSuffix(got, "between two high waters") {
+			t.Errorf("with a lowest row of %v: %s", lowest, got)
+		}
+	}
+}
