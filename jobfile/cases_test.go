@@ -122,7 +122,7 @@ func TestNoFormattedNumberOrErrorReachesAModel(t *testing.T) {
 func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 	for _, cells := range []string{
 		"Ada|Bea|1953", "12|12a|13|J-7", "2027-01-04|04.01.2027|1/4/27|12:30", "1.5||NA|nan|-|-9999|1e-3|1.0D+03", "1|2|3|6", "1|2|3|6|12|24", "5|10|15|30|60|120", "10|20|30", "24|48|72|144", "12.5|37.5|25|75", "123|456|579", "1e308|1e-9|1.7e308",
-		"10 min|6h", "1|2|3|6|12|24|48|96|192", "10m|30m", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north", "RS 12.34|km 10.25|TOP 10|CAD2", "raise the $5 levy|plan B for €2",
+		"10 min|6h", "1|2|3|6|12|24|48|96|192", "10m|30m", "100-year|RCP 4.5|12 500 Main St", "1.2.3|10.0.0.1|1,2,3", "EPSG:4326|host:500|#north", "RS 12.34|km 10.25|TOP 10|CAD2|kr1|Fr. 13.05.2022", "raise the $5 levy|plan B for €2",
 	} {
 		text, want := "id,x\n", contract.Encoder{}
 		for cell := range strings.SplitSeq(cells, "|") {
@@ -134,7 +134,7 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 		}
 	}
 	for _, text := range []string{"season,x\nwinter,10\nspring,20\nsummer,30\n", "x,breach\n5,none\n5,partial\n5,total\n", "x,note\n10,light\n20,usual\n30,\n",
-		"year,x\ndry,10\nwet,30\naverage,20\n", "tide,x\nlow,1\nhigh,3\nspring,4\nmean,2\n", "breach,x\ntotal,100\npartial,50\nnone,0\n"} {
+		"pumps,x\nall pumps,3\ntwo pumps,2\none pump,1\n", "year,x\ndry,10\nwet,30\naverage,20\n", "tide,x\nlow,1\nhigh,3\nspring,4\nmean,2\n", "breach,x\ntotal,100\npartial,50\nnone,0\n"} {
 		if _, err := rowsOf(text, "{x}"); err != nil {
 			t.Errorf("%q gave %v", text, err)
 		}

@@ -32,7 +32,7 @@ const (
 	beforeAmount = `^(\pL{1,3}[\p{Sc}\pZ])?[-+\pZ` + amountMarks + `]*`
 	afterAmount  = `[-\pZ` + amountMarks + `]*([\pL°]\PZ{0,9})?$`
 	// A currency's code is left out if it is also a word, such as TOP or ALL.
-	currency     = `(\pL{0,3}\p{Sc}|AUD|BRL|CAD|CHF|CNY|CZK|DKK|EUR|GBP|HUF|INR|JPY|MXN|NOK|NZD|PLN|SEK|USD|ZAR|Fr\.|kr\.?|Kč|Rs\.?|zł)`
+	currency     = `(\pL{0,3}\p{Sc}|AUD|BRL|CAD|CHF|CNY|CZK|DKK|EUR|GBP|HUF|INR|JPY|MXN|NOK|NZD|PLN|SEK|USD|ZAR|kr\b\.?|Kč|Rs\b\.?|zł)`
 	magnitude    = `(?i:thousand|[mb]illion\pL{0,2}|mio|mln|mrd|bn)\.?`
 	markedDigits = `(\d*,\d+([eE][-+]?\d+)?|[1-9]\d{0,2}((,\d\d\d?)*,\d{3}(\.\d+)?|(\.\d{3})+(\.\d{3}|,\d+)|([\pZ'’]\d{3})+([.,]\d+)?))`
 )

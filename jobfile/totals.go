@@ -31,8 +31,7 @@ type totals struct {
 	// isMean says that a cell is its column's mean, to within a spreadsheet's rounding.
 	isMean     bool
 	lacksACell bool
-	rows       int
-	// headLine is the first row's, if that has a word for a total which the second lacks.
+	// headLine is the first row's, if that is labelled as a total.
 	headLine int
 }
 
@@ -66,10 +65,8 @@ func (t *totals) add(line int, row, used []string) error {
 			t.addValue(&t.sums[i], value)
 		}
 	}
-	if t.rows++; t.rows == 1 {
+	if t.before == nil && slices.ContainsFunc(row, totalLabel.MatchString) {
 		t.headLine = line
-	} else if t.rows == 2 && !hasOwnTotalWord(t.before, t.latest) {
-		t.headLine = 0
 	}
 	if t.isNear && hasOwnTotalWord(t.latest, t.before) {
 		return errTotals(line)

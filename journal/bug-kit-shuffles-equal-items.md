@@ -8,6 +8,8 @@
 
 **Fix.** The kit has its own `qsort`, a merge sort.
 
-**Cost.** A sort takes memory for a copy of its items, as on Linux.
+**Cost.** A sort takes memory for half of its items, and is slower if it can get less.
 
 **Test.** `TestAModelIsRightOrFails` sorts lists of 0 to 200 items.
+
+**What failed.** The first fix needed room for a whole copy. A tester, a model, showed that a sort of 136 MB then failed a job that had fitted. The test now also sorts with no memory left.

@@ -13,3 +13,5 @@
 **Test.** `TestCPlusPlus` and `TestAModelIsRightOrFails` failed without it.
 
 The tester also divided a negative `long` by an `unsigned`. That is unsigned arithmetic in a kernel, and [stays open](bug-kit-misses-unsigned-overflow.md).
+
+**What failed.** At first a negative difference of two `uint_fast32_t` stopped the shard, though it becomes the same `int_fast32_t` as on Linux. A second tester saw that.

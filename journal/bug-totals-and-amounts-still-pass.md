@@ -11,3 +11,5 @@
 **Cost.** A true case that looks like one of these must be moved, and a column of such names must be in `text_columns`.
 
 **Test.** `TestAnUnclearTableIsRefusedWithItsCause` and `TestNoFormattedNumberOrErrorReachesAModel` failed without it. The tester's script passes.
+
+**What failed.** A second tester showed that the first fix refused `all pumps,3` above two and one, the id `kr1` and the date `Fr. 13.05.2022`. Those pass again. A first case `total,100` above 75 and 25 is still refused, since it reads both ways.

@@ -19,15 +19,15 @@ struct check {
 };
 
 /* int_fast16_t and int_fast32_t are longs on Linux. */
-static int is_fast(const struct type *type) {
+static int is_fast(const struct type *type, int is_unsigned) {
 	const char *found = strstr(type->name, "int_fast");
-	return found && found[-1] != 'u' && strchr("13", found[strlen("int_fast")]);
+	return found && (found[-1] == 'u') == is_unsigned && strchr("13", found[strlen("int_fast")]);
 }
 
 static int is_long(const struct type *type) {
-	return strstr(type->name, "'long'") || strstr(type->name, "const long'") || strstr(type->name, "volatile long'") || is_fast(type);
+	return strstr(type->name, "'long'") || strstr(type->name, "const long'") || strstr(type->name, "volatile long'") || is_fast(type, 0);
 }
-static int is_unsigned_long(const struct type *type) { return strstr(type->name, "unsigned long'") != NULL; }
+static int is_unsigned_long(const struct type *type) { return strstr(type->name, "unsigned long'") || is_fast(type, 1); }
 
 __attribute__((noreturn)) static void stop_at(struct place place, const char *what) {
 	__kit_stop("%s at %s:%u. " LONG_IS_SHORT " If the model is right all the same, build it with -fwrapv.",

@@ -7,6 +7,8 @@
 #include <string.h>
 #include <unistd.h>
 
+void *__real_malloc(size_t);
+
 static int descend(int mebibytes) {
 	volatile char frame[1 << 20];
 	frame[mebibytes] = 1;
@@ -40,7 +42,11 @@ int main(int count, char **args) {
 		result = descend(7);
 	if (strcmp(args[1], "deeper") == 0)
 		result = descend(9);
-	if (strcmp(args[1], "sort") == 0)
+	if (strcmp(args[1], "sort with no room") == 0)
+		for (size_t size = 1 << 26; size > 0; size /= 2)
+			while (__real_malloc(size))
+				continue;
+	if (strncmp(args[1], "sort", 4) == 0)
 		result = missorted();
 	if (strcmp(args[1], "empty") == 0)
 		result = chdir("/out") == 0 && fopen("file", "w") && !fopen("", "r");
@@ -69,6 +75,8 @@ int main(int count, char **args) {
 		unsigned char byte = large;
 		size_t hash = (unsigned long long)large * 0x100000001b3;
 		long below_zero = strlen(args[1]) - 9;
+		int_fast32_t fall = (uint_fast32_t)count - (uint_fast32_t)5;
+		below_zero += fall + 3;
 		sscanf("3000000000 7", "%lld %ld", &large, &result);
 		result += (100 * count << 24 < 0) + byte + (hash * hash != 1) + (below_zero << 2);
 	}
