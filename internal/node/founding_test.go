@@ -307,7 +307,7 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.stop("c1", "g1", "k1")
 	p.check(errors.Join(os.RemoveAll(data), os.Rename(old, data)))
 	p.start("c1", "g1", "k1")
-	p.awaitReady("c1")
+	p.awaitReadyOrHalted("c1") // by their receipts
 	p.eventually("the gateway gives its reason", func() bool {
 		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "before a restore")
 	})

@@ -71,7 +71,7 @@ func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) {
 	p.start("c4", "c2", "c3", "g1")
 	p.awaitHalt("replaced by a restore")
 	p.eventually("the old coordinators no longer say that they are at work", func() bool { return !p.isReady("c2") && !p.isReady("c3") })
-	p.eventually("a local pool would still start", func() bool { return launch.Ready(t.Context(), launch.Node{Monitor: p.config("c2").Monitor}) == nil })
+	p.awaitReadyOrHalted("c2")
 	if _, err := p.operator(0).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "would halt") {
 		t.Errorf("a new epoch of the old pool: %v", err)
 	}

@@ -228,3 +228,9 @@ func TestNoWitnessHaltsAPoolWithAForgeryOrTheReceiptOfADrill(t *testing.T) {
 		t.Error(halted)
 	}
 }
+
+// awaitReadyOrHalted waits as `tidepool up` does.
+func (p *pool) awaitReadyOrHalted(name string) {
+	p.t.Helper()
+	p.eventually(name+" is ready or halted", func() bool { return launch.Ready(p.t.Context(), launch.Node{Monitor: p.config(name).Monitor}) == nil })
+}
