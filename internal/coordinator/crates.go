@@ -198,6 +198,16 @@ func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made ke
 	})
 }
 
+// dismissNeedlessMenders is for files that have come back, as when a bucket has denied them for a moment. Their readers would wait for the mender.
+func (r *valueFetcher) dismissNeedlessMenders() {
+	isMissing := func(object *schema.Object) bool { return r.config.Inventory.IsMissing(nameOf(object)) }
+	for _, mender := range r.ledger.NeedlessMenders(r.dispatcher.JobsLackingFiles(), isMissing) {
+		r.fetching.crating.lossesAsked++
+		r.Propose(&schema.Command{Op: &schema.Command_Cancel{Cancel: mender.ID()}}, func(ledger.Outcome) {}) // it may have ended
+		r.Propose(&schema.Command{Op: &schema.Command_Delete{Delete: mender.ID()}}, func(ledger.Outcome) { r.fetching.crating.lossesAsked-- })
+	}
+}
+
 // reviewLostCrates has the files made again that no disk has any more.
 func (r *valueFetcher) reviewLostCrates(now time.Duration) {
 	all, inventory := &r.fetching.crating, r.config.Inventory
@@ -205,6 +215,9 @@ func (r *valueFetcher) reviewLostCrates(now time.Duration) {
 		return
 	}
 	all.lossesDue = now + lossReview
+	if inventory != nil {
+		r.dismissNeedlessMenders()
+	}
 	losses := r.ledger.SourcesWithDroppedFiles(r.dispatcher.JobsLackingFiles())
 	if inventory != nil && inventory.Counts().Lost > 0 {
 		losses = append(losses, r.ledger.JobsLackingCrates(func(object *schema.Object) bool { return inventory.IsLost(nameOf(object)) })...)

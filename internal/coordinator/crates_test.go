@@ -213,6 +213,26 @@ func TestLostFilesOfASealedJobAreMadeAgain(t *testing.T) {
 	}
 }
 
+func TestAMenderGoesOnceItsFilesAreFound(t *testing.T) {
+	f := newFilesRig(t, 1, 1, 2, 3)
+	source := f.submit(30, &schema.Order{})
+	f.wantEndedWithItsFiles(source)
+	name := nameOf(f.core.ledger.CratedRuns(source, 11, 12)[0].Crate)
+	crate := f.shelf[name]
+	f.delays = func(lease *wire.Lease) bool { return f.core.ledger.Job(lease.Block.Job).Order().Mends != 0 }
+	mender := f.awaitMender(source, 11)
+	f.do(f.readerOf(source, 5, schema.Assurance_ASSURANCE_STANDARD))
+	reader := f.core.ledger.Job(f.lastID)
+	if f.pass(10 * time.Second); !mender.Running() || reader.Runs() > 0 {
+		t.Fatalf("while the files are lost, the mender is %v, and the reader has had %d runs", mender.State(), reader.Runs())
+	}
+	f.shelf[name] = crate
+	f.inventory.SetHeld(true, name)
+	f.until("the mender had gone", mender.Deleted)
+	f.wantEndedWithItsFiles(reader)
+	f.wantEndedWithItsFiles(source)
+}
+
 func TestFilesThatComeOutOtherwiseTheSecondTimeAreNotTaken(t *testing.T) {
 	f := newFilesRig(t, 1, 1, 2, 3)
 	j := f.submit(30, &schema.Order{})

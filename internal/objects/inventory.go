@@ -275,6 +275,9 @@ func (v *Inventory) SetLost(name Name) {
 // IsLost reports whether [Inventory.SetLost] still holds for an object.
 func (v *Inventory) IsLost(name Name) bool { return v.stateOf(name).lost }
 
+// IsMissing reports whether the shelf should have a sound copy of an object, and has none.
+func (v *Inventory) IsMissing(name Name) bool { return v.stateOf(name).missing() }
+
 // Held returns what the shelf has sound copies of, oldest first.
 func (v *Inventory) Held() []Name {
 	names := v.all(state.held)

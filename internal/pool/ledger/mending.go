@@ -59,6 +59,29 @@ func (book *valueBook) MenderOf(j *Job) *Job {
 	return nil
 }
 
+// NeedlessMenders returns those whose jobs have all their files after all. It looks at the running ones, and at those that some readers wait for.
+func (book *valueBook) NeedlessMenders(readers []uint64, isMissing func(*schema.Object) bool) (menders []*Job) {
+	var mended []uint64
+	for _, j := range book.open {
+		if id := j.record.Order.Mends; id != 0 {
+			mended = append(mended, id)
+		}
+	}
+	for _, id := range readers {
+		mended = append(mended, book.Job(id).record.Order.KeptBy...)
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(mended))) {
+		crates := book.crates[id]
+		if len(crates) == 0 || slices.ContainsFunc(crates, func(c *schema.Crate) bool { return isMissing(c.Object) }) {
+			continue
+		}
+		if j := book.Job(id); book.MenderOf(j) != nil && j.Dispute() == nil {
+			menders = append(menders, book.MenderOf(j))
+		}
+	}
+	return menders
+}
+
 // ReadsLostFiles reports whether one of the jobs whose files j reads has a mender, or needs one.
 func (book *valueBook) ReadsLostFiles(j *Job) bool {
 	return slices.ContainsFunc(j.record.Order.KeptBy, func(id uint64) bool {
