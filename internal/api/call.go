@@ -173,7 +173,9 @@ const lifeInterval = 400 * time.Millisecond
 
 // showLife sends interim answers until stop is called, if the client has asked for them.
 // So it can tell long work, or a slow link, from a frozen gateway. Nothing else may use the response meanwhile.
-func (c *call) showLife() (stop func()) {
+func (c *call) showLife() (stop func()) { return c.showLifeEvery(lifeInterval) }
+
+func (c *call) showLifeEvery(interval time.Duration) (stop func()) {
 	if c.Header.Get(client.LifeHeader) == "" {
 		return func() {}
 	}
@@ -184,7 +186,7 @@ func (c *call) showLife() (stop func()) {
 			select {
 			case <-stopping:
 				return
-			case <-time.After(lifeInterval):
+			case <-time.After(interval):
 				c.response.WriteHeader(http.StatusProcessing)
 			}
 		}

@@ -43,5 +43,5 @@ func (s *server) getJobFile(c *call, job snapshot) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return resumed(c, download{"application/octet-stream", "", copying(file)}), nil
+	return s.resumedFromObjects(c, download{"application/octet-stream", "", copying(file)}), nil
 }

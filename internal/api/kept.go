@@ -61,7 +61,7 @@ func (s *server) getKeptDigests(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return resumed(c, download{"application/octet-stream", "", func(w io.Writer) error {
+	return s.resumedFromObjects(c, download{"application/octet-stream", "", func(w io.Writer) error {
 		return s.node.EachKeptDigest(c.Context(), r.job.id, r.output, r.start, r.end, func(digest contract.Digest) error {
 			var encoded contract.Encoder
 			encoded.Digest(digest)
@@ -92,7 +92,7 @@ func (s *server) getKeptFile(c *call) (any, error) {
 }
 
 func (s *server) keptDownload(c *call, r keptRange, filename string) download {
-	return resumed(c, download{"application/octet-stream", filename, func(w io.Writer) error {
+	return s.resumedFromObjects(c, download{"application/octet-stream", filename, func(w io.Writer) error {
 		return s.node.EachKeptFile(c.Context(), r.job.id, r.output, r.start, r.end, func(file []byte) error {
 			_, err := w.Write(file)
 			return err

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
 )
 
 // A client takes 30 s of silence for a fault, and a download may be made slowly: from many small objects in
@@ -22,14 +24,14 @@ type promptWriter struct {
 	buffer   *bufio.Writer
 	response *http.ResponseController
 	spare    []byte
-	// since is when the first bytes came, or the last were flushed.
+	// since is when the download began, its first bytes came, or the last were flushed.
 	since   time.Time
 	silence *time.Timer
 }
 
 // writePromptly calls write, and leaves in the buffer what it has not sent by then.
 func writePromptly(buffer *bufio.Writer, response *http.ResponseController, write func(io.Writer) error) (err error) {
-	w := &promptWriter{buffer: buffer, response: response}
+	w := &promptWriter{buffer: buffer, response: response, since: time.Now()}
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -51,7 +53,7 @@ func (w *promptWriter) Write(p []byte) (int, error) {
 	case len(p) == 0:
 		return 0, nil
 	case w.silence == nil:
-		w.since, w.silence = time.Now(), time.AfterFunc(longestSilence, w.breakSilence)
+		w.since, w.silence = time.Now(), time.AfterFunc(max(longestSilence-time.Since(w.since), downloadDelay), w.breakSilence)
 	case time.Since(w.since) > downloadDelay:
 		if err := w.flush(len(w.spare)); err != nil {
 			return 0, err
@@ -88,4 +90,33 @@ func (w *promptWriter) flush(spares int) error {
 	w.since = time.Now()
 	w.silence.Reset(longestSilence)
 	return err
+}
+
+// resumedFromObjects is [resumed] for a download whose very first byte must be read. A slow bucket may need minutes
+// for that, and ends a read that stands still by itself. A disk that hangs does not, so there silence must tell.
+func (s *server) resumedFromObjects(c *call, file download) download {
+	if s.node.Objects().Bucket != nil && c.Header.Get(client.ResumeHeader) == "" {
+		file.write = livelyUntilItBegins(c, file.write)
+	}
+	return resumed(c, file)
+}
+
+func livelyUntilItBegins(c *call, write func(io.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		stop := sync.OnceFunc(c.showLifeEvery(longestSilence))
+		defer stop()
+		return write(announcedWriter{w, stop})
+	}
+}
+
+type announcedWriter struct {
+	io.Writer
+	before func()
+}
+
+func (w announcedWriter) Write(p []byte) (int, error) {
+	if len(p) > 0 {
+		w.before()
+	}
+	return w.Writer.Write(p)
 }

@@ -50,7 +50,7 @@ func (s *Store) readOwnParts(ctx context.Context, parts []Part) [][]byte {
 	}
 	for i, part := range parts {
 		read := func() error {
-			return s.reads.unlessHung(patienceFor(part.Range.Length), func() (err error) {
+			return s.reads.unlessHung(patienceIn(s.Unhurried(ctx), part.Range.Length), func() (err error) { // a bucket's read ends if it stands still
 				found[i], err = s.home.Read(ctx, part.Name, part.Range)
 				return err
 			})
