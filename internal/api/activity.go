@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,9 +40,7 @@ type sample struct {
 	ShardsPerSecond float64   `json:"shards_per_second"`
 	StoredBytes     uint64    `json:"stored_bytes"`
 
-	// accepted counts all jobs' shards, deleted ones' too. inherited is the part of jobs that have come since the last sample, and began with another's work.
-	accepted, inherited uint64
-	lastSerial          uint64
+	computed uint64
 }
 
 // samples are those since this coordinator began to lead.
@@ -57,7 +54,7 @@ func (s *samples) add(next sample) {
 	defer s.mu.Unlock()
 	if len(s.kept) > 0 {
 		last := s.kept[len(s.kept)-1]
-		next.ShardsPerSecond = float64(next.accepted-min(last.accepted+next.inherited, next.accepted)) / next.Time.Sub(last.Time).Seconds()
+		next.ShardsPerSecond = float64(next.computed-min(last.computed, next.computed)) / next.Time.Sub(last.Time).Seconds()
 	}
 	s.kept = append(s.kept, next)
 	s.kept = s.kept[max(len(s.kept)-maxSamples, 0):]
@@ -70,25 +67,17 @@ func (s *samples) clear() {
 }
 
 func (s *server) keepSampling(ctx context.Context) {
-	var since uint64 = math.MaxUint64
 	for wait.For(ctx, sampleEvery) {
-		if next, notLeading := read(s, func(l *ledger.Ledger) (sample, error) { return takeSample(l, since), nil }); notLeading == nil {
+		if next, notLeading := read(s, func(l *ledger.Ledger) (sample, error) { return takeSample(l), nil }); notLeading == nil {
 			s.samples.add(next)
-			since = next.lastSerial
 		} else {
 			s.samples.clear()
-			since = math.MaxUint64
 		}
 	}
 }
 
-func takeSample(l *ledger.Ledger, since uint64) sample {
-	taken := sample{Time: time.Now(), lastSerial: l.LastSerial(), accepted: l.JobCounts().Accepted + l.JobCounts().Deleted}
-	for j := range l.JobsAfter(min(since, taken.lastSerial)) { // a leader's first sample gives no rate
-		if j.Order().Extends != 0 || j.StoppedFrom() != 0 {
-			taken.inherited += j.Accepted()
-		}
-	}
+func takeSample(l *ledger.Ledger) sample {
+	taken := sample{Time: time.Now(), computed: l.JobCounts().Computed}
 	for _, bytes := range l.StoredBytes() {
 		taken.StoredBytes += bytes
 	}

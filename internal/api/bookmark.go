@@ -1,57 +1,77 @@
 package api
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"math"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // A bookmark says where a list goes on. In a list of single jobs, its text is the id of the last.
+// Otherwise it is encrypted, since its numbers would tell how busy other analysts are.
 type bookmark struct {
-	Last ledger.Position
+	// The list goes on with the sets after Last, and the jobs before a serial.
+	Last       ledger.Position
+	JobsBefore uint64
 	// AsOf is the log index at the first page. Each set has its row where it stood then.
 	AsOf uint64
 }
 
-// positionFollows is no digit of a job's id.
-const positionFollows = "p"
+func derived(key ed25519.PrivateKey, purpose string, data []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(append([]byte("tidepool/1/bookmark/"+purpose), data...))
+	return mac.Sum(nil)
+}
 
-func (b bookmark) String() string {
+func bookmarkCipher(key ed25519.PrivateKey) cipher.AEAD {
+	block, _ := aes.NewCipher(derived(key, "key", nil)) // which has a valid size
+	sealer, _ := cipher.NewGCM(block)
+	return sealer
+}
+
+func (b bookmark) text(key ed25519.PrivateKey) string {
 	numbers, _ := binary.Append(nil, binary.BigEndian, b) // whose size is fixed
-	return positionFollows + base64.RawURLEncoding.EncodeToString(numbers)
+	sealer := bookmarkCipher(key)
+	nonce := derived(key, "nonce", numbers)[:sealer.NonceSize()]
+	return base64.RawURLEncoding.EncodeToString(append(nonce, sealer.Seal(nil, nonce, numbers, nil)...))
 }
 
-func parseBookmark(text string) (b bookmark, ok bool) {
-	encoded, isPosition := strings.CutPrefix(text, positionFollows)
-	numbers, badText := base64.RawURLEncoding.DecodeString(encoded)
-	size, tooShort := binary.Decode(numbers, binary.BigEndian, &b)
-	return b, isPosition && badText == nil && tooShort == nil && size == len(numbers) && b.Last.Serial > 0
-}
-
-func findBookmark(l *ledger.Ledger, analyst, text string) (bookmark, error) {
-	if b, ok := parseBookmark(text); ok {
-		return b, nil
+func parseBookmark(key ed25519.PrivateKey, text string) (b bookmark, ok bool) {
+	sealer := bookmarkCipher(key)
+	sealed, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(sealed) < sealer.NonceSize() {
+		return b, false
 	}
-	b := bookmark{ledger.Position{Serial: math.MaxUint64}, l.Pool().Applied}
+	numbers, err := sealer.Open(nil, sealed[:sealer.NonceSize()], sealed[sealer.NonceSize():], nil)
+	if err == nil {
+		_, err = binary.Decode(numbers, binary.BigEndian, &b)
+	}
+	return b, err == nil
+}
+
+func (s *server) findBookmark(l *ledger.Ledger, analyst, text string) (bookmark, error) {
 	if text == "" {
+		return bookmark{ledger.Position{Index: math.MaxUint64}, math.MaxUint64, l.Pool().Applied}, nil
+	}
+	if b, ok := parseBookmark(s.SigningKey, text); ok {
 		return b, nil
 	}
 	id, _ := ledger.ParseJobName(text)
 	last := l.Job(id)
 	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
-		return b, invalid("after is %.40q, which is none of your jobs: start from the first page", text)
+		return bookmark{}, invalid("after is %.40q, which is none of your jobs: start from the first page", text)
 	}
-	b.Last.Serial = last.Serial()
-	return b, nil
+	return bookmark{ledger.Position{Index: last.LogIndex()}, last.Serial(), l.Pool().Applied}, nil
 }
 
-// jobsBefore returns the serial below which the list's jobs go on. A set comes before a job with the same number.
-func (b bookmark) jobsBefore() uint64 {
-	if b.Last.Set != 0 {
-		return b.Last.Serial + 1
+func (b *bookmark) pass(c candidate) {
+	if b.Last = c.Position; c.job != nil {
+		b.JobsBefore = c.job.Serial()
 	}
-	return b.Last.Serial
 }

@@ -35,7 +35,7 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 		return nil, invalid("only a study or a sweep can be given a group later")
 	}
 	if change.Paused != nil && !*change.Paused {
-		if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id) }); err != nil {
+		if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id, false) }); err != nil {
 			return nil, err
 		}
 	}
@@ -214,7 +214,7 @@ func (s *server) stop(c *call, stop client.Stop) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id) }); err != nil { // a stop ends a pause
+	if err := s.check(func(l *ledger.Ledger) error { return checkMayResume(l, job.id, true) }); err != nil { // a stop ends a pause
 		return nil, err
 	}
 	if job.view.Members != nil {

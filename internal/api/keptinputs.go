@@ -87,11 +87,15 @@ func checkMayGoOn(l *ledger.Ledger, j *ledger.Job) error {
 	return checkMayReadFiles(l, j.Order().Analyst, sources...)
 }
 
-// checkMayResume asks that for a job, or for each of a set's, if it stands still.
-func checkMayResume(l *ledger.Ledger, id uint64) (err error) {
+// checkMayResume asks that for a job that stands still, or for each of a set's that a resumption or a stop may run.
+func checkMayResume(l *ledger.Ledger, id uint64, stops bool) (err error) {
 	jobs := []*ledger.Job{l.Job(id)}
 	if set := l.Set(id); set != nil {
-		jobs = set.Jobs()
+		current, cutsFailedJobs := set.Current(), stops && set.Record().Kind == schema.SetKind_SET_KIND_SWEEP
+		jobs = slices.DeleteFunc(slices.Clone(set.Jobs()), func(j *ledger.Job) bool {
+			mayRun := j.Running() || (j.WorkKept() || j.FirstShardsKept() && cutsFailedJobs) && slices.Contains(current, j)
+			return !mayRun
+		})
 	}
 	for _, j := range jobs {
 		if j != nil && (j.Unfinished() || j.FirstShardsKept()) && stateOf(j) != client.Running {

@@ -100,7 +100,7 @@ func merged(jobs iter.Seq[*ledger.Job], sets []ledger.Position) iter.Seq[candida
 			return true
 		}
 		for j := range jobs {
-			if at := (ledger.Position{Serial: j.Serial()}); !yieldSetsBefore(at) || !yield(candidate{at, j}) {
+			if at := (ledger.Position{Index: j.LogIndex()}); !yieldSetsBefore(at) || !yield(candidate{at, j}) {
 				return
 			}
 		}
@@ -129,7 +129,7 @@ func (s *server) listJobs(c *call) (any, error) {
 	if err := cmp.Or(badPage, badFilter); err != nil {
 		return nil, err
 	}
-	place, err := read(s, func(l *ledger.Ledger) (bookmark, error) { return findBookmark(l, c.account.Name, after) })
+	place, err := read(s, func(l *ledger.Ledger) (bookmark, error) { return s.findBookmark(l, c.account.Name, after) })
 	list := client.JobPage{Jobs: []client.Job{}}
 	if err != nil {
 		return list, err
@@ -140,7 +140,7 @@ func (s *server) listJobs(c *call) (any, error) {
 	add := func(j *ledger.Job, row client.Job) {
 		row.Log = ""
 		if list.Jobs, next = append(list.Jobs, row), row.ID; filter.foldsSets {
-			next = place.String()
+			next = place.text(s.SigningKey)
 		}
 		if j != nil {
 			recalled = append(recalled, recall(j, row))
@@ -151,8 +151,8 @@ func (s *server) listJobs(c *call) (any, error) {
 		if filter.foldsSets {
 			sets, outrun = l.SetsOf(filter.reader, place.Last, place.AsOf)
 		}
-		return outrun == nil && coordinator.VisitSome(merged(filter.candidates(l, place.jobsBefore()), sets), func(c candidate) bool {
-			place.Last = c.Position
+		return outrun == nil && coordinator.VisitSome(merged(filter.candidates(l, place.JobsBefore), sets), func(c candidate) bool {
+			place.pass(c)
 			switch view := s.rowOf(l, d, filter, c); {
 			case view == nil:
 			case len(list.Jobs) == size:

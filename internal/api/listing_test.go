@@ -1,11 +1,13 @@
 package api
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -29,7 +31,7 @@ func (c crowd) openStudy(id uint64, labels ...string) {
 
 func (c crowd) addTo(set uint64) uint64 {
 	id, hash := coordinator.NewID(), contract.HashOf([]byte("analyst"))
-	terms := contract.Contract{Kernel: hash, Shards: 1, MemoryBytes: 1 << 30, Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
+	terms := contract.Contract{Kernel: hash, Shards: 2, MemoryBytes: 1 << 30, Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
 	order := &schema.Order{Id: id, Analyst: "analyst", Contract: terms.Encode(), SubmittedKernel: hash[:], Set: set, Place: fmt.Sprint(id)}
 	c.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 	return id
@@ -130,14 +132,34 @@ func TestAStudyThatIsRunAgainComesFirstAndIsNeverSkippedInSilence(t *testing.T) 
 }
 
 func FuzzBookmarks(f *testing.F) {
-	f.Add(bookmark{ledger.Position{Serial: 7, Set: 8}, 9}.String())
+	key, made := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), bookmark{ledger.Position{Index: 6, Set: 7}, 8, 9}
+	text := made.text(key)
+	if read, ok := parseBookmark(key, text); !ok || read != made || strings.Contains(text, "AAAAAA") {
+		f.Errorf("%q reads as %+v, or shows its numbers", text, read)
+	}
+	f.Add(text)
 	f.Fuzz(func(t *testing.T, text string) {
-		if b, ok := parseBookmark(text); ok {
-			if again, _ := parseBookmark(b.String()); again != b {
-				t.Errorf("%q reads as %+v, and then as %+v", text, b, again)
-			}
+		if read, ok := parseBookmark(key, text); ok && read != made {
+			t.Errorf("%q passes for %+v", text, read)
 		}
 	})
+}
+
+// One command that makes many jobs pushes their serials ahead of the log.
+func TestANewStudyComesFirstAfterASweepsStop(t *testing.T) {
+	t.Parallel()
+	const sweep, study = 100, 101
+	c := newCrowd(t, 0, 0, 0)
+	c.do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: &schema.Set{Id: sweep, Analyst: "analyst", Key: "s", Kind: schema.SetKind_SET_KIND_SWEEP}}}})
+	for range 20 {
+		c.addTo(sweep)
+	}
+	c.do(&schema.Command{Op: &schema.Command_StopSet{StopSet: &schema.StopSet{Set: sweep, Seed: 1, Shards: 1}}})
+	c.addTo(0)
+	c.openStudy(study)
+	if rows := c.listAll(1, func() {}); len(rows) != 3 || rows[0] != ledger.JobName(study) {
+		t.Errorf("the list has %v", rows)
+	}
 }
 
 func TestASetsLabelFindsItsJobs(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -88,4 +89,25 @@ func TestAReaderOfStudiesThatHaveMovedIntoTwoGroupsIsRefused(t *testing.T) {
 		inputs = append(inputs, fmt.Sprintf("inputs.%s = { job = %q }", group, source))
 	}
 	u.refused("kept to a group", "submit", writeRelay(t, 5, 1, inputs...))
+}
+
+func TestAnEarlierRunsFailedReaderOfUnsharedFilesHoldsNoStudyUp(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(3))
+	u, other := p.analyst, p.addAccount("other")
+	source := u.job("submit", writeRelay(t, 2, 1), "--wait")
+	u.run("job", "share", source.ID, "other")
+	file := writeJob(t, kernels.Job{Shards: 40, Trap: []uint64{39}})
+	if err := os.WriteFile(file, append([]byte(filesOf(source)+"\n"), must(os.ReadFile(file))...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	river := client.NewSet{Kind: client.Study, Key: "river"}
+	study := must(other.OpenSet(t.Context(), river)).ID
+	reader := must(other.Submit(t.Context(), must(other.Load(t.Context(), file)), client.SubmitOptions{Set: study, Place: "years"}))
+	other.await(reader.ID, func(job client.Job) bool { return job.State == client.Failed })
+	u.run("job", "unshare", source.ID, "other")
+
+	must(other.OpenSet(t.Context(), river))
+	other.run("job", "pause", study)
+	other.run("job", "resume", study)
 }

@@ -93,13 +93,13 @@ func (l *life) checkProgress() {
 // checkSetLists holds that both ledgers list the sets that there are, and know which have no job.
 func (l *life) checkSetLists() {
 	for _, book := range []*ledger.Ledger{l.ledger, l.follower.ledger} {
-		listed, _ := book.SetsOf("analyst", ledger.Position{Serial: math.MaxUint64}, math.MaxInt64)
+		listed, _ := book.SetsOf("analyst", ledger.Position{Index: math.MaxUint64}, math.MaxInt64)
 		sets, empty := slices.Concat(l.ledger.SetsByKey(study, "key"), l.ledger.SetsByKey(sweep, "key")), 0
 		for _, s := range sets {
 			if len(s.Jobs()) == 0 {
 				empty++
 			}
-			if !slices.Contains(listed, ledger.Position{Serial: s.Record().Began, Set: s.ID()}) {
+			if !slices.Contains(listed, ledger.Position{Index: s.Record().Began, Set: s.ID()}) {
 				l.t.Fatalf("%v lacks set %d", listed, s.ID())
 			}
 		}

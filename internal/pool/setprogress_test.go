@@ -57,6 +57,7 @@ func TestAnUpgradeKeepsTheProgressThatAStudyHasShown(t *testing.T) {
 func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 	for seed := range uint64(100) {
 		r, random, shown := newSetRig(t), rand.New(rand.NewPCG(seed, 3)), map[watchedRun]shownProgress{}
+		shared := map[string]bool{}
 		for range 60 {
 			if s := r.ledger.Set(r.set); s != nil && len(s.Jobs()) > 0 && random.IntN(4) == 0 {
 				readers := &schema.Settings{SharedWith: oneOf(random, nil, []string{"reader"}, []string{"other", "reader"})}
@@ -64,16 +65,44 @@ func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 			} else {
 				_ = r.enterAnyhow(random, schema.SetKind(seed%2)) // which may be refused
 			}
+			s := r.ledger.Set(r.set)
 			for _, reader := range []string{"reader", "other"} {
-				isShared := func(j *ledger.Job) bool { return slices.Contains(j.Settings().SharedWith, reader) }
-				if s := r.ledger.Set(r.set); s != nil && slices.ContainsFunc(s.Jobs(), isShared) {
+				for _, j := range r.ledger.Jobs() {
+					key, has := fmt.Sprint(reader, j.ID()), slices.Contains(j.Settings().SharedWith, reader)
+					if had, known := shared[key]; known && had != has && s != nil && !j.Deleted() {
+						delete(shown, watchedRun{s.ID(), s.Record().Began, reader})
+					}
+					shared[key] = has
+				}
+				if s != nil && slices.ContainsFunc(s.Jobs(), func(j *ledger.Job) bool { return shared[fmt.Sprint(reader, j.ID())] }) {
 					r.watchProgress(s, reader, shown)
-				} else if s != nil && !isUnderWay(s) { // it has ended while this reader could not look
-					delete(shown, watchedRun{s.ID(), s.Record().Began, reader})
 				}
 			}
 		}
 	}
+}
+
+func TestAReaderWhoIsGivenAWholeSweepSeesItsProgress(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2})
+	ahead := r.add("1", "a", 8, func(s *schema.Submit) { s.Settings = &schema.Settings{SharedWith: []string{"reader"}} })
+	r.add("2", "b", 8)
+	r.compute(ahead, 7, "right")
+	r.add("2", "b", 8, func(s *schema.Submit) { s.Afresh = true })
+	if r.shareSet("reader"); r.ledger.Progress(r.ledger.Set(r.set), "reader") != r.shown() {
+		t.Errorf("the reader sees %v, and its analyst %v", r.ledger.Progress(r.ledger.Set(r.set), "reader"), r.shown())
+	}
+}
+
+func TestNoListSkipsAStudyInSilenceBeforeTheRulesRise(t *testing.T) {
+	r := newSetRig(t)
+	r.ledger.Pool().Rules = 5
+	r.open(&schema.Set{Kind: study})
+	r.add("flows", "a", 2)
+	firstPage := r.ledger.Pool().Applied
+	r.open(&schema.Set{Kind: study})
+	_, err := r.ledger.SetsOf("analyst", ledger.Position{Index: firstPage}, firstPage)
+	r.refuses(err, "start from the first page")
 }
 
 func TestASweepThatIsExtendedStartsAgainOnceThoughAVariantHasFailed(t *testing.T) {
@@ -90,10 +119,16 @@ func TestASweepThatIsExtendedStartsAgainOnceThoughAVariantHasFailed(t *testing.T
 	}
 }
 
-func TestDeletedShardsStillCountAsDone(t *testing.T) {
+func TestThroughputCountsDeletedShardsAndNoInheritedOnes(t *testing.T) {
 	r := newSetRig(t)
-	r.does(r.remove(r.mustComplete(r.add("", "a", 8), "")))
-	if counts := r.ledger.JobCounts(); counts.Accepted+counts.Deleted != 8 {
-		t.Errorf("the pool's throughput would go by %+v", counts)
+	base := r.mustComplete(r.add("", "a", 8), "")
+	longer := r.add("", "a", 16, extending(base))
+	r.does(r.stopOne(longer, 9))
+	shorter := r.mustComplete(r.ledger.Job(longer).StoppedAs(), "")
+	for _, job := range []uint64{shorter, longer, base} {
+		r.does(r.remove(job))
+	}
+	if computed := r.ledger.JobCounts().Computed; computed != 9 {
+		t.Errorf("9 shards were computed, and %d count", computed)
 	}
 }

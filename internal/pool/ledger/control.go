@@ -24,9 +24,7 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		}
 		j.record.Order.TimeoutMs = limit
 	}
-	if slices.Contains(change.Fields, "shared_with") {
-		l.holdProgress(j)
-	}
+	l.noteReaders(j, settings.SharedWith)
 	l.replaceReports(j.record.Order.Analyst, j.record.Settings, settings, change.Fields)
 	j.record.Settings = settings
 	l.announce(j)

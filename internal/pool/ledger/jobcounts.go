@@ -9,8 +9,9 @@ type JobCounts struct {
 	Paused  int
 	// Accepted adds up [Job.Accepted].
 	Accepted uint64
-	// Deleted adds up the shards that have left Accepted since the ledger was loaded, so no rule may read it.
-	Deleted uint64
+	// Computed counts the shards that have been accepted since the ledger was loaded, so no rule may read it.
+	// It keeps those of deleted jobs, and leaves out those that a new job takes over.
+	Computed uint64
 }
 
 // JobCounts returns running totals, which the caller may not change or keep.
@@ -35,7 +36,9 @@ func (c *JobCounts) update(j *Job) {
 	}
 	c.Paused += int(now.paused - was.paused)
 	c.Accepted += now.accepted - was.accepted
-	c.Deleted += was.accepted - min(was.accepted, now.accepted)
+	if was.jobs > 0 && now.accepted > was.accepted {
+		c.Computed += now.accepted - was.accepted
+	}
 	j.counted = now
 }
 

@@ -56,8 +56,9 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	for _, j := range s.jobs {
 		own := j.record.Settings
 		if names("shared_with") { // a job may have readers of its own
-			l.holdProgress(j)
-			own.SharedWith = edited(own.SharedWith, change.Share, change.Unshare)
+			readers := edited(own.SharedWith, change.Share, change.Unshare)
+			l.noteReaders(j, readers)
+			own.SharedWith = readers
 			l.saveJob(j)
 		}
 		if names("priority") && own.Priority != settings.Priority {

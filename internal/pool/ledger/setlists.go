@@ -13,22 +13,22 @@ import (
 
 // A Position is where a row stands in a list, which has the highest first.
 type Position struct {
-	// Serial is a job's, or the log index at which a set's run began.
-	Serial uint64
+	// Index is that of the log entry which made a job, or began a set's run.
+	Index uint64
 	// Set is zero for a job.
 	Set uint64
 }
 
 // Compare is negative if p comes first in a list.
 func (p Position) Compare(other Position) int {
-	return cmp.Or(cmp.Compare(other.Serial, p.Serial), cmp.Compare(other.Set, p.Set))
+	return cmp.Or(cmp.Compare(other.Index, p.Index), cmp.Compare(other.Set, p.Set))
 }
 
 // keptRuns is how often a study can be run again while a list is being read, and still be found where it stood.
 const keptRuns = 100
 
 // ErrListOutrun refuses to go on with a list that could skip a set.
-var ErrListOutrun error = Refusal("a study has been run too often since this list's first page: start from that again")
+var ErrListOutrun error = Refusal("a study has been run again since this list's first page, and has lost its place in it: start from the first page")
 
 type setDirectory struct {
 	// rows is nil until the directory has been read.
@@ -145,10 +145,11 @@ func (book *jobBook) EmptySetsOf(analyst string) EmptySets {
 func (book *jobBook) SetsOf(analyst string, after Position, asOf uint64) ([]Position, error) {
 	unmoved := book.readDirectory().readable[analyst]
 	var moved []Position
-	for ; len(unmoved) > 0 && unmoved[len(unmoved)-1].Serial > asOf; unmoved = unmoved[:len(unmoved)-1] {
-		r := book.Set(unmoved[len(unmoved)-1].Set).record
+	for ; len(unmoved) > 0 && unmoved[len(unmoved)-1].Index > asOf; unmoved = unmoved[:len(unmoved)-1] {
+		s := book.Set(unmoved[len(unmoved)-1].Set)
+		r := s.record
 		runs, _ := slices.BinarySearch(r.EarlierRuns, asOf+1)
-		if runs == 0 && len(r.EarlierRuns) == keptRuns {
+		if runs == 0 && (len(r.EarlierRuns) == keptRuns || s.hadJobsAt(asOf)) { // version 5 remembers no runs
 			return nil, ErrListOutrun
 		}
 		if runs > 0 && after.Compare(Position{r.EarlierRuns[runs-1], r.Id}) < 0 {
@@ -162,6 +163,14 @@ func (book *jobBook) SetsOf(analyst string, after Position, asOf uint64) ([]Posi
 		slices.SortFunc(positions, oldestFirst)
 	}
 	return positions, nil
+}
+
+// hadJobsAt leaves out those that were submitted by themselves, and have joined the set since.
+func (s *Set) hadJobsAt(index uint64) bool {
+	return slices.ContainsFunc(s.jobs, func(j *Job) bool {
+		place := j.record.Order.Place
+		return j.LogIndex() <= index && place != "" && place != JobName(j.ID())
+	})
 }
 
 // noteRun comes before a set's next run begins.

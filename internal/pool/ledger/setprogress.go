@@ -114,6 +114,17 @@ func (book *jobBook) noteWork(j *Job, runs bool) {
 	slices.Sort(r.NewWork)
 }
 
+// noteReaders is for a job that is about to have some readers. The figure of one who gains or loses it is of other work
+// from then on. If that were held, one variant near its end would make a whole sweep seem nearly done.
+func (book *jobBook) noteReaders(j *Job, readers []string) {
+	if s := book.SetOf(j); s != nil && len(s.record.ReadersProgress) > 0 {
+		s.record.ReadersProgress = slices.DeleteFunc(s.record.ReadersProgress, func(held *schema.ReadersProgress) bool {
+			return slices.Contains(readers, held.Analyst) != slices.Contains(j.record.Settings.SharedWith, held.Analyst)
+		})
+		book.saveSet(s)
+	}
+}
+
 func (s *Set) isNewWork(j *Job) bool {
 	_, found := slices.BinarySearch(s.record.NewWork, j.ID())
 	return found
