@@ -30,6 +30,8 @@ type blockRecord struct {
 	votes   []loggedVote
 	// drawer has drawn candidates that could make a pair with its first vote.
 	drawer *dispatch.Dispatcher
+	// drawn has the last such ticket of each. A later leader sends that again to a machine which still holds it, and that is no draw.
+	drawn map[ledger.WorkerID]draw.Purpose
 }
 
 type loggedVote struct {
@@ -51,7 +53,7 @@ func (o *oversight) block(job uint64, span reduce.Block) *blockRecord {
 		o.jobs[job] = map[reduce.Block]*blockRecord{}
 	}
 	if o.jobs[job][span] == nil {
-		o.jobs[job][span] = &blockRecord{answers: map[string]bool{}, probed: map[ledger.WorkerID]bool{}}
+		o.jobs[job][span] = &blockRecord{answers: map[string]bool{}, probed: map[ledger.WorkerID]bool{}, drawn: map[ledger.WorkerID]draw.Purpose{}}
 	}
 	return o.jobs[job][span]
 }
@@ -73,7 +75,8 @@ func (o *oversight) lease(from *coordinator.Core, cell int, m *machine, lease di
 	case purpose.Drawn == 0 || purpose.IsProbe():
 	case len(b.votes) == 0 || purpose.Drawn < b.votes[0].index || purpose.Drawn > l.Pool().Applied:
 		o.violate("worker %d was drawn for %v before its vote was committed", m.id, lease.Span)
-	case len(b.votes) == 1 && purpose.Spent < math.MaxUint16:
+	case len(b.votes) == 1 && purpose.Spent < math.MaxUint16 && b.drawn[m.id] != purpose:
+		b.drawn[m.id] = purpose
 		for held, dispatcher := range from.Dispatchers() {
 			if held == cell && cmp.Or(b.drawer, dispatcher) != dispatcher {
 				o.violate("%v has had its budget twice", lease.Span)

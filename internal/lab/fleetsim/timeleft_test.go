@@ -37,12 +37,14 @@ func TestTheTimeLeftIsNearTheTruth(t *testing.T) {
 		change func(*fleet.Profile)
 		orders []Order
 	}{
-		"alone":              {100, func(*fleet.Profile) {}, []Order{{Shards: 5000}}},
-		"a few shards":       {5, func(*fleet.Profile) {}, []Order{{Shards: 48}}},
-		"a shard an agent":   {100, func(*fleet.Profile) {}, []Order{{Shards: 100}}},
-		"behind four":        {20, func(*fleet.Profile) {}, []Order{{Shards: 200}, {Shards: 200}, {Shards: 200}, {Shards: 200}, {Shards: 201}}},
-		"ever larger floods": {5, func(p *fleet.Profile) { p.CostRise = 100 }, []Order{{Shards: 48}}},
-		"unequal owners":     {100, func(p *fleet.Profile) { p.Offices = fleet.Offices{Count: 3, Share: 1, Largest: 0.7} }, []Order{{Shards: 5000}}},
+		"alone":               {100, func(*fleet.Profile) {}, []Order{{Shards: 5000}}},
+		"a few shards":        {5, func(*fleet.Profile) {}, []Order{{Shards: 48}}},
+		"a shard an agent":    {100, func(*fleet.Profile) {}, []Order{{Shards: 100}}},
+		"behind four":         {20, func(*fleet.Profile) {}, []Order{{Shards: 200}, {Shards: 200}, {Shards: 200}, {Shards: 200}, {Shards: 201}}},
+		"ever larger floods":  {5, func(p *fleet.Profile) { p.CostRise = 100 }, []Order{{Shards: 48}}},
+		"hundreds that rise":  {10, func(p *fleet.Profile) { p.CostRise = 100 }, []Order{{Shards: 500}}},
+		"thousands that rise": {10, func(p *fleet.Profile) { p.CostRise = 100 }, []Order{{Shards: 2000}}},
+		"unequal owners":      {100, func(p *fleet.Profile) { p.Offices = fleet.Offices{Count: 3, Share: 1, Largest: 0.7} }, []Order{{Shards: 5000}}},
 	} {
 		var ratios []float64
 		for seed := range int64(3) {

@@ -7,9 +7,8 @@ const (
 	maxCostSurprise = 16
 	// A job has at most maxRegions regions, of at least minRegionShards.
 	maxRegions, minRegionShards = 32, 1024
-	// A job with about as many shards as a study has flood sizes has four all the same, whose scouts tell its time left.
-	// journal/bug-time-left-is-too-short.md says why larger ones do not.
-	quarters, leastQuartered, mostQuartered = 4, 32, 128
+	// A job that is too small for two has a few of about smallRegionShards all the same, whose scouts tell its time left.
+	smallRegionShards, fewestRegions, mostSmallRegions = 32, 4, 16
 )
 
 // A mean is of the work in a shard, in seconds on a worker of speed 1, or of the bytes in a value.

@@ -77,7 +77,7 @@ func (d *Dispatcher) likelyWork(w *work) (left, shard float64) {
 	if w.contract.Shards >= 2*minRegionShards {
 		return d.secondsLeft(w), w.shardSeconds()
 	}
-	var untimed [quarters]struct{ work, shards float64 }
+	var untimed [mostSmallRegions]struct{ work, shards float64 }
 	for _, t := range w.tasks {
 		longest := 0.0
 		for _, l := range t.leases {

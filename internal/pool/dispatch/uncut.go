@@ -32,8 +32,8 @@ func newUncut(shards, pageShards uint64) uncut {
 	const degree = 32
 	pages := (shards-1)/pageShards + 1
 	regions := max(1, min(shards/minRegionShards, maxRegions))
-	if leastQuartered <= shards && shards <= mostQuartered {
-		regions = quarters
+	if regions == 1 && shards >= smallRegionShards {
+		regions = min(max(shards/smallRegionShards, fewestRegions), mostSmallRegions)
 	}
 	regionShards := ((pages-1)/regions + 1) * pageShards
 	return uncut{
