@@ -101,9 +101,9 @@ func TestAnEarlierRunsFailedReaderOfUnsharedFilesHoldsNoStudyUp(t *testing.T) {
 	if err := os.WriteFile(file, append([]byte(filesOf(source)+"\n"), must(os.ReadFile(file))...), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	river := client.NewSet{Kind: client.Study, Key: "river"}
+	reader := other.job("submit", file)
+	river := client.NewSet{Kind: client.Study, Key: "river", Jobs: []string{reader.ID}}
 	study := must(other.OpenSet(t.Context(), river)).ID
-	reader := must(other.Submit(t.Context(), must(other.Load(t.Context(), file)), client.SubmitOptions{Set: study, Place: "years"}))
 	other.await(reader.ID, func(job client.Job) bool { return job.State == client.Failed })
 	u.run("job", "unshare", source.ID, "other")
 
