@@ -123,3 +123,32 @@ func TestAFalseDisputeIsLiftedInAJobThatDistrustsAnEngine(t *testing.T) {
 	s.do(banTheFive)
 	s.wantDisputeLifted()
 }
+
+func TestTheOtherCompilerIsAskedBeforeAMenderDisputesASeal(t *testing.T) {
+	for onWazero, wantDispute := range map[string]bool{"right": false, "wrong": true} {
+		l := newLife(t, 1, schema.Version)
+		j := l.link(nil, false)
+		loss := l.ledger.JobsLackingCrates(func(*schema.Object) bool { return true })[0]
+		loss.NewId = l.newID()
+		l.must(&schema.Command{Op: &schema.Command_LoseCrates{LoseCrates: loss}})
+		mender := l.ledger.MenderOf(j)
+		l.settle(mender, 0, "wrong")
+		l.settle(mender, 1, "wrong")
+		l.job = mender.ID()
+		if l.does(l.finishWith([]byte("other outputs"))); !mender.Running() {
+			t.Fatal("one quorum on one compiler has disputed the seal")
+		}
+		for try := range uint64(80) {
+			if engine := l.ledger.Count(mender.Block(reduce.Block{Start: try % 2}), nil).Engine; engine != quorum.NoEngine {
+				v := l.voteFor(mender, try%2, map[bool]string{true: "wrong", false: onWazero}[engine == quorum.Wasmtime])
+				v.Engine, v.Trial = uint32(engine), true
+				l.count(v)
+			}
+		}
+		l.recountAll()
+		_ = l.finishWith([]byte("other outputs")) // which is stale if its votes are void
+		if mender.Running() == wantDispute || mender.Distrusts(quorum.Wasmtime) == wantDispute {
+			t.Errorf("wazero is %s. The job is %s, and its mender %s", onWazero, describeJob(j), describeJob(mender))
+		}
+	}
+}

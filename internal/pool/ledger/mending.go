@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -211,6 +213,9 @@ func (l *Ledger) finishMender(mender *Job, finish *schema.Finish) error {
 		l.raise(mender)
 		return nil
 	default:
+		if isOnTrial := l.tryDifferences(j, mender); isOnTrial {
+			return nil
+		}
 		l.disputeByMender(j, mender)
 		text := fmt.Sprintf("its shards now give other outputs than job %s has, so that job is disputed: submit it again\n", JobName(j.ID()))
 		mender.record.Failure = &schema.Failure{Text: []byte(text)}
@@ -234,6 +239,30 @@ func (l *Ledger) finishMender(mender *Job, finish *schema.Finish) error {
 func (l *Ledger) deleteMender(mender *Job) {
 	l.end(mender, schema.State_STATE_CANCELLED)
 	l.deleteAll([]*Job{mender})
+}
+
+// tryDifferences has the other compiler run a mender's blocks that may differ from its job's, unless it has been asked.
+// An engine may have begun to miscompile since the seal, and nothing lifts a mender's dispute.
+func (l *Ledger) tryDifferences(j, mender *Job) (isOnTrial bool) {
+	if l.RulesVersion() < 6 {
+		return false
+	}
+	before := j.KeptPieces()
+	for number, page := range mender.KeptPieces() {
+		if page.Hash == before[number].Hash && page.Hash != (contract.Hash{}) {
+			continue
+		}
+		p := mender.page(number)
+		l.thaw(p)
+		for _, b := range p.blocks() {
+			if !b.Inherited && b.Trial.GetDifferedAt() == 0 {
+				b.Trial = cmp.Or(b.Trial, &schema.Trial{})
+				b.Trial.DifferedAt, isOnTrial = l.index, true
+				l.toReview = append(l.toReview, BlockRef{mender, spanOf(b)})
+			}
+		}
+	}
+	return isOnTrial
 }
 
 // disputeByMender names the first page that was run again, and is not known to be the same.

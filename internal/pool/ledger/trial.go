@@ -79,6 +79,9 @@ func (counter *voteCounter) try(j *Job, b *block, votes []quorum.Vote, t quorum.
 	}
 	trial := quorum.Trial{Votes: slices.Clone(votes), Dismissed: b.Trial.GetDismissed(), SlowToBlame: counter.RulesVersion() >= 6}
 	trial.TriesLoneDissent = counter.RulesVersion() >= 6
+	if j.AvoidedEngines() == 0 {
+		trial.DifferedAt = b.Trial.GetDifferedAt()
+	}
 	if j.Sealed() && counter.RulesVersion() >= 6 {
 		isUpheldByArbiter := t.Vouched && isRight(b, b.Votes[t.First])
 		trial.Sealed, trial.TriesChallenges = cmp.Or(b.Trial.GetContradiction().GetSealed(), b.Winner), isChallenged && !isUpheldByArbiter

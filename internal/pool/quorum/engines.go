@@ -84,6 +84,8 @@ type Trial struct {
 	SlowToBlame bool
 	// TriesLoneDissent has a dissent go on to step 2 if nobody can repeat or deny it.
 	TriesLoneDissent bool
+	// DifferedAt, if set, is the log index since which the leading answer may contradict another job's seal.
+	DifferedAt uint64
 }
 
 // A Finding is how far a trial has come. The zero value says that there is nothing to try.
@@ -102,10 +104,25 @@ type Finding struct {
 
 // Try holds the trial for the answer that leads among the ordinary votes.
 func (t *Trial) Try(leading uint32) Finding {
-	if f := t.tryDissent(leading); f.Next != NoEngine || f.Decided || !t.TriesChallenges {
+	switch f := t.tryDissent(leading); {
+	case f.Next != NoEngine || f.Decided:
 		return f
+	case t.TriesChallenges:
+		return t.tryChallenge()
+	case t.DifferedAt > t.Dismissed:
+		return t.askOtherCompiler(leading)
 	}
-	return t.tryChallenge()
+	return Finding{}
+}
+
+// askOtherCompiler is for an answer that contradicts one which is not known. Any run that differs is then tried as a dissent.
+func (t *Trial) askOtherCompiler(leading uint32) (f Finding) {
+	first := t.Votes[slices.IndexFunc(t.Votes, func(v Vote) bool { return !v.Void && v.Answer == leading })]
+	if other, isCompiled := otherCompiler[first.Engine]; isCompiled {
+		first.Engine, first.Index = other, t.DifferedAt
+		t.ask(&first, Repeats, &f)
+	}
+	return f
 }
 
 func (t *Trial) tryChallenge() (f Finding) {

@@ -4895,8 +4895,10 @@ type Trial struct {
 	FormerCheckers []uint32       `protobuf:"varint,430,rep,packed,name=former_checkers,json=formerCheckers,proto3" json:"former_checkers,omitempty"`
 	Contradiction  *Contradiction `protobuf:"bytes,431,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// From version 6 on, the worker on whose word the block counts as confirmed on a second engine, since the seal and before it.
-	Sampler       uint32 `protobuf:"varint,700,opt,name=sampler,proto3" json:"sampler,omitempty"`
-	EarlySampler  uint32 `protobuf:"varint,701,opt,name=early_sampler,json=earlySampler,proto3" json:"early_sampler,omitempty"`
+	Sampler      uint32 `protobuf:"varint,700,opt,name=sampler,proto3" json:"sampler,omitempty"`
+	EarlySampler uint32 `protobuf:"varint,701,opt,name=early_sampler,json=earlySampler,proto3" json:"early_sampler,omitempty"`
+	// From version 6 on, the log index at which its job, a mender, was found to have other outputs than the one that it mends.
+	DifferedAt    uint64 `protobuf:"varint,702,opt,name=differed_at,json=differedAt,proto3" json:"differed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4976,6 +4978,13 @@ func (x *Trial) GetSampler() uint32 {
 func (x *Trial) GetEarlySampler() uint32 {
 	if x != nil {
 		return x.EarlySampler
+	}
+	return 0
+}
+
+func (x *Trial) GetDifferedAt() uint64 {
+	if x != nil {
+		return x.DifferedAt
 	}
 	return 0
 }
@@ -6040,7 +6049,7 @@ const file_record_proto_rawDesc = "" +
 	"\treferrals\x18\xc1\x02 \x01(\rR\treferrals\x122\n" +
 	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\x12;\n" +
 	"\barchived\x18\x96\x01 \x01(\v2\x1e.tidepool.schema.ArchivedVotesR\barchived\x12-\n" +
-	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xc1\x02\n" +
+	"\x05trial\x18\xe6\x01 \x01(\v2\x16.tidepool.schema.TrialR\x05trial\"\xe3\x02\n" +
 	"\x05Trial\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.tidepool.schema.TrialRunR\x04runs\x129\n" +
 	"\bclosings\x18\x02 \x03(\v2\x1d.tidepool.schema.TrialClosingR\bclosings\x12\x1c\n" +
@@ -6048,7 +6057,9 @@ const file_record_proto_rawDesc = "" +
 	"\x0fformer_checkers\x18\xae\x03 \x03(\rR\x0eformerCheckers\x12E\n" +
 	"\rcontradiction\x18\xaf\x03 \x01(\v2\x1e.tidepool.schema.ContradictionR\rcontradiction\x12\x19\n" +
 	"\asampler\x18\xbc\x05 \x01(\rR\asampler\x12$\n" +
-	"\rearly_sampler\x18\xbd\x05 \x01(\rR\fearlySampler\"\x94\x01\n" +
+	"\rearly_sampler\x18\xbd\x05 \x01(\rR\fearlySampler\x12 \n" +
+	"\vdiffered_at\x18\xbe\x05 \x01(\x04R\n" +
+	"differedAt\"\x94\x01\n" +
 	"\bTrialRun\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\rR\x06engine\x12\x12\n" +

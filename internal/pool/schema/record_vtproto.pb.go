@@ -1448,6 +1448,7 @@ func (m *Trial) CloneVT() *Trial {
 	r.Contradiction = m.Contradiction.CloneVT()
 	r.Sampler = m.Sampler
 	r.EarlySampler = m.EarlySampler
+	r.DifferedAt = m.DifferedAt
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*TrialRun, len(rhs))
 		for k, v := range rhs {
@@ -6066,6 +6067,13 @@ func (m *Trial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DifferedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DifferedAt))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.EarlySampler != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlySampler))
 		i--
@@ -8449,6 +8457,9 @@ func (m *Trial) SizeVT() (n int) {
 	}
 	if m.EarlySampler != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlySampler))
+	}
+	if m.DifferedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DifferedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20535,6 +20546,25 @@ func (m *Trial) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlySampler |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DifferedAt", wireType)
+			}
+			m.DifferedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DifferedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -33747,6 +33777,25 @@ func (m *Trial) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlySampler |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DifferedAt", wireType)
+			}
+			m.DifferedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DifferedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
