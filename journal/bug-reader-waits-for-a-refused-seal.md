@@ -4,6 +4,6 @@
 
 **Cause.** That refusal was from when the seal's runs would have gone to any machine.
 
-**Fix** (`ledger/control.go`). From version 6 of the rules the job can be sealed. It runs where its rechecks would, and the study's next run does not cancel it.
+**Fix** (`ledger/control.go`). From version 6 of the rules the job can be sealed. It runs in the study's group, and the study's next run does not cancel it. One that had [another group](bug-seal-runs-in-the-studys-former-group.md) is still refused.
 
 **Test.** `TestAStudysEarlierScreenedJobIsSealedInsideItsNewGroup`.

@@ -170,3 +170,15 @@ func TestAStudysEarlierScreenedJobIsSealedInsideItsNewGroup(t *testing.T) {
 		t.Error(leak)
 	}
 }
+
+func TestAJobOfAStudysFormerGroupIsNotSealedAndNobodyWaitsForThat(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Assurance: screening, Group: "north"})
+	first := r.mustComplete(r.add("flows", "a", 1), "depths")
+	alone := func(s *schema.Submit) { s.Order.Set, s.Order.Assurance = 0, standard }
+	earlier := r.add("", "b", 1, reading(first, "depths"), alone)
+	r.open(&schema.Set{Kind: study, Assurance: screening, Group: "south"})
+	r.refuses(r.seal(first), "outside the group")
+	r.refuses(r.offer("", "c", 1, reading(first, "depths"), alone).Err, "can no longer be sealed")
+	r.failed(earlier, "can no longer be sealed")
+}

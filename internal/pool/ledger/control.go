@@ -135,7 +135,7 @@ func (l *Ledger) checkRaise(j *Job) error {
 	if j.record.VotesDropped && l.RulesVersion() < 5 {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
-	if s := l.SetOf(j); l.OutsideItsGroup(j) && l.RulesVersion() < 6 {
+	if s := l.SetOf(j); l.OutsideItsGroup(j) && l.RulesVersion() < 6 || l.isInAFormerGroup(j) {
 		return s.refuseOutsider(j)
 	}
 	if j.isScreened() {

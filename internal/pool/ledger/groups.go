@@ -124,6 +124,11 @@ func (book *jobBook) withinSourcesGroup(order *schema.Order, setGroup string) (*
 	return order, nil
 }
 
+// isInAFormerGroup reports whether a screening job cannot be sealed, since its set has moved away from the only group that may run it.
+func (book *jobBook) isInAFormerGroup(j *Job) bool {
+	return j.Screening() && book.RulesVersion() >= 6 && book.OutsideItsGroup(j) && book.GroupOf(j) != book.groupOfSet(j)
+}
+
 // keepToGroup gives a set a group, and cancels the jobs that would go on handing its files to other machines.
 func (l *Ledger) keepToGroup(s *Set, group string) {
 	isNew := group != "" && group != s.record.Group
@@ -131,6 +136,8 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 	for _, j := range s.jobs {
 		if j.Unfinished() && !s.allows(j.record.Order.Group) && j.record.GroupOfSet != group {
 			l.end(j, schema.State_STATE_CANCELLED)
+		} else if isNew && l.isInAFormerGroup(j) {
+			l.noteEnded(j)
 		}
 	}
 	l.outcome.Regrouped = len(s.jobs) > 0

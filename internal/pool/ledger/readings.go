@@ -51,7 +51,7 @@ func misreads(order *schema.Order, source *Job) bool {
 // checkSealable refuses an order that could never be sealed, for the sake of one of its sources.
 func (book *jobBook) checkSealable(order *schema.Order) error {
 	for _, source := range book.sourcesOf(&Job{record: &schema.Job{Order: order}}) {
-		if source.neverSeals() {
+		if source.neverSeals() || book.isInAFormerGroup(source) {
 			return Refusal(book.lacksSeal(order, source))
 		}
 	}
@@ -74,7 +74,7 @@ func (book *valueBook) failMisled() {
 	for i := 0; i < len(book.endedSources); i++ {
 		source := book.endedSources[i]
 		book.tellFileReaders(source)
-		if source.neverSeals() {
+		if source.neverSeals() || book.isInAFormerGroup(source) {
 			for _, j := range book.dependantsOf(source) {
 				if j.Unfinished() && !j.Screening() {
 					book.strand(j, book.lacksSeal(j.record.Order, source))
