@@ -23,7 +23,7 @@ type Config struct {
 	// CAPin identifies the pool's certificate authority.
 	CAPin string `toml:"ca_pin" json:"ca_pin"`
 	// CoordinatorPin, if set, is the pool's own pin, and keeps every request from the gateways'
-	// eyes. It differs from CAPin only behind a reverse proxy.
+	// eyes. It differs from CAPin only behind a reverse proxy, so [LoadConfig] takes that in its absence.
 	CoordinatorPin string `toml:"coordinator_pin,omitempty" json:"coordinator_pin,omitempty"`
 	Token          string `toml:"token" json:"token"`
 	// ReceiptPath is a file that keeps the last receipt between runs, if not
@@ -54,8 +54,17 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	config.CoordinatorPin = config.poolsPin()
 	config.path, config.ReceiptPath, config.PermitPath = path, path+".receipt", path+".permit"
 	return config, nil
+}
+
+// poolsPin is empty only behind a reverse proxy, if the config does not give it.
+func (c Config) poolsPin() string {
+	if c.CoordinatorPin == "" && pki.Pin(c.CAPin) != pki.WebPKI {
+		return c.CAPin
+	}
+	return c.CoordinatorPin
 }
 
 func parseConfig(text []byte) (config Config, err error) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // SealState is what has become of a seal since the pool signed it.
@@ -76,9 +75,7 @@ func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck,
 	if seal.PoolKey == nil {
 		return SealCheck{}, errors.New("no pool has signed this export, so none can be asked about it")
 	}
-	if config.CoordinatorPin == "" && pki.Pin(config.CAPin) != pki.WebPKI {
-		config.CoordinatorPin = config.CAPin
-	}
+	config.CoordinatorPin = config.poolsPin()
 	c, err := New(Config{Gateways: config.Gateways, CAPin: config.CAPin, CoordinatorPin: config.CoordinatorPin, Token: "none"})
 	if err != nil {
 		return SealCheck{}, err

@@ -8,6 +8,6 @@
 
 **Fix.** `replace-keys --finish` takes the end of the old key from the pool: its time, or the date of its last seal with that key if that is later. It moves the new key's start back to the pool's clock, and to its first seal. Dropping the start from the check would have been simpler, but would let a thief of a key date a seal before the key existed.
 
-**Cost.** `GET /pool/keys` reads every seal. A deleted job's seal is not among them, so it can still fall outside if a clock was wrong and was set right between the two steps.
+**Cost.** `GET /pool/keys` reads every seal. The ledger [keeps the dates](bug-deleted-seal-misses-its-keys-period.md) of deleted ones.
 
 **Test.** `TestTheKeysPeriodsCoverTheSealsWhateverTheAdminHostsClock`, and `scenarios/admins-clock-disowns-seals.py`.

@@ -1,6 +1,6 @@
 # Voted block outgrows shrunken disks
 
-This bug is open, and no fix has been tried here. It is what [block-outgrows-every-agents-disk](bug-block-outgrows-every-agents-disk.md) left.
+Part of this bug is open. It is what [block-outgrows-every-agents-disk](bug-block-outgrows-every-agents-disk.md) left.
 
 **Found by** a developer, a model, in fixing that.
 
@@ -8,6 +8,10 @@ This bug is open, and no fix has been tried here. It is what [block-outgrows-eve
 
 **Cause.** A block's first vote fixes its size in the ledger, and no command takes a block out again.
 
-**A fix to try.** Let an agent keep in booked memory what its disk cannot hold.
+**Fixed so far.** An agent still gives the first such block back, so that the pool can cut it. After that it runs the job's blocks that may not fit one at a time, and keeps their files in memory, within its cap.
 
-**Test.** `TestKnownBug_voted_block_outgrows_shrunken_disks`, in `internal/coordinator`, is expected to fail.
+**Cost.** Such a block uses one core, and its work does not outlast a restart.
+
+**What stays.** The files may take half of the memory that a shard leaves. So a machine that lends under 256 MiB more than that, or has an earlier release, can still give the block back. Cutting it in the ledger was not tried.
+
+**Tests.** `TestABlockThatThePoolCannotCutKeepsItsFilesInMemory`, in `internal/agent`. `TestKnownBug_voted_block_outgrows_shrunken_disks`, in `internal/coordinator`, fails on what stays.

@@ -1,7 +1,7 @@
-"""A gateway is revoked, and another server answers at its address with its key. An analyst's config has no `coordinator_pin`,
-as a browser and curl have none. The analyst's token must not reach that server. In the control the config has its pin."""
+"""A gateway is revoked, and another server answers at its address with its key. A script trusts the pool's
+authority, as a browser and curl do. Its token must not reach that server. The control is a command, which has the pool's pin."""
 import contextlib
-import re
+import http.client
 import socket
 import ssl
 import threading
@@ -21,17 +21,21 @@ def listen() -> None:
 
 
 new_pool(["c1"], ["g1", "g2"])
-if not CONTROL:
-    analyst.config.write_text(re.sub(r"(?m)^coordinator_pin.*\n", "", analyst.config.read_text()))
 stop("g1")
 operator.insist("pool", "revoke-gateway", "g1")
-analyst.insist("job", "list")  # so the client could have learnt of the revocation
 stop("g2")
 keys = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
 (POOL / "chain.pem").write_text((POOL / "g1/node.pem").read_text() + (POOL / "g1/ca.pem").read_text())
 keys.load_cert_chain(POOL / "chain.pem", POOL / "g1/node.key")
 server = socket.create_server(("127.0.0.1", port("g1")))
 threading.Thread(target=listen, daemon=True).start()
-analyst.call("job", "list")
+if CONTROL:
+    analyst.call("job", "list")
+else:
+    trust = ssl.create_default_context(cafile=POOL / "g1/ca.pem")
+    link = http.client.HTTPSConnection("127.0.0.1", port("g1"), context=trust, timeout=10)
+    with contextlib.suppress(OSError):
+        link.request("GET", "/api/v1/jobs", headers={"Authorization": "Bearer " + analyst.token()})
+        link.getresponse()
 with_token = sum(analyst.token().encode() in request for request in heard)
 verdict(not with_token, f"the revoked key's holder got {len(heard)} requests, {with_token} of them with the analyst's token")

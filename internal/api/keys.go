@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"iter"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DER: s.Authority}, nil }
@@ -21,16 +23,26 @@ func (s *server) getAuthority(*call) (any, error) { return client.Certificate{DE
 func (s *server) getNodeKeys(c *call) (any, error) {
 	var seals [][]byte
 	var after uint64
+	var deleted []*schema.SealDates
 	err := s.node.Walk(func(l *ledger.Ledger, _ *dispatch.Dispatcher) bool {
 		return coordinator.VisitSome(l.JobsAfter(after), func(j *ledger.Job) bool {
 			after, seals = j.Serial(), append(seals, bytes.Clone(j.Result().GetSeal()))
 			return true
 		})
 	})
+	if err == nil {
+		deleted, err = read(s, func(l *ledger.Ledger) ([]*schema.SealDates, error) { return l.Pool().CloneVT().DeletedSeals, nil })
+	}
 	if err != nil {
 		return nil, err
 	}
-	list, err := dateKeys(c, slices.Values(seals), s.SigningKey.Public().(ed25519.PublicKey))
+	newKey := s.SigningKey.Public().(ed25519.PublicKey)
+	list, err := dateKeys(c, slices.Values(seals), newKey)
+	for _, dates := range deleted {
+		for _, date := range []int64{dates.First, dates.Last} {
+			cover(&list, time.Unix(date, 0).UTC(), dates.Key == hex.EncodeToString(newKey))
+		}
+	}
 	list.Nodes = s.nodeKeys()
 	return list, err
 }
@@ -48,14 +60,17 @@ func dateKeys(c *call, seals iter.Seq[[]byte], newKey ed25519.PublicKey) (client
 		if unsealed != nil {
 			continue
 		}
-		isNew := bytes.Equal(seal.PoolKey, newKey)
-		if isNew && seal.SealedAt.Before(list.NewFrom) {
-			list.NewFrom = seal.SealedAt
-		} else if !isNew && seal.SealedAt.After(list.OldUntil) {
-			list.OldUntil = seal.SealedAt
-		}
+		cover(&list, seal.SealedAt, bytes.Equal(seal.PoolKey, newKey))
 	}
 	return list, nil
+}
+
+func cover(list *client.NodeKeysList, sealed time.Time, byNewKey bool) {
+	if byNewKey && sealed.Before(list.NewFrom) {
+		list.NewFrom = sealed
+	} else if !byNewKey && sealed.After(list.OldUntil) {
+		list.OldUntil = sealed
+	}
 }
 
 // nodeKeys has the pool's coordinators, heard or not, and no node that has been removed or revoked.

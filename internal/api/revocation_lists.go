@@ -159,15 +159,21 @@ func (s *server) heedRevocations(ctx context.Context, list revocationList) (cove
 	if err := s.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { covered = l.RulesVersion() >= 6; return nil }); err != nil {
 		return false, err
 	}
-	if lacks, err := s.lacksAuditEntry(list.Change); !lacks {
-		return true, err
+	lacks, err := s.lacksAuditEntry(list.Change)
+	if err != nil {
+		return false, err
 	}
-	return covered, s.withStamps(ctx, func(stamped []*schema.Account) error {
-		defer s.changes.ring()
-		defer s.endRevoked(nil)
+	return covered || !lacks, s.withStamps(ctx, func(stamped []*schema.Account) error {
 		commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) {
+			if !lacks {
+				list.Revocations = l.WithoutPardons(list.Revocations)
+			}
 			return l.CommandsToRepeat(list.Revocations, stamped), nil
 		})
+		if len(commands) > 0 {
+			defer s.changes.ring()
+			defer s.endRevoked(nil)
+		}
 		for i := 0; i < len(commands) && err == nil; i++ {
 			commands[i].Actor = ledger.RepeatActor
 			_, err = s.node.Do(ctx, commands[i])

@@ -64,13 +64,14 @@ func (v *heldValue) timeForFiles() time.Duration {
 }
 
 // unclog has an agent drop those cargoes of waiting jobs that may keep it from starting other jobs' blocks. Their votes stay, so each costs one run.
+// A job that is short of room stores its files in order, so its later cargoes could keep out its own first blocks.
 func (r *valueFetcher) unclog(now time.Duration, h *holder) {
 	var mayTake uint64
 	for _, v := range slices.Backward(h.values) {
 		if v.counted || now-v.since <= shortPatience || !v.job.Open() || !v.job.KeepsFiles() {
 			continue
 		}
-		if s := r.sealerOf[v.vote.Job]; s == nil || !s.Paused && s.Waits == room.Nothing {
+		if s := r.sealerOf[v.vote.Job]; s == nil || !s.Paused && s.Waits == room.Nothing && (s.Pressure < room.Used || v.scheduled) {
 			continue
 		}
 		mayTake += v.mostPackedBytes()

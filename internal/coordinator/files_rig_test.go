@@ -27,6 +27,8 @@ type filesRig struct {
 	sums []byte
 	// lentBytes, if set, is each agent's disk. It gives back a block whose files might not fit.
 	lentBytes uint64
+	// mostHeld, if set, is how many cargoes keep an agent from starting another block.
+	mostHeld int
 	// sends may replace a cargo, or return nil to send nothing.
 	sends func(session uint64, cargo []byte) []byte
 }
@@ -137,7 +139,7 @@ func (f *filesRig) step() {
 		leases := slices.Concat(f.later[session], frame.Leases)
 		f.later[session] = nil
 		for _, lease := range leases {
-			if f.delays(lease) {
+			if f.delays(lease) || f.mostHeld > 0 && len(f.held[session]) >= f.mostHeld && f.held[session][lease.Block.Key()] == nil {
 				f.later[session] = append(f.later[session], lease)
 			} else {
 				f.run(session, lease)

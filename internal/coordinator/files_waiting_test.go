@@ -118,3 +118,18 @@ func TestOneSmallDiskDoesNotShrinkEveryBlock(t *testing.T) {
 		t.Error("every block had one shard")
 	}
 }
+
+func TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards(t *testing.T) {
+	tier.Long(t)
+	f := newFilesRig(t, 1, 1, 2, 3)
+	f.lend(smallDisk)
+	f.fileBytes, f.mostHeld = 100_000, 1
+	j := f.submit(60, &schema.Order{FileBytes: 100_000})
+	f.until("half was done", func() bool { return j.Unsettled() < 30 })
+	f.setQuota(1 << 19)
+	f.delays = func(*wire.Lease) bool { return true }
+	f.pass(4 * time.Second)
+	first, end := j.DecidedPrefix(), f.now+time.Second
+	f.delays = func(lease *wire.Lease) bool { return f.now < end && lease.Block.Start == first }
+	f.wantEndedWithItsFiles(j)
+}

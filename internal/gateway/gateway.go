@@ -66,6 +66,7 @@ type Gateway struct {
 	cache      *cache
 	smallParts *memo.Cache[contract.Hash, []byte]
 	pool       *peer.Directory
+	poolMark   []byte
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
 	// toKeepers carries parcels, and receipts to the leader.
@@ -119,6 +120,7 @@ func New(config Config) (*Gateway, error) {
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
+	g.poolMark = pki.MarkOf(config.Identity.FirstPin())
 	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)

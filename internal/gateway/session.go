@@ -154,7 +154,7 @@ func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
 		s.hello.KeyRequest = nil
 	}
 	welcome.BlobToken, welcome.BusyHeartbeatMs = s.token, uint32(busyHeartbeat.Milliseconds())
-	s.welcomedBy = g.leader
+	welcome.PoolMark, s.welcomedBy = g.poolMark, g.leader
 	s.allowance.grant(tokensPerLease * len(s.held))
 	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)
 }

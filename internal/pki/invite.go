@@ -46,9 +46,12 @@ func NewSecret() []byte {
 }
 
 // NewSecretOf returns one that also says which pool it is from, by that pool's first pin.
-func NewSecretOf(first Pin) []byte {
+func NewSecretOf(first Pin) []byte { return append(NewSecret(), MarkOf(first)...) }
+
+// MarkOf returns the [Invite.PoolMark] of the pool with a first pin.
+func MarkOf(first Pin) []byte {
 	mark := sha256.Sum256([]byte(first))
-	return append(NewSecret(), mark[:poolMarkBytes]...)
+	return mark[:poolMarkBytes]
 }
 
 // PoolMark is the same in all of a pool's invitations. It is empty if a release before 0.7.0 made this one.

@@ -874,8 +874,10 @@ type Welcome struct {
 	VoteKey []byte `protobuf:"bytes,7,opt,name=vote_key,json=voteKey,proto3" json:"vote_key,omitempty"`
 	// Set by the gateway: how often it sends a frame while the agent knows of a job.
 	BusyHeartbeatMs uint32 `protobuf:"varint,8,opt,name=busy_heartbeat_ms,json=busyHeartbeatMs,proto3" json:"busy_heartbeat_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the gateway: the mark that the pool's invitations have.
+	PoolMark      []byte `protobuf:"bytes,9,opt,name=pool_mark,json=poolMark,proto3" json:"pool_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -962,6 +964,13 @@ func (x *Welcome) GetBusyHeartbeatMs() uint32 {
 		return x.BusyHeartbeatMs
 	}
 	return 0
+}
+
+func (x *Welcome) GetPoolMark() []byte {
+	if x != nil {
+		return x.PoolMark
+	}
+	return nil
 }
 
 type Refusal struct {
@@ -1678,7 +1687,7 @@ const file_agent_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x12)\n" +
-	"\x10contract_version\x18\x04 \x01(\rR\x0fcontractVersion\"\x87\x02\n" +
+	"\x10contract_version\x18\x04 \x01(\rR\x0fcontractVersion\"\xa4\x02\n" +
 	"\aWelcome\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1a\n" +
@@ -1688,7 +1697,8 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"blob_token\x18\x06 \x01(\tR\tblobToken\x12\x19\n" +
 	"\bvote_key\x18\a \x01(\fR\avoteKey\x12*\n" +
-	"\x11busy_heartbeat_ms\x18\b \x01(\rR\x0fbusyHeartbeatMs\"\xae\x02\n" +
+	"\x11busy_heartbeat_ms\x18\b \x01(\rR\x0fbusyHeartbeatMs\x12\x1b\n" +
+	"\tpool_mark\x18\t \x01(\fR\bpoolMark\"\xae\x02\n" +
 	"\aRefusal\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.tidepool.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -173,6 +173,9 @@ func (d *daemon) noteLink(link agent.Link) {
 	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
 	if joining {
 		d.dropInvitation(func() error { return d.home.noteEnrolled(d.before.Owner, link.Welcome.Owner) })
+	} else if d.membership.Pool == nil && d.welcome.PoolMark != nil { // it joined with an earlier release
+		d.membership.Pool = d.welcome.PoolMark
+		_ = d.home.editMembership(func(m *membership) { m.Pool = d.membership.Pool }) // or at the next start
 	}
 }
 

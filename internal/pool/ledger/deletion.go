@@ -157,6 +157,7 @@ func (book *jobBook) bury(j *Job) {
 		book.store.DeletePrefix(numberKey(archiveKind, j.Serial()))
 	}
 	was := j.record
+	book.keepDateOfSeal(was.Result.GetSeal())
 	j.contract = nil
 	j.record = &schema.Job{
 		Order:    &schema.Order{Id: j.ID(), Analyst: was.Order.Analyst, Key: was.Order.Key, Extends: was.Order.Extends, RestsOn: was.Order.RestsOn},

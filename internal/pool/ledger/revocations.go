@@ -18,6 +18,8 @@ type Revocations struct {
 	// Invitations has the hashes of their secrets, and Machines their public keys.
 	Invitations [][]byte `json:"invitations,omitempty"`
 	Machines    [][]byte `json:"machines,omitempty"`
+	// Keys were banned before they joined.
+	Keys [][]byte `json:"keys,omitempty"`
 	Gateways    []string `json:"gateways,omitempty"`
 }
 
@@ -60,7 +62,7 @@ func (c *clerk) LastRevocation() uint64 { return c.lastRevocation }
 func (l *Ledger) Revocations(stamped []*schema.Account) Revocations {
 	r := Revocations{
 		Tokens: latestTokens(l.Accounts(), stamped, l.pool.Carried.GetTokens()), Invitations: slices.Clone(l.pool.Carried.GetInvitations()),
-		Machines: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways),
+		Keys: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways),
 	}
 	for _, invitation := range l.Invitations() {
 		if invitation.Revoked {
@@ -74,6 +76,13 @@ func (l *Ledger) Revocations(stamped []*schema.Account) Revocations {
 	}
 	slices.SortFunc(r.Machines, bytes.Compare)
 	return r
+}
+
+// WithoutPardons is for a list from the ledger's own past. It leaves out the bans that may have been lifted since.
+// The rest is news only if a restore has lost records to damage.
+func (l *Ledger) WithoutPardons(earlier Revocations) Revocations {
+	earlier.Keys, earlier.Machines = nil, slices.DeleteFunc(slices.Clone(earlier.Machines), func(key []byte) bool { return l.WorkerByKey(key) != nil })
+	return earlier
 }
 
 // CommandsToRepeat returns those that shut out whatever another state's list has, and this ledger lets in.
@@ -90,7 +99,7 @@ func (l *Ledger) CommandsToRepeat(later Revocations, stamped []*schema.Account) 
 			commands = append(commands, &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
 		}
 	}
-	for _, key := range later.Machines {
+	for _, key := range slices.Concat(later.Machines, later.Keys) {
 		switch w := l.WorkerByKey(key); {
 		case w == nil && !l.KeyBanned(key):
 			commands = append(commands, &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: true}}})

@@ -149,3 +149,12 @@ func (r *packRig) inviteOrRevoke(random *rand.Rand, now int64) (revoked [][]byte
 	r.must("operator", &schema.Command{Time: now, Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
 	return revoked
 }
+
+func TestAListFromThePastBansOnlyAMachineWhoseRecordIsLost(t *testing.T) {
+	r := newPackRig(t)
+	r.join("pardoned", 1)
+	r.heed(r.WithoutPardons(Revocations{Machines: [][]byte{keyOf("pardoned"), keyOf("lost")}, Keys: [][]byte{keyOf("stranger")}}), 2)
+	if !r.KeyBanned(keyOf("lost")) || r.KeyBanned(keyOf("stranger")) || r.WorkerByKey(keyOf("pardoned")).Banned() {
+		t.Error(r.Revocations(nil))
+	}
+}

@@ -331,6 +331,8 @@ type Pool struct {
 	// The pin of the first keys of the pool that those gateways belong to, once a leader has noted it.
 	Keys    string   `protobuf:"bytes,480,opt,name=keys,proto3" json:"keys,omitempty"`
 	Carried *Carried `protobuf:"bytes,720,opt,name=carried,proto3" json:"carried,omitempty"`
+	// From version 6 on, one for each key that has sealed a job which is now deleted.
+	DeletedSeals []*SealDates `protobuf:"bytes,721,rep,name=deleted_seals,json=deletedSeals,proto3" json:"deleted_seals,omitempty"`
 	// The log index of the last catch or ban, from version 4 on.
 	LastVoid uint64 `protobuf:"varint,150,opt,name=last_void,json=lastVoid,proto3" json:"last_void,omitempty"`
 	// The last of each engine and kernel, oldest first.
@@ -550,6 +552,13 @@ func (x *Pool) GetKeys() string {
 func (x *Pool) GetCarried() *Carried {
 	if x != nil {
 		return x.Carried
+	}
+	return nil
+}
+
+func (x *Pool) GetDeletedSeals() []*SealDates {
+	if x != nil {
+		return x.DeletedSeals
 	}
 	return nil
 }
@@ -1112,6 +1121,68 @@ func (x *Account) GetTokenStamp() int64 {
 	return 0
 }
 
+// When a key made the first and the last of some seals, in Unix seconds.
+type SealDates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In hex.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	First         int64  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealDates) Reset() {
+	*x = SealDates{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealDates) ProtoMessage() {}
+
+func (x *SealDates) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealDates.ProtoReflect.Descriptor instead.
+func (*SealDates) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SealDates) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SealDates) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SealDates) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // What a restore or a rollback has lost, and a later restore may need.
 type Carried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1125,7 +1196,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1208,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1221,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Carried) GetTokens() []*Account {
@@ -1182,7 +1253,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1265,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1278,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetKey() []byte {
@@ -1268,7 +1339,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1351,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1364,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1386,7 +1457,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1469,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1482,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Owner) GetName() string {
@@ -1487,7 +1558,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1570,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1583,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Census) GetJobs() uint64 {
@@ -1600,7 +1671,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1683,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1696,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1815,7 +1886,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1898,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1911,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1877,7 +1948,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1960,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1973,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1972,7 +2043,7 @@ type Slip struct {
 
 func (x *Slip) Reset() {
 	*x = Slip{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2055,7 @@ func (x *Slip) String() string {
 func (*Slip) ProtoMessage() {}
 
 func (x *Slip) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2068,7 @@ func (x *Slip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slip.ProtoReflect.Descriptor instead.
 func (*Slip) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slip) GetWorker() uint32 {
@@ -2037,7 +2108,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2120,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2133,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2140,7 +2211,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2223,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2236,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2222,7 +2293,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2305,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2318,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2285,7 +2356,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2368,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2381,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2353,7 +2424,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2436,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2449,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2413,7 +2484,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2496,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2509,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2490,7 +2561,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2573,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2586,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2557,7 +2628,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2640,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2653,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2656,7 +2727,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2739,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2752,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2857,7 +2928,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2940,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2953,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -2942,7 +3013,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3025,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3038,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Set) GetId() uint64 {
@@ -3113,7 +3184,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3196,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3209,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3175,7 +3246,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3258,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3271,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settings) GetName() string {
@@ -3270,7 +3341,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3353,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3366,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3442,7 +3513,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3525,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3538,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -3958,7 +4029,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4041,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4054,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -4028,7 +4099,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4111,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4124,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4113,7 +4184,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4196,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4209,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4180,7 +4251,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4263,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4276,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4235,7 +4306,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4318,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4331,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4290,7 +4361,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4373,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4386,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4365,7 +4436,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4448,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4461,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4471,7 +4542,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4554,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4567,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4540,7 +4611,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4623,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4636,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4600,7 +4671,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4683,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4696,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4658,7 +4729,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4741,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4754,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4743,7 +4814,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4826,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4839,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4905,7 +4976,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +4988,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5001,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -5004,7 +5075,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5016,7 +5087,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5029,7 +5100,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -5087,7 +5158,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5170,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5183,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5159,7 +5230,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5242,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5255,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5246,7 +5317,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5329,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5342,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5374,7 +5445,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5457,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5470,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5546,7 +5617,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5558,7 +5629,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5571,7 +5642,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{49}
+	return file_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5599,7 +5670,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xf8\b\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xba\t\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5631,7 +5702,8 @@ const file_record_proto_rawDesc = "" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x13\n" +
 	"\x04keys\x18\xe0\x03 \x01(\tR\x04keys\x123\n" +
-	"\acarried\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedR\acarried\x12\x1c\n" +
+	"\acarried\x18\xd0\x05 \x01(\v2\x18.tidepool.schema.CarriedR\acarried\x12@\n" +
+	"\rdeleted_seals\x18\xd1\x05 \x03(\v2\x1a.tidepool.schema.SealDatesR\fdeletedSeals\x12\x1c\n" +
 	"\tlast_void\x18\x96\x01 \x01(\x04R\blastVoid\x12B\n" +
 	"\rengine_faults\x18\xe6\x01 \x03(\v2\x1c.tidepool.schema.EngineFaultR\fengineFaults\x12\x1e\n" +
 	"\n" +
@@ -5684,7 +5756,11 @@ const file_record_proto_rawDesc = "" +
 	"quotaBytes\x12\x1b\n" +
 	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\x12 \n" +
 	"\vtoken_stamp\x18\xd0\x05 \x01(\x03R\n" +
-	"tokenStamp\"]\n" +
+	"tokenStamp\"G\n" +
+	"\tSealDates\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x03R\x04last\"]\n" +
 	"\aCarried\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.tidepool.schema.AccountR\x06tokens\x12 \n" +
 	"\vinvitations\x18\x02 \x03(\fR\vinvitations\"q\n" +
@@ -6154,7 +6230,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6168,105 +6244,107 @@ var file_record_proto_goTypes = []any{
 	(*EngineFault)(nil),     // 9: tidepool.schema.EngineFault
 	(*Period)(nil),          // 10: tidepool.schema.Period
 	(*Account)(nil),         // 11: tidepool.schema.Account
-	(*Carried)(nil),         // 12: tidepool.schema.Carried
-	(*Request)(nil),         // 13: tidepool.schema.Request
-	(*Invitation)(nil),      // 14: tidepool.schema.Invitation
-	(*Owner)(nil),           // 15: tidepool.schema.Owner
-	(*Census)(nil),          // 16: tidepool.schema.Census
-	(*Worker)(nil),          // 17: tidepool.schema.Worker
-	(*Doubt)(nil),           // 18: tidepool.schema.Doubt
-	(*Verdict)(nil),         // 19: tidepool.schema.Verdict
-	(*Slip)(nil),            // 20: tidepool.schema.Slip
-	(*Blob)(nil),            // 21: tidepool.schema.Blob
-	(*Pack)(nil),            // 22: tidepool.schema.Pack
-	(*Extent)(nil),          // 23: tidepool.schema.Extent
-	(*Object)(nil),          // 24: tidepool.schema.Object
-	(*Batch)(nil),           // 25: tidepool.schema.Batch
-	(*Crate)(nil),           // 26: tidepool.schema.Crate
-	(*Subtree)(nil),         // 27: tidepool.schema.Subtree
-	(*Upload)(nil),          // 28: tidepool.schema.Upload
-	(*Order)(nil),           // 29: tidepool.schema.Order
-	(*Reading)(nil),         // 30: tidepool.schema.Reading
-	(*Set)(nil),             // 31: tidepool.schema.Set
-	(*ReadersProgress)(nil), // 32: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 33: tidepool.schema.Settings
-	(*Columns)(nil),         // 34: tidepool.schema.Columns
-	(*Job)(nil),             // 35: tidepool.schema.Job
-	(*EngineSample)(nil),    // 36: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 37: tidepool.schema.Recount
-	(*Checks)(nil),          // 38: tidepool.schema.Checks
-	(*Lapse)(nil),           // 39: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 40: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 41: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 42: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 43: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 44: tidepool.schema.Result
-	(*Failure)(nil),         // 45: tidepool.schema.Failure
-	(*Page)(nil),            // 46: tidepool.schema.Page
-	(*PageBlock)(nil),       // 47: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 48: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 49: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 50: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 51: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 52: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 53: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 54: tidepool.schema.AuditEntry
+	(*SealDates)(nil),       // 12: tidepool.schema.SealDates
+	(*Carried)(nil),         // 13: tidepool.schema.Carried
+	(*Request)(nil),         // 14: tidepool.schema.Request
+	(*Invitation)(nil),      // 15: tidepool.schema.Invitation
+	(*Owner)(nil),           // 16: tidepool.schema.Owner
+	(*Census)(nil),          // 17: tidepool.schema.Census
+	(*Worker)(nil),          // 18: tidepool.schema.Worker
+	(*Doubt)(nil),           // 19: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 20: tidepool.schema.Verdict
+	(*Slip)(nil),            // 21: tidepool.schema.Slip
+	(*Blob)(nil),            // 22: tidepool.schema.Blob
+	(*Pack)(nil),            // 23: tidepool.schema.Pack
+	(*Extent)(nil),          // 24: tidepool.schema.Extent
+	(*Object)(nil),          // 25: tidepool.schema.Object
+	(*Batch)(nil),           // 26: tidepool.schema.Batch
+	(*Crate)(nil),           // 27: tidepool.schema.Crate
+	(*Subtree)(nil),         // 28: tidepool.schema.Subtree
+	(*Upload)(nil),          // 29: tidepool.schema.Upload
+	(*Order)(nil),           // 30: tidepool.schema.Order
+	(*Reading)(nil),         // 31: tidepool.schema.Reading
+	(*Set)(nil),             // 32: tidepool.schema.Set
+	(*ReadersProgress)(nil), // 33: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 34: tidepool.schema.Settings
+	(*Columns)(nil),         // 35: tidepool.schema.Columns
+	(*Job)(nil),             // 36: tidepool.schema.Job
+	(*EngineSample)(nil),    // 37: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 38: tidepool.schema.Recount
+	(*Checks)(nil),          // 39: tidepool.schema.Checks
+	(*Lapse)(nil),           // 40: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 41: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 42: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 43: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 44: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 45: tidepool.schema.Result
+	(*Failure)(nil),         // 46: tidepool.schema.Failure
+	(*Page)(nil),            // 47: tidepool.schema.Page
+	(*PageBlock)(nil),       // 48: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 49: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 50: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 51: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 52: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 53: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 54: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 55: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	8,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	12, // 2: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
-	9,  // 3: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	6,  // 4: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
-	7,  // 5: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
-	0,  // 6: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	11, // 7: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
-	19, // 8: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	18, // 9: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	19, // 10: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	19, // 11: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
-	23, // 12: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	24, // 13: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	24, // 14: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	24, // 15: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	24, // 16: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 17: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	30, // 18: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 19: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	33, // 20: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 21: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	32, // 22: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	34, // 23: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	29, // 24: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	33, // 25: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 26: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	44, // 27: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	45, // 28: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	19, // 29: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	37, // 30: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	36, // 31: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	41, // 32: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	20, // 33: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	38, // 34: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 35: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	39, // 36: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	19, // 37: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	47, // 38: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	52, // 39: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	53, // 40: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	51, // 41: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	43, // 42: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	48, // 43: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	49, // 44: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	50, // 45: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	40, // 46: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	45, // 47: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	24, // 48: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	13, // 2: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
+	12, // 3: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
+	9,  // 4: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	6,  // 5: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
+	7,  // 6: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
+	0,  // 7: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	11, // 8: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
+	20, // 9: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	19, // 10: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	20, // 11: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	20, // 12: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	24, // 13: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	25, // 14: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	25, // 15: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	25, // 16: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	25, // 17: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 18: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	31, // 19: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 20: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	34, // 21: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 22: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	33, // 23: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	35, // 24: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	30, // 25: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	34, // 26: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 27: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	45, // 28: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	46, // 29: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	20, // 30: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	38, // 31: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	37, // 32: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	42, // 33: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	21, // 34: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	39, // 35: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 36: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	40, // 37: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	20, // 38: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	48, // 39: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	53, // 40: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	54, // 41: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	52, // 42: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	44, // 43: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	49, // 44: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	50, // 45: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	51, // 46: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	41, // 47: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	46, // 48: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	25, // 49: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6274,15 +6352,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[30].OneofWrappers = []any{}
-	file_record_proto_msgTypes[40].OneofWrappers = []any{}
+	file_record_proto_msgTypes[31].OneofWrappers = []any{}
+	file_record_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
