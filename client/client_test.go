@@ -290,7 +290,9 @@ func TestTheLastReceiptOutlivesTheProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, want := range []string{"", "first"} {
-		must(must(client.New(must(client.LoadConfig(path)))).Status(t.Context(), "1"))
+		loaded := must(client.LoadConfig(path))
+		loaded.CoordinatorPin = "" // this gateway has no coordinator
+		must(must(client.New(loaded)).Status(t.Context(), "1"))
 		if got := <-shown; got != want {
 			t.Errorf("showed %q, want %q", got, want)
 		}

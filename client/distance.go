@@ -23,8 +23,8 @@ const (
 // One late answer proves nothing, since a gateway that was frozen also answers late. The round trip is the shorter
 // of a connection's first two. A slow dial counts by itself, since the gateway's system answers that, and not its process.
 type distance struct {
-	mu        sync.Mutex
-	roundTrip time.Duration
+	mu              sync.Mutex
+	roundTrip, last time.Duration
 	// answered is set by any answer, and unconfirmed while the last is a late first one.
 	answered, unconfirmed bool
 }
@@ -35,7 +35,16 @@ func (d *distance) note(roundTrip time.Duration, confirmed bool) {
 	if confirmed || roundTrip < d.roundTrip {
 		d.roundTrip = roundTrip
 	}
+	d.last = roundTrip
 	d.answered, d.unconfirmed = true, roundTrip > nearRoundTrip && d.roundTrip <= nearRoundTrip
+}
+
+// confirm takes a connection's two round trips. The second may include a gateway's wait for a leader, so a later, quicker answer overrules them.
+func (d *distance) confirm(first, second time.Duration) {
+	d.mu.Lock()
+	last := d.last
+	d.mu.Unlock()
+	d.note(min(first, second, last), true)
 }
 
 // delay returns how much longer than usual a call may take.
@@ -130,7 +139,7 @@ func (c *timedConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if !c.heard.IsZero() {
 		if c.trips++; c.trips == 2 {
-			c.distance.note(min(c.first, c.heard.Sub(c.asked)), true)
+			c.distance.confirm(c.first, c.heard.Sub(c.asked))
 		}
 		c.asked, c.heard = time.Now(), time.Time{}
 	}

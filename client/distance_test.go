@@ -136,3 +136,13 @@ func TestAFarClientTakesThePoolsRefusalInTime(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAWaitForALeaderConfirmsNoLateAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(Client)
+		time.AfterFunc(quickSilence, func() { c.converse(550 * time.Millisecond) })
+		if c.converse(1500*time.Millisecond, 2*time.Second); c.distance.delay() > 0 {
+			t.Errorf("a refusal may come %v late", c.distance.delay())
+		}
+	})
+}

@@ -6,7 +6,7 @@
 
 **Cause.** The halt ends before a gateway has had the pool repeat its revocations. A gateway holds requests back for a new term, but not for a new epoch.
 
-**Fix.** A leader heeds [any list that its history lacks](token-stamps.md), in a halt too. A keeper compares lists again whenever it has lost touch with the leader.
+**Fix.** A leader heeds [any list that its history lacks](token-stamps.md), in a halt too.
 
 **Cost.** A halted pool tells the holder of such a token that it is revoked, and not that the pool was rolled back.
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -61,7 +62,9 @@ func (s *server) awaitWitnesses(c *call) {
 		return
 	}
 	index, _ := read(s, func(l *ledger.Ledger) (uint64, error) {
-		if l.Pool().Halted != "" { // it gives no receipts
+		if l.RevokedInHalt() && c.changed { // a halted pool gives no receipts, so it waits for all of its patience
+			return math.MaxUint64, nil
+		} else if l.Pool().Halted != "" {
 			return 0, nil
 		}
 		return l.LastRevocation(), nil

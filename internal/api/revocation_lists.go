@@ -66,7 +66,8 @@ type signedList struct {
 	peer.Revocations
 }
 
-// ownRevocations returns none while the pool is halted, or may yet have the revoked gateways of other keys.
+// ownRevocations returns none while the pool may yet have the revoked gateways of other keys.
+// Nor does a halted pool that has nothing to add, since the lost writes may have lifted some of its bans.
 func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	cached := &s.signedList
 	cached.mu.Lock()
@@ -74,7 +75,7 @@ func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	term := s.node.Replica().Status().Term
 	var withheld, current bool
 	err := s.check(func(l *ledger.Ledger) error {
-		withheld = l.Pool().Halted != "" || cmp.Or(l.Pool().Keys, string(s.FirstPin)) != string(s.FirstPin)
+		withheld = l.Pool().Halted != "" && !l.RevokedInHalt() || cmp.Or(l.Pool().Keys, string(s.FirstPin)) != string(s.FirstPin)
 		current = cached.term == term && cached.index == l.LastRevocation()
 		return nil
 	})

@@ -17,6 +17,13 @@ func (g *Gateway) fetchBlob(hash contract.Hash, offset int64) (_ io.ReadCloser, 
 }
 
 func (g *Gateway) fetchFromLeader(path string, offset int64) (_ io.ReadCloser, size int64, err error) {
+	return openResuming(func(ctx context.Context, further int64) (io.ReadCloser, int64, error) {
+		return g.askForFile(ctx, path, offset+further)
+	})
+}
+
+// askForFile needs a ctx that ends once the body is closed.
+func (g *Gateway) askForFile(ctx context.Context, path string, offset int64) (_ io.ReadCloser, size int64, err error) {
 	defer func() {
 		if err != nil && g.ctx.Err() == nil {
 			g.log.Warn("cannot fetch a blob", "path", path, "error", err)
@@ -28,7 +35,9 @@ func (g *Gateway) fetchFromLeader(path string, offset int64) (_ io.ReadCloser, s
 	if ld == nil {
 		return nil, 0, errors.New("there is no leader")
 	}
-	request, err := http.NewRequestWithContext(ld.ctx, http.MethodGet, "https://"+ld.link.address+path, nil)
+	led, end := context.WithCancel(ld.ctx)
+	context.AfterFunc(ctx, end)
+	request, err := http.NewRequestWithContext(led, http.MethodGet, "https://"+ld.link.address+path, nil)
 	if err != nil {
 		return nil, 0, err
 	}

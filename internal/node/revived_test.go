@@ -172,6 +172,8 @@ func TestAHaltedPoolRepeatsRevocationsBeforeItsNewEpoch(t *testing.T) {
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 	must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"}))
+	endedInHalt := must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "cy"})).Token
+	backup := p.backUp()
 	p.stop("c1")
 	goBack := p.snapshot("c1")
 	p.start("c1")
@@ -183,6 +185,10 @@ func TestAHaltedPoolRepeatsRevocationsBeforeItsNewEpoch(t *testing.T) {
 	p.awaitHalt("rolled back")
 	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); !strings.Contains(log, `revoked account "bob"`) {
 		t.Error(log)
+	}
+	must(p.operator(0).RevokeToken(ctx, "cy"))
+	if p.loseAndRestore(backup); p.accepts(endedInHalt, 0) {
+		t.Error("a restore revives the token that was revoked in the halt")
 	}
 }
 

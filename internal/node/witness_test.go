@@ -111,6 +111,13 @@ func TestAHaltedPoolRefusesAnOperatorWhomTheLostWritesRevoked(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(t.Context(), "dismissed")) })
 	p.stop("c1", "g1")
+	goBack("c1")
+	p.start("c1", "g1")
+	p.awaitHalt("rolled back")
+	if _, err := pooltest.Client(t, dismissed).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "was revoked") {
+		t.Fatalf("once its revocation is repeated, the operator gets %v", err)
+	}
+	p.stop("c1", "g1")
 	p.forget("g1", "revoked.v1") // a gateway of an earlier release has only the receipt
 	goBack("c1")
 	for range 2 { // the second leader finds the pool halted already

@@ -52,17 +52,15 @@ func (d *Directory) Show(ctx context.Context, client Client, leader string) {
 // [Directory.HearLeader] stores the receipt. That for a revocation is stored before it is shown, since the leader then confirms it.
 func (d *Directory) Witness(ctx context.Context, client Client, followed func() (address string, ok bool)) {
 	defer client.CloseIdleConnections()
-	var comparedWith string
 	for pause := witnessPause; wait.For(ctx, pause); {
 		leader, ok := followed()
 		if !ok {
-			comparedWith = ""
 			continue
 		}
 		var newest string
 		var revoked bool
 		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen(), Hold: true}, &newest)
-		if err == nil && (newest != "" || comparedWith != leader) {
+		if err == nil { // even with no new receipt, since a halted pool gives none
 			revoked, err = d.compareRevocations(ctx, client, leader)
 		}
 		if newest != "" {
@@ -73,8 +71,8 @@ func (d *Directory) Witness(ctx context.Context, client Client, followed func() 
 		if revoked {
 			d.storeReceipt()
 		}
-		if pause, comparedWith = witnessPause, leader; err != nil {
-			pause, comparedWith = WitnessHold/5, "" // it may come back halted, and then gives no receipt
+		if pause = witnessPause; err != nil {
+			pause = WitnessHold / 5
 		}
 	}
 	d.storeReceipt()

@@ -120,7 +120,7 @@ func (p *Parts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	http.ServeContent(timedResponse{w, r.Context()}, r, "", time.Time{}, bytes.NewReader(data))
 }
 
 // supplySources gives an export the digests of a job's kept inputs, and the jobs that made them. keptBy is as in its order.

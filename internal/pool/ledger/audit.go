@@ -16,6 +16,7 @@ func (l *Ledger) audit(command *schema.Command) {
 		l.lastAudit = AuditMark{l.index, l.time}
 		if l.changesRevocations(command) {
 			l.lastRevocation = l.index
+			l.revokedInHalt = l.pool.Halted != "" && (l.revokedInHalt || command.Actor != RepeatActor)
 		}
 	}
 }

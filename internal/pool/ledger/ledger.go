@@ -130,6 +130,7 @@ type clerk struct {
 	// These two are not stored, so no rule may read them.
 	lastAudit      AuditMark
 	lastRevocation uint64
+	revokedInHalt  bool
 
 	// stored has what is not in memory. A ledger that was not loaded has no store, and keeps everything.
 	stored Reader

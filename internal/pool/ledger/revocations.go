@@ -19,8 +19,8 @@ type Revocations struct {
 	Invitations [][]byte `json:"invitations,omitempty"`
 	Machines    [][]byte `json:"machines,omitempty"`
 	// Keys were banned before they joined.
-	Keys [][]byte `json:"keys,omitempty"`
-	Gateways    []string `json:"gateways,omitempty"`
+	Keys     [][]byte `json:"keys,omitempty"`
+	Gateways []string `json:"gateways,omitempty"`
 }
 
 // carry keeps what another history knows and this one has no record for, so that the pool's list never gets shorter.
@@ -57,6 +57,9 @@ func (c *clerk) changesRevocations(command *schema.Command) bool {
 
 // LastRevocation returns the log index at which [Ledger.Revocations] or the epoch last changed since the ledger was loaded, or zero.
 func (c *clerk) LastRevocation() uint64 { return c.lastRevocation }
+
+// RevokedInHalt reports whether an operator has changed that list since the pool halted, and since the ledger was loaded.
+func (c *clerk) RevokedInHalt() bool { return c.revokedInHalt }
 
 // Revocations returns a list that no later command changes. stamped is from [StampEarlierTokens].
 func (l *Ledger) Revocations(stamped []*schema.Account) Revocations {

@@ -1,0 +1,13 @@
+# A frozen gateway blocked all readers
+
+**Found by** a tester, a model.
+
+**How it showed.** A gateway froze while it fetched 256 MiB of kept files. No job could then read any, through any gateway.
+
+**Cause.** The leader sends only so many bytes of them at a time, and its writes had no deadline.
+
+**Fix.** A write that stands still for a minute fails.
+
+**Cost.** Readers wait for that minute.
+
+**Test.** `TestSendingToAFrozenGatewayEnds`, in `internal/coordinator/files`.
