@@ -16,10 +16,10 @@ import (
 // smallDisk holds the files of one shard.
 const smallDisk = 3 << 20
 
-func (f *filesRig) lend(diskBytes uint64) {
-	f.lentBytes = diskBytes
+func (f *filesRig) lendSmallDisks() {
+	f.lentBytes = smallDisk
 	for _, session := range f.sessions {
-		f.send(&wire.Event{Session: session, Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: diskBytes, ContractVersion: wire.ContractVersion}})
+		f.send(&wire.Event{Session: session, Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: smallDisk, ContractVersion: wire.ContractVersion}})
 	}
 }
 
@@ -40,13 +40,13 @@ func TestBlocksAreCutToTheDisksThatAgentsLend(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
 	f, j := withLargeBlocksOut(t, func(*ledger.Job, reduce.Block) bool { return true })
-	f.lend(smallDisk)
+	f.lendSmallDisks()
 	f.wantEndedWithItsFiles(j)
 }
 
 func TestAJobThatWaitsForQuotaLeavesSmallDisksToOthers(t *testing.T) {
 	f := newFilesRig(t, 1, 1, 2, 3)
-	f.lend(smallDisk)
+	f.lendSmallDisks()
 	f.setQuota(1 << 20)
 	f.fileBytes = 100_000
 	j := f.submit(100, &schema.Order{})
@@ -122,7 +122,7 @@ func TestOneSmallDiskDoesNotShrinkEveryBlock(t *testing.T) {
 func TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards(t *testing.T) {
 	tier.Long(t)
 	f := newFilesRig(t, 1, 1, 2, 3)
-	f.lend(smallDisk)
+	f.lendSmallDisks()
 	f.fileBytes, f.mostHeld = 100_000, 1
 	j := f.submit(60, &schema.Order{FileBytes: 100_000})
 	f.until("half was done", func() bool { return j.Unsettled() < 30 })

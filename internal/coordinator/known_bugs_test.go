@@ -12,7 +12,7 @@ import (
 
 func TestKnownBug_voted_block_outgrows_shrunken_disks(t *testing.T) {
 	f, j := withLargeBlocksOut(t, func(j *ledger.Job, span reduce.Block) bool { return j.Block(span).Exists() })
-	f.lend(smallDisk)
+	f.lendSmallDisks()
 	if f.pass(4 * time.Minute); !j.Sealed() {
 		t.Errorf("%d shards are left, though each fits on every machine", j.Unsettled())
 	}
