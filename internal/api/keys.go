@@ -39,8 +39,9 @@ func (s *server) getNodeKeys(c *call) (any, error) {
 	newKey := s.SigningKey.Public().(ed25519.PublicKey)
 	list, err := dateKeys(c, slices.Values(seals), newKey)
 	for _, dates := range deleted {
-		for _, date := range []int64{dates.First, dates.Last} {
-			cover(&list, time.Unix(date, 0).UTC(), dates.Key == hex.EncodeToString(newKey))
+		for _, text := range []string{dates.First, dates.Last} {
+			date, _ := time.Parse(time.RFC3339, text) // the pool wrote it
+			cover(&list, date, dates.Key == hex.EncodeToString(newKey))
 		}
 	}
 	list.Nodes = s.nodeKeys()

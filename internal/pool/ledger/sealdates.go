@@ -1,26 +1,28 @@
 package ledger
 
 import (
-	"regexp"
-	"time"
+	"bytes"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-var dateAndKeyOfSeal = regexp.MustCompile(`(?s)\nsealed-at: ([^\n]+)\n.*?\npool-key: ([0-9a-f]+)\n`)
+func fieldOfSeal(seal []byte, name string) string {
+	_, rest, _ := bytes.Cut(seal, []byte("\n"+name+": "))
+	value, _, _ := bytes.Cut(rest, []byte("\n"))
+	return string(value)
+}
 
 // keepDateOfSeal is for one that is about to be deleted. Its exports live on, so its key's period must still cover it.
 func (c *clerk) keepDateOfSeal(seal []byte) {
-	found := dateAndKeyOfSeal.FindSubmatch(seal)
-	if found == nil || c.RulesVersion() < 6 {
+	key, date := fieldOfSeal(seal, "pool-key"), fieldOfSeal(seal, "sealed-at")
+	if key == "" || c.RulesVersion() < 6 {
 		return
 	}
-	date, _ := time.Parse(time.RFC3339, string(found[1])) // a witness has checked it
 	for _, dates := range c.pool.DeletedSeals {
-		if dates.Key == string(found[2]) {
-			dates.First, dates.Last = min(dates.First, date.Unix()), max(dates.Last, date.Unix())
+		if dates.Key == key {
+			dates.First, dates.Last = min(dates.First, date), max(dates.Last, date)
 			return
 		}
 	}
-	c.pool.DeletedSeals = append(c.pool.DeletedSeals, &schema.SealDates{Key: string(found[2]), First: date.Unix(), Last: date.Unix()})
+	c.pool.DeletedSeals = append(c.pool.DeletedSeals, &schema.SealDates{Key: key, First: date, Last: date})
 }

@@ -1121,13 +1121,12 @@ func (x *Account) GetTokenStamp() int64 {
 	return 0
 }
 
-// When a key made the first and the last of some seals, in Unix seconds.
+// When a key made the first and the last of some seals. All is text as they have it, which sorts by time.
 type SealDates struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In hex.
-	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	First         int64  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	First         string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,18 +1168,18 @@ func (x *SealDates) GetKey() string {
 	return ""
 }
 
-func (x *SealDates) GetFirst() int64 {
+func (x *SealDates) GetFirst() string {
 	if x != nil {
 		return x.First
 	}
-	return 0
+	return ""
 }
 
-func (x *SealDates) GetLast() int64 {
+func (x *SealDates) GetLast() string {
 	if x != nil {
 		return x.Last
 	}
-	return 0
+	return ""
 }
 
 // What a restore or a rollback has lost, and a later restore may need.
@@ -5759,8 +5758,8 @@ const file_record_proto_rawDesc = "" +
 	"tokenStamp\"G\n" +
 	"\tSealDates\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x03R\x04last\"]\n" +
+	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\"]\n" +
 	"\aCarried\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.tidepool.schema.AccountR\x06tokens\x12 \n" +
 	"\vinvitations\x18\x02 \x03(\fR\vinvitations\"q\n" +
