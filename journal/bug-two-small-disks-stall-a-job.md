@@ -4,13 +4,15 @@
 
 **How it showed.** Three machines lend 5 GiB and two lend 2 MiB, for files of 256 KiB. Once a large one stops, the job stands, and gives no reason.
 
-**Cause.** The tester's script stalled only now and then. It passed eight times of eight before the fix, so its own cause is not proved. Reading found two ways to such a stall, and a test shows each.
+**Cause.** An agent starts no block while held files take a quarter of its disk, and the leader left files there in two ways.
 
-1. A job that is short of room has its files fetched only in order. An agent starts no block while held files take a quarter of its disk. So later files could keep a small machine from running the first shard, for good.
-2. [A block with a vote](bug-voted-block-outgrows-shrunken-disks.md) could be too large for the machines that were left.
+1. Files wait for their crate for a fiftieth of the job's time so far, up to a minute. Where each block needed a small machine, the job got slower without end. Three machines of 1 MiB had not run 375 shards after 200 s, and with the fix they do so in under a minute.
+2. A job that is short of room has its files fetched only in order. So later files could keep a small machine from running the first shard, for good.
 
-**Fix.** The leader has a small machine drop such later files after 3 s, as it already did for a job that waits.
+The tester's script stalled only now and then. It passed eight times of eight before the fix, so which of these it met is not known.
 
-**Cost.** Each dropped block takes one more run.
+**Fix.** A crate does not wait once a machine's files take an eighth of its disk. In a job that is short of room, such a machine drops later files after 3 s.
 
-**Test.** `TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards`, in `internal/coordinator`, takes the script's place.
+**Cost.** Small disks make small crates, and each dropped block takes one more run.
+
+**Tests.** `TestACrateDoesNotWaitForMachinesWhoseDisksItFills` and `TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards`, in `internal/coordinator`, take the script's place.

@@ -81,6 +81,16 @@ func (r *valueFetcher) unclog(now time.Duration, h *holder) {
 	}
 }
 
+// mayBeClogged reports whether an agent's cargoes may keep it from starting more blocks.
+func (r *valueFetcher) mayBeClogged(h *holder) bool {
+	var held uint64
+	for _, v := range h.values {
+		held += v.size
+	}
+	offer, attached := r.dispatcher.Offer(h.worker)
+	return attached && held > offer.DiskBytes/waitingDiskShare
+}
+
 // addToLoad takes a cargo that has come, unless its load waits for a gateway's turn. It returns a chore if the load is now full.
 func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) (chores []*Chore, taken bool) {
 	v, all := g.values[0], &r.fetching.crating
@@ -98,7 +108,7 @@ func (r *valueFetcher) addToLoad(now time.Duration, g *gathering) (chores []*Cho
 	shards := v.span().Size()
 	l.cargoes, l.shards = append(l.cargoes, g), l.shards+shards
 	l.bytes += v.size + shards*uint64(len(v.job.Contract().Outputs))*keeper.RowBytes
-	l.pressing = l.pressing || g.retryAt != 0 || len(v.holder.values) >= wire.MaxHeld/4
+	l.pressing = l.pressing || g.retryAt != 0 || len(v.holder.values) >= wire.MaxHeld/4 || r.mayBeClogged(v.holder)
 	if r.ledger.NeedsValue(v.vote) {
 		l.values++
 	}

@@ -27,8 +27,8 @@ type filesRig struct {
 	sums []byte
 	// lentBytes, if set, is each agent's disk. It gives back a block whose files might not fit.
 	lentBytes uint64
-	// mostHeld, if set, is how many cargoes keep an agent from starting another block.
-	mostHeld int
+	// cloggingBytes, if set, is the size of the cargoes that keep an agent from starting another block.
+	cloggingBytes int
 	// sends may replace a cargo, or return nil to send nothing.
 	sends func(session uint64, cargo []byte) []byte
 }
@@ -130,6 +130,17 @@ func (f *filesRig) obey(session uint64, ack *wire.Ack) {
 	}
 }
 
+func (f *filesRig) isClogged(session uint64) bool {
+	if f.cloggingBytes == 0 {
+		return false
+	}
+	size := 0
+	for _, held := range f.held[session] {
+		size += len(held.packed)
+	}
+	return size >= f.cloggingBytes
+}
+
 func (f *filesRig) step() {
 	for _, session := range f.sessions {
 		frame := f.inbox(session)
@@ -139,7 +150,7 @@ func (f *filesRig) step() {
 		leases := slices.Concat(f.later[session], frame.Leases)
 		f.later[session] = nil
 		for _, lease := range leases {
-			if f.delays(lease) || f.mostHeld > 0 && len(f.held[session]) >= f.mostHeld && f.held[session][lease.Block.Key()] == nil {
+			if f.delays(lease) || f.isClogged(session) && f.held[session][lease.Block.Key()] == nil {
 				f.later[session] = append(f.later[session], lease)
 			} else {
 				f.run(session, lease)

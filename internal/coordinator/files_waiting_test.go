@@ -123,7 +123,7 @@ func TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards(t *testing.T) {
 	tier.Long(t)
 	f := newFilesRig(t, 1, 1, 2, 3)
 	f.lendSmallDisks()
-	f.fileBytes, f.mostHeld = 100_000, 1
+	f.fileBytes, f.cloggingBytes = 100_000, 1
 	j := f.submit(60, &schema.Order{FileBytes: 100_000})
 	f.until("half was done", func() bool { return j.Unsettled() < 30 })
 	f.setQuota(1 << 19)
@@ -132,4 +132,21 @@ func TestASlowedJobsLaterFilesLeaveSmallDisksToItsFirstShards(t *testing.T) {
 	first, end := j.DecidedPrefix(), f.now+time.Second
 	f.delays = func(lease *wire.Lease) bool { return f.now < end && lease.Block.Start == first }
 	f.wantEndedWithItsFiles(j)
+}
+
+func TestACrateDoesNotWaitForMachinesWhoseDisksItFills(t *testing.T) {
+	tier.Long(t)
+	f := newFilesRig(t, 1, 1, 2, 3)
+	f.lendSmallDisks()
+	f.fileBytes, f.cloggingBytes = 1<<20, smallDisk/4
+	j := f.submit(200, &schema.Order{FileBytes: 1 << 20})
+	f.until("some files were stored", func() bool { return j.Unsettled() < 200 })
+	for _, l := range f.core.reign.fetching.crating.loads {
+		l.began -= time.Hour // as in a long job
+	}
+	left := j.Unsettled()
+	end := f.now + longestCrateWait/2
+	if f.until("time passed", func() bool { return f.now >= end || j.Unsettled() < left-30 }); f.now >= end {
+		t.Errorf("%d shards were stored in half a minute", left-j.Unsettled())
+	}
 }
