@@ -66,7 +66,7 @@ The check as it stands also refuses some of those made-up terraces: unrounded, 5
 
 None refused any of 500 shifts of Muncie and Charleston. The last was kept, since sound land must not be refused more often. It finds the tile that first showed this bug, as `TestATileInMetresThatIsBlurredOverTwoCellsIsFoundAtMuncie` checks. So the test that is expected to fail now blurs its tile twice as widely.
 
-**Listing the tiles** [ends it](terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid.
+**Listing the tiles** [ends it](terrain-and-evidence.md), since their joins are then known. It stays open for a mosaic that comes as one grid. The rules for blurred and rounded seams stay out, though a stated unit now gets past a refusal, since they refuse sound land more often.
 
 **Cost.** About 0.07 s for each million cells.
 

@@ -26,6 +26,8 @@ An end must now reach the true one, which comes from 16,000 other records. Some 
 
 Two rules for the error of the cells were chosen on these sites. A figure that rests on one flood takes three times what halving does, since twice missed a coast's 25-year loss. And a map allows for a polder that fills between two of the floods, without which a quarter of one site's cells were missed.
 
+Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That is still open](bug-rarest-map-passes-its-cell-error.md).
+
 ## A lead that was no bug
 
 An inner dike was seen to fail in 3.3% of years, where still water gives 2.9%. That study was not at hand. In a made-up polder, the wave from the outer breach runs 0.28 m up the inner dike. It is 0.28 m with a seventh of the time step, and on cells a quarter of the size. So the load is that of the equations, and still water is the wrong reference.

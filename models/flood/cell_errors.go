@@ -141,3 +141,15 @@ func aroundPeriod(values []float64, period int) float64 {
 	}
 	return slices.Max(values[max(next-1, 0):min(end, len(values))])
 }
+
+// growing follows a figure through ever longer return periods. Beyond the rarest flood on smaller cells, its error is the same share of it, up to the whole.
+type growing struct{ lastMeasured float64 }
+
+func (g *growing) errorAt(measured []float64, period int, figure float64) float64 {
+	near := aroundPeriod(measured, period)
+	if float64(period) <= slices.Max(sim.SplitPeriods) || near == 0 {
+		g.lastMeasured = figure
+		return near
+	}
+	return max(near, figure*near/max(g.lastMeasured, near))
+}

@@ -76,20 +76,20 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 	if jobs.split != nil {
 		b.cells = findCellErrors(readSplit(jobs.split), priceLadder(floods, portfolio), portfolio, s.AverageAnnualLoss)
 		s.MapErrors[0].Cells = b.cells.wetChance
+		var water growing
 		for i, m := range s.DepthMaps {
-			s.MapErrors[1+i].Cells = aroundPeriod(b.cells.metres, m.ReturnPeriod)
+			metres := 0.0
+			for _, depth := range m.Depths {
+				metres += float64(depth)
+			}
+			s.MapErrors[1+i].Cells = water.errorAt(b.cells.metres, m.ReturnPeriod, metres)
 		}
 	}
-	var lastMeasured float64 // beyond the rarest flood on smaller cells, their error grows with the loss
+	var losses growing
 	for i, loss := range s.Losses {
-		found, growth := ofPeriod(loss.ReturnPeriod), 1.0
-		if float64(loss.ReturnPeriod) <= slices.Max(sim.SplitPeriods) {
-			lastMeasured = loss.Loss
-		} else if lastMeasured > 0 {
-			growth = loss.Loss / lastMeasured
-		}
+		found := ofPeriod(loss.ReturnPeriod)
 		found.Sampling = float64(z95 * loss.StandardError)
-		found.Cells, found.Subgrid = float64(growth*aroundPeriod(b.cells.losses, loss.ReturnPeriod)), float64(growth*aroundPeriod(jobs.subgridFloods, loss.ReturnPeriod))
+		found.Cells, found.Subgrid = losses.errorAt(b.cells.losses, loss.ReturnPeriod, loss.Loss), losses.errorAt(jobs.subgridFloods, loss.ReturnPeriod, loss.Loss)
 		s.Losses[i].Errors = found.addedUp()
 	}
 	b.losses = s.BuildingLoss
