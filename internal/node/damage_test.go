@@ -46,6 +46,7 @@ func TestARestoreSavesAllThatIsSoundAndNamesTheRest(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := *damageSeed; seed < *damageSeed+*damageCases; seed++ {
 		c := damageCase{stockedPool: p, damagedStock: restored, random: rand.New(rand.NewPCG(seed, 0)), scratch: t.TempDir(), story: fmt.Sprint("seed ", seed)}
+		c.lacksSpares = seed%3 != 0
 		if seed%4 == 0 {
 			c.damagedStock = founded
 		}
@@ -73,7 +74,8 @@ type damageCase struct {
 	scratch, story string
 	sources        []string
 	// hasLedger says that the sources are certain to have the stock's whole ledger between them.
-	hasLedger bool
+	hasLedger   bool
+	lacksSpares bool
 }
 
 func (c *damageCase) chance(percent int) bool { return c.random.IntN(100) < percent }
@@ -115,6 +117,9 @@ func (c *damageCase) addBackup(kind, original string) (hasLedger bool) {
 func (c *damageCase) addFolder(hasBase bool) (hasLedger bool) {
 	path := c.newSource("folder")
 	c.check(os.CopyFS(path, os.DirFS(c.folder)))
+	if c.lacksSpares {
+		c.removeSpares(path)
+	}
 	for range c.random.IntN(3) {
 		c.spoil(filepath.Join(path, "objects", "*"))
 	}

@@ -96,7 +96,9 @@ func TestAFlawedStoreCostsOnlyTheJobThatItTouches(t *testing.T) {
 	p, s := storedJobs(t)
 	twin := filepath.Join(t.TempDir(), "twin")
 	p.check(os.CopyFS(twin, os.DirFS(s.folder)))
+	p.removeSpares(s.folder)
 	p.flip(filepath.Join(s.folder, "store-*", "*.blob"), 0.1)
+	p.removeSpares(twin)
 	p.flip(filepath.Join(twin, "store-*", "*.blob"), 0.6)
 	if restored := must(p.salvage(s.folder, twin)); len(restored.Losses) > 0 {
 		t.Errorf("from two stores with other flaws: %q", restored.Losses)
@@ -249,6 +251,7 @@ func TestARestoredPoolsLogContinuesTheBackupThatItCameFrom(t *testing.T) {
 func TestAPoolThatWasRestoredWithoutSomeValuesReplacesNoBackupThatHasThem(t *testing.T) {
 	tier.Long(t)
 	p, s := storedJobs(t)
+	p.removeSpares(s.folder)
 	p.flip(filepath.Join(s.folder, "store-*", "*.blob"), 0.1)
 	must(p.salvage(s.folder))
 	p.resume()
@@ -280,4 +283,11 @@ func TestARestoreDoesNotNameAJobWhoseFilesWereOnlyMoved(t *testing.T) {
 		content, _ := p.contentOf(p.ids["final"])
 		return content == s.contents[p.ids["final"]]
 	})
+}
+
+// removeSpares makes a folder like one of release 0.6.0, so that damage to its store is not mended.
+func (p *stockedPool) removeSpares(folder string) {
+	for _, spare := range must(filepath.Glob(filepath.Join(folder, "store-*", "spare-*"))) {
+		p.check(os.Remove(spare))
+	}
 }

@@ -3,8 +3,8 @@ package peer
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -33,18 +33,19 @@ type Testimony struct {
 }
 
 // Show returns once a new leader has halted, if it has lost a change that was seen here, or has repeated the revocations
-// that a restore has lost. It waits for a slow one until ctx ends. After any other failure, [Directory.Witness] tries again.
+// that a restore has lost. It waits for an answer until ctx ends. After a refusal, [Directory.Witness] tries again.
 func (d *Directory) Show(ctx context.Context, client Client, leader string) {
 	d.mu.Lock()
 	hasSeen := len(d.receipts)+len(d.revocations) > 0
 	d.mu.Unlock()
-	for tooSlow := hasSeen; tooSlow && ctx.Err() == nil; {
+	for unanswered := hasSeen; unanswered && ctx.Err() == nil; {
 		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen()}, new(string))
 		if err == nil {
 			_, err = d.compareRevocations(ctx, client, leader)
 		}
-		failure, isOfLink := errors.AsType[net.Error](err)
-		tooSlow = isOfLink && failure.Timeout() // a dial and a handshake have limits of their own
+		_, refused := errors.AsType[Refusal](err)
+		hasStopped := errors.Is(err, syscall.ECONNREFUSED) // so its link is about to end
+		unanswered = err != nil && !refused && !hasStopped && wait.For(ctx, WitnessHold/5)
 	}
 }
 

@@ -47,6 +47,8 @@ type patches struct {
 	deleted map[uint64]bool
 	// disputes has those that the audit log has not lifted, by the jobs' serials.
 	disputes map[uint64]*schema.Verdict
+	// liftedAt has the log index at which it last lifted one.
+	liftedAt map[uint64]uint64
 }
 
 // hasRevived reports that a job is as a donor had it before its deletion.
@@ -67,6 +69,7 @@ func kindsTouchedBy(gaps keyvalue.Gaps) (words []string) {
 func patchRecords(store Draft, gaps keyvalue.Gaps, donors []donor) (patches, error) {
 	p := &patcher{store: store, gaps: gaps, donors: donors, jobs: map[uint64]*schema.Job{}, known: map[uint64]string{}}
 	p.earlierJobs, p.deleted, p.disputes = map[uint64]bool{}, map[uint64]bool{}, map[uint64]*schema.Verdict{}
+	p.liftedAt = map[uint64]uint64{}
 	// Each step reads what the last has written.
 	for _, step := range []func(Writer) error{p.readJobs, p.takeJobs, p.takeTheirRecords, p.dropOrphans, p.replaceJobs, p.replaceWorkers} {
 		var err error
@@ -90,6 +93,9 @@ func (p *patcher) takeJobs(w Writer) error {
 			r := &schema.Job{}
 			if key[0] != jobKind || !p.gaps.Have(key) || r.UnmarshalVT(value) != nil || cmp.Or(r.LogIndex, r.Serial) > p.pool.Applied {
 				return
+			}
+			if r.Dispute.GetIndex() < p.liftedAt[r.Serial] {
+				r.Dispute, r.Contradictions = nil, nil
 			}
 			if r.Result != nil {
 				r.Dispute = cmp.Or(r.Dispute, p.disputes[r.Serial])

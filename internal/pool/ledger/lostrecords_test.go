@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -49,3 +50,28 @@ func TestARestoreNamesACancelledJobThatLacksItsInput(t *testing.T) {
 		t.Errorf("it names %v", named)
 	}
 }
+
+func TestALostJobGetsNoDisputeBackThatTheAuditLogHasLifted(t *testing.T) {
+	for disputedAt, stands := range map[uint64]bool{1: false, 1000: true} {
+		r := newPackRig(t)
+		if err := r.submit("ann", 1); err != nil {
+			t.Fatal(err)
+		}
+		j := r.Job(1)
+		earlier, key := j.record.CloneVT(), numberKey(jobKind, j.Serial())
+		earlier.Result, earlier.Dispute = &schema.Result{}, &schema.Verdict{Job: 1, Index: disputedAt}
+		r.store, r.index = r.records, r.pool.Applied
+		r.liftDispute(j)
+		r.records.Delete(key)
+		donors := []donor{func(visit func(key, value []byte)) { visit(key, marshal(earlier)) }}
+		_, err := patchRecords(memoryDraft{r.records}, keyvalue.Gaps{{From: key, To: keyvalue.After(key)}}, donors)
+		taken := &schema.Job{}
+		if err = cmp.Or(err, taken.UnmarshalVT(r.records[string(key)])); err != nil || taken.Order == nil || (taken.Dispute != nil) != stands {
+			t.Errorf("a dispute of entry %d came back as %v: %v", disputedAt, taken.Dispute, err)
+		}
+	}
+}
+
+type memoryDraft struct{ memstore.Store }
+
+func (d memoryDraft) Change(change func(Writer)) error { change(d.Store); return nil }

@@ -39,6 +39,7 @@ func (p *patcher) readAuditEntry(key []byte, entry *schema.AuditEntry) error {
 		p.known[ids[0]] = entry.Actor
 	case verb == "lifted" && namesSerial:
 		delete(p.disputes, serialIn(key[8:]))
+		p.liftedAt[serialIn(key[8:])] = serialIn(key)
 	case verb == "disputed" && namesSerial:
 		_, shards, _ := strings.Cut(strings.TrimSuffix(rest, " gave another answer when run again"), ": shards ")
 		from, to, _ := strings.Cut(shards, " to ")

@@ -15,7 +15,7 @@ import (
 
 // CheckFiles reads every block of the store's files, as a scan would be answered from Pebble's cache.
 // pace hears of each read, and may wait. An error from it ends the check before the next file.
-// A sound table whose parity is missing or damaged gets a new one.
+// A sound file whose parity is missing or damaged gets a new one.
 func (s *Pebble) CheckFiles(pace func(bytes int) error) error {
 	paths, pin, err := s.pinFiles()
 	if err != nil {

@@ -135,7 +135,7 @@ func failureListener(fail func(error)) *pebble.EventListener {
 
 func (s *Pebble) open(dir string, options *pebble.Options) (err error) {
 	if options.ReadOnly {
-		options.FS = mendingFS{options.FS}
+		options.FS = mendingFS{options.FS, new(sync.Map)}
 	} else {
 		removeStraySpares(options.FS, dir)
 		options.FS = sparingFS{options.FS}

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// One bad sector in a table or in the manifest, which lists the tables, can cost records that all others rest on.
-// So each has a spare beside it: a table its [parity], and the manifest a copy. A blob file needs none, since each of its values stands alone.
+// One bad sector in a table, a blob file or the manifest, which lists those, can cost records that all others rest on.
+// So each has a spare beside it: the manifest a copy, and the others their [parity].
 //
 // Only a restore reads spares, and it checks them first. So they are never synced, and the store goes on if one cannot be written.
 const sparePrefix, spareSuffix, manifestPrefix = "spare-", ".bin", "MANIFEST-"
@@ -25,11 +25,15 @@ func isManifest(fs vfs.FS, path string) bool {
 	return strings.HasPrefix(fs.PathBase(path), manifestPrefix)
 }
 
-func readParity(fs vfs.FS, table string) (p parity, sound bool) {
-	if !strings.HasSuffix(table, tableSuffix) {
+func hasParity(path string) bool {
+	return strings.HasSuffix(path, tableSuffix) || strings.HasSuffix(path, blobSuffix)
+}
+
+func readParity(fs vfs.FS, path string) (p parity, sound bool) {
+	if !hasParity(path) {
 		return p, false
 	}
-	file, err := fs.Open(sparePath(fs, table))
+	file, err := fs.Open(sparePath(fs, path))
 	if err != nil {
 		return p, false
 	}
@@ -38,9 +42,9 @@ func readParity(fs vfs.FS, table string) (p parity, sound bool) {
 	return decodeParity(data)
 }
 
-func writeParity(fs vfs.FS, table string) error {
+func writeParity(fs vfs.FS, path string) error {
 	const readBytes = 256 << 10
-	file, err := fs.Open(table)
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
@@ -53,7 +57,7 @@ func writeParity(fs vfs.FS, table string) error {
 	if err != nil {
 		return err
 	}
-	spare, err := fs.Create(sparePath(fs, table), vfs.WriteCategoryUnspecified)
+	spare, err := fs.Create(sparePath(fs, path), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -61,9 +65,9 @@ func writeParity(fs vfs.FS, table string) error {
 	return errors.Join(err, spare.Close())
 }
 
-// renewParity is for a table that has just been found sound.
+// renewParity is for a file that has just been found sound.
 func renewParity(fs vfs.FS, path string) {
-	if _, sound := readParity(fs, path); !sound && strings.HasSuffix(path, tableSuffix) {
+	if _, sound := readParity(fs, path); !sound && hasParity(path) {
 		_ = writeParity(fs, path) // or the next check does
 	}
 }
@@ -77,8 +81,8 @@ func (s sparingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	file, err := s.FS.Create(path, category)
 	switch {
 	case err != nil:
-	case strings.HasSuffix(path, tableSuffix):
-		return newTable{file, s.FS, path}, nil
+	case hasParity(path):
+		return newFile{file, s.FS, path}, nil
 	case isManifest(s, path):
 		if spare, err := s.FS.Create(sparePath(s, path), category); err == nil {
 			return copiedFile{file, spare}, nil
@@ -95,22 +99,29 @@ func (s sparingFS) Remove(path string) error {
 // removeStraySpares deletes those whose files an earlier release has deleted.
 func removeStraySpares(fs vfs.FS, dir string) {
 	names, _ := fs.List(dir) // or the next start does it
+	for _, name := range missingBesideSpares(names) {
+		_ = fs.Remove(sparePath(fs, fs.PathJoin(dir, name)))
+	}
+}
+
+func missingBesideSpares(names []string) (missing []string) {
 	slices.Sort(names)
 	for _, name := range names {
 		original, isSpare := strings.CutPrefix(strings.TrimSuffix(name, spareSuffix), sparePrefix)
 		if _, found := slices.BinarySearch(names, original); isSpare && !found {
-			_ = fs.Remove(fs.PathJoin(dir, name))
+			missing = append(missing, original)
 		}
 	}
+	return missing
 }
 
-type newTable struct {
+type newFile struct {
 	vfs.File
 	fs   vfs.FS
 	path string
 }
 
-func (t newTable) Close() error {
+func (t newFile) Close() error {
 	err := t.File.Close()
 	if err == nil {
 		_ = writeParity(t.fs, t.path) // or the next check of the files does

@@ -11,9 +11,11 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 )
 
-func storeOfSmallRecords(t *testing.T, count uint64) (dir string, records map[string]string) {
+func stoppedStore(t *testing.T, count uint64) (dir string, records map[string]string) {
 	dir, records = t.TempDir(), map[string]string{}
 	store, err := Open(Config{FS: vfs.Default, Dir: dir, FlushBytes: 8 << 20}, true, func(error) {})
 	if err != nil {
@@ -21,7 +23,7 @@ func storeOfSmallRecords(t *testing.T, count uint64) (dir string, records map[st
 	}
 	batch, noise := store.NewBatch(), rand.NewChaCha8([32]byte{})
 	for i := range count {
-		key, value := binary.BigEndian.AppendUint64([]byte{1}, i), make([]byte, 200)
+		key, value := binary.BigEndian.AppendUint64([]byte{1}, i), make([]byte, 200+i%10/9*2000) // the large ones go to a blob file
 		_, _ = noise.Read(value)
 		records[string(key)] = string(value)
 		batch.Set(key, value)
@@ -67,14 +69,14 @@ func damageEachFile(t *testing.T, dir string, want map[string]string) {
 }
 
 func TestAStoppedStoreLosesNothingToARunOfDamageInAnyFile(t *testing.T) {
-	for _, count := range []uint64{10, 6000} {
-		dir, records := storeOfSmallRecords(t, count)
+	for _, count := range []uint64{10, 3000} {
+		dir, records := stoppedStore(t, count)
 		damageEachFile(t, dir, records)
 	}
 }
 
 func TestACheckGivesAnEarlierReleasesStoreItsSpares(t *testing.T) {
-	dir, records := storeOfSmallRecords(t, 500)
+	dir, records := stoppedStore(t, 500)
 	spares, _ := filepath.Glob(filepath.Join(dir, sparePrefix+"*"))
 	stray := sparePath(vfs.Default, filepath.Join(dir, "000999.sst"))
 	for _, spare := range spares {
@@ -107,4 +109,24 @@ func FuzzParity(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAMissingFileCostsAtMostItsOwnValues(t *testing.T) {
+	for pattern, lost := range map[string]int{"*.sst": 0, "*.blob": 0, "*.blob*": 2} {
+		dir, records := stoppedStore(t, 20)
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		for _, path := range paths {
+			if err := os.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+		store, err := Open(Config{FS: ReadOnlyFS{vfs.Default}, Dir: dir}, false, func(error) {})
+		if err != nil {
+			t.Fatalf("without %s: %v", pattern, err)
+		}
+		err = Salvage(store, []byte{1}, func(key, _ []byte) error { delete(records, string(key)); return nil }, func(keyvalue.Gap, error) error { return nil })
+		if err = errors.Join(err, store.Close()); err != nil || len(records) != lost {
+			t.Errorf("without %s, %d records are lost: %v", pattern, len(records), err)
+		}
+	}
 }
