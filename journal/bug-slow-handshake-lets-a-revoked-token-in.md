@@ -10,4 +10,4 @@
 
 **Cost.** A gateway does not follow a leader to which new connections hang.
 
-**Test.** `TestAWitnessWaitsForALeaderWhoseHandshakesAreSlow`, in `internal/peer`.
+**Test.** `TestAWitnessWaitsForALeaderWhoseHandshakesAreSlowOrCut`, in `internal/peer`.

@@ -6,7 +6,7 @@
 |---|---|
 | A second copy of the vital records, under other keys | A small table has one block, so both copies would lie in it. It does nothing for a table's index or the list of files. |
 | Find a bad byte from its block's checksum | Disks lose whole sectors. |
-| Parity for every file | Blob files are most of a store, and a bad sector there costs only a few values. |
-| **Parity for each table, and a copy of the list of files** | Chosen. It mends any run of 60 KiB, or of a sixteenth of a larger table, and takes 6.4% of a large table's room. |
+| Parity only for tables | It was built first, but [vital records can lie in blob files](bug-aged-checkpoint-has-no-spare.md). |
+| **Parity for each table and blob file, and a copy of the list of files** | Chosen. It mends any run of 60 KiB, or of a sixteenth of a larger file, and takes 6.4% of a large file's room. |
 
-Only the last was built. A spare is a file of its own, which earlier releases ignore. Only a restore reads it: a running pool mends a store from another coordinator, and should hear of a failing disk. Spares are not synced, so no flush waits for the disk again. The check after each start writes any parity that a crash or an earlier release has left out.
+A spare is a file of its own, which earlier releases ignore. Only a restore reads parity: a running pool mends a store from another coordinator, and should hear of a failing disk. Spares are not synced, so no flush waits for the disk again. The check after each start writes any parity that a crash or an earlier release has left out.

@@ -19,7 +19,7 @@ operator.must("restore", "pool.backup", "--config", POOL / "c1", "--data", data(
 later = analyst.must("submit", integer_job("later"), "--wait")["job"]
 stop("c2")
 stop("c3")
-for path in [] if CONTROL else data("c3").rglob("MANIFEST-*"):
+for path in [] if CONTROL else data("c3").rglob("*MANIFEST-*"):  # and its spare
     path.write_bytes(b"x" * path.stat().st_size)
 start("c3", "c1")
 need(until(30, lambda: re.search("c3 has (an old, damaged|a damaged store|other data)", readyz("c1")[1])), f"c1 has not heard c3: {readyz('c1')}")

@@ -96,6 +96,12 @@ func (s *server) raiseEpoch(c *call) (any, error) {
 	if later := s.node.Replica().Status().Replaced; later != nil && later.AtWork {
 		return nil, refuse(http.StatusConflict, "this pool has been replaced, and a new epoch would halt the one that %s leads: stop these coordinators, or stop those first if that pool is to be given up", later.Leader)
 	}
+	wasReplaced, err := read(s, func(l *ledger.Ledger) (bool, error) { return coordinator.WasReplaced(l), nil })
+	if err != nil {
+		return nil, err
+	} else if wasReplaced && s.node.Replica().Status().JustStarted {
+		return nil, refuse(http.StatusConflict, "this pool has been replaced, and a new epoch would halt the later one: try again in ten seconds, when it knows whether that still runs")
+	}
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
 	command := &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}}

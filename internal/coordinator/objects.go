@@ -141,13 +141,14 @@ func DiskIDs(status replica.Status) (ids []uint64) {
 
 func (r *keeperPool) raiseFloor(now time.Duration) {
 	s := &r.stamps
-	if inventory := r.config.Inventory; now < s.due || inventory != nil && !inventory.Claimed() {
+	inventory := r.config.Inventory
+	if now < s.due || inventory != nil && !inventory.Claimed() {
 		return
 	}
 	s.due = now + floorInterval
 	if r.cell != ledger.FirstCell {
 		s.current = r.ledger.Cell(ledger.FirstCell).ObjectFloor
-	} else if s.used {
+	} else if s.used || inventory != nil && inventory.HasDroppedFrom(s.current) {
 		s.current, s.used = s.current+1, false
 	}
 	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {

@@ -1,10 +1,17 @@
 package coordinator
 
 import (
+	"strings"
+
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
+
+const replacedReason = "it was replaced by a restore or a new epoch, and "
+
+// WasReplaced reports that the pool has halted because a later one has called it.
+func WasReplaced(l *ledger.Ledger) bool { return strings.HasPrefix(l.Pool().Halted, replacedReason) }
 
 // haltIfOutdated stops a pool whose leader has heard of writes that it lacks, or of a restore that has replaced it.
 func (c *Core) haltIfOutdated(status replica.Status) {
@@ -12,7 +19,7 @@ func (c *Core) haltIfOutdated(status replica.Status) {
 		return
 	}
 	if later := status.Replaced; later != nil {
-		reason := "it was replaced by a restore or a new epoch, and " + later.Leader + " leads the pool now. " +
+		reason := replacedReason + later.Leader + " leads the pool now. " +
 			"An operator must stop these coordinators, and move their data folders away"
 		c.Propose(&schema.Command{Actor: ledger.PoolActor, ShownEpoch: later.Epoch, Op: &schema.Command_Halt{Halt: reason}}, nil)
 	} else if status.Lost != "" {

@@ -43,8 +43,10 @@ func TestAnEmptiedGatewayFindsAPoolWhoseFoundersAreAllReplaced(t *testing.T) {
 	})
 }
 
+func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) { replaceAndHalt(t) }
+
 // The gateway has never met the restored pool, and no node of the old one knows its address.
-func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) {
+func replaceAndHalt(t *testing.T) *pool {
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
@@ -72,10 +74,27 @@ func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) {
 	p.awaitHalt("replaced by a restore")
 	p.eventually("the old coordinators no longer say that they are at work", func() bool { return !p.isReady("c2") && !p.isReady("c3") })
 	p.awaitReadyOrHalted("c2")
+	p.stop("c2", "c3", "c4") // so that they have forgotten its calls
+	p.start("c2", "c3")
+	p.awaitHalt("replaced by a restore")
+	p.start("c4")
 	if _, err := p.operator(0).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "would halt") {
 		t.Errorf("a new epoch of the old pool: %v", err)
 	}
 	if !p.isReady("c4") {
 		t.Error("the old pool has stopped the restored one")
 	}
+	return p
+}
+
+func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
+	tier.Long(t)
+	p := replaceAndHalt(t)
+	p.stop("c4")
+	p.eventually("the old pool may be chosen", func() bool {
+		_, err := p.operator(0).NewEpoch(t.Context())
+		return err == nil
+	})
+	p.start("c4")
+	p.says("c4", "has halted")
 }

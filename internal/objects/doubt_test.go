@@ -42,3 +42,16 @@ func TestAnUnknownObjectGoesOnceNoLaterStateCanBeMeant(t *testing.T) {
 		}
 	})
 }
+
+func TestABucketAsksForAFloorAboveWhatWasJustDropped(t *testing.T) {
+	v, name := NewInventory(), NameOf(2, []byte("depths"))
+	v.useShelfPerEpoch()
+	v.Follow(Change{Floor: 2, Added: []Name{name}})
+	v.Follow(Change{Floor: 2, Dropped: []Name{name}})
+	if !v.HasDroppedFrom(2) || v.HasDroppedFrom(3) || len(v.unexplainedAmong([]Name{name})) > 0 {
+		t.Error("it has forgotten the object")
+	}
+	if v.Follow(Change{Floor: 3}); v.HasDroppedFrom(2) {
+		t.Error("the floor would rise for ever")
+	}
+}

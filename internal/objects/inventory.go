@@ -343,6 +343,13 @@ func (v *Inventory) setClaimed(epoch uint64, found marks) {
 	}
 }
 
+// HasDroppedFrom reports that a bucket has a dropped object with at least that stamp. The floor must pass it while that is still remembered.
+func (v *Inventory) HasDroppedFrom(stamp uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.shelfPerEpoch && slices.ContainsFunc(v.justDropped.sorted(), func(name Name) bool { return name.Stamp >= stamp })
+}
+
 // unexplainedAmong returns the listed objects that are too new for the ledger to have dropped, and that neither it nor this coordinator has stored.
 func (v *Inventory) unexplainedAmong(listed []Name) []Name {
 	v.mu.Lock()

@@ -144,6 +144,7 @@ func damage(t *testing.T, m *member, pattern string) {
 		must(t, err)
 		data[len(data)/8] ^= 0xff
 		must(t, os.WriteFile(path, data, 0o600))
+		must(t, os.RemoveAll(filepath.Join(filepath.Dir(path), "spare-"+filepath.Base(path)+".bin"))) // or a start would mend a manifest
 	}
 }
 

@@ -67,6 +67,8 @@ type Status struct {
 	Lost string `json:"lost,omitempty"`
 	// Replaced is set on a serving leader that has heard of a later restore.
 	Replaced *Replacement `json:"-"`
+	// JustStarted says that such a restore may not have been heard yet.
+	JustStarted bool `json:"-"`
 	// Stray names a member that is up, but on a disk of another group, if one is.
 	Stray string `json:"stray,omitempty"`
 	// Why says in words what the member waits for, if anything.
@@ -80,7 +82,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
-		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Replaced: n.replacement(),
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()), Replaced: n.replacement(), JustStarted: n.now < atWorkTicks,
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)

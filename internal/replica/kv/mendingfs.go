@@ -2,13 +2,11 @@ package kv
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -33,8 +31,8 @@ func (m mendingFS) List(dir string) ([]string, error) {
 }
 
 func (m mendingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if spare := sparePath(m, path); isManifest(m, path) && m.soundRecordsIn(spare) > m.soundRecordsIn(path) {
-		path = spare
+	if hasBetterSpare(m.FS, path) {
+		path = sparePath(m, path)
 	}
 	file, err := m.FS.Open(path, options...)
 	if errors.Is(err, fs.ErrNotExist) && hasParity(path) {
@@ -63,21 +61,4 @@ func (m mendingFS) Stat(path string) (vfs.FileInfo, error) {
 	}
 	defer file.Close()
 	return file.Stat()
-}
-
-func (m mendingFS) soundRecordsIn(manifest string) (count int) {
-	file, err := m.FS.Open(manifest)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	for records := record.NewReader(file, 0); ; count++ {
-		next, err := records.Next()
-		if err == nil {
-			_, err = io.Copy(io.Discard, next)
-		}
-		if err != nil {
-			return count
-		}
-	}
 }

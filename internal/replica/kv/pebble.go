@@ -137,7 +137,9 @@ func (s *Pebble) open(dir string, options *pebble.Options) (err error) {
 	if options.ReadOnly {
 		options.FS = mendingFS{options.FS, new(sync.Map)}
 	} else {
-		removeStraySpares(options.FS, dir)
+		if err := mendManifests(options.FS, dir); err != nil {
+			return err
+		}
 		options.FS = sparingFS{options.FS}
 	}
 	s.options, s.files = options, &summingFS{FS: options.FS, sums: map[string]*fileSum{}}
@@ -157,6 +159,7 @@ func (s *Pebble) open(dir string, options *pebble.Options) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stopReclaiming = stop
 	if !options.ReadOnly {
+		removeStraySpares(s.files.FS, dir) // only now, since the store may have needed a missing file
 		s.reclaiming.Go(func() { s.keepReclaiming(ctx, options) })
 	}
 	return nil

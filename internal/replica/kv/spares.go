@@ -14,7 +14,7 @@ import (
 // One bad sector in a table, a blob file or the manifest, which lists those, can cost records that all others rest on.
 // So each has a spare beside it: the manifest a copy, and the others their [parity].
 //
-// Only a restore reads spares, and it checks them first. So they are never synced, and the store goes on if one cannot be written.
+// A spare is checked before it is used. So it is not synced, and the store goes on if it cannot be written.
 const sparePrefix, spareSuffix, manifestPrefix = "spare-", ".bin", "MANIFEST-"
 
 func sparePath(fs vfs.FS, path string) string {

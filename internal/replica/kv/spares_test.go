@@ -130,3 +130,24 @@ func TestAMissingFileCostsAtMostItsOwnValues(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartAfterDamageDeletesNothingThatARestoreNeeds(t *testing.T) {
+	flipNearTheEnd := func(path string) error {
+		data, _ := os.ReadFile(path)
+		data[len(data)-20] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for pattern, spoil := range map[string]func(string) error{"MANIFEST-*": flipNearTheEnd, "*.sst": os.Remove} {
+		dir, want := stoppedStore(t, 20)
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		if err := spoil(paths[len(paths)-1]); err != nil {
+			t.Fatal(err)
+		}
+		if store, err := Open(Config{FS: vfs.Default, Dir: dir}, false, func(error) {}); err == nil {
+			store.Close()
+		}
+		if got, err := recordsOfStopped(dir); err != nil || !maps.Equal(got, want) {
+			t.Errorf("after damage to %s, %d records are left: %v", pattern, len(got), err)
+		}
+	}
+}
