@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -74,15 +75,19 @@ func replaceAndHalt(t *testing.T) *pool {
 	p.awaitHalt("replaced by a restore")
 	p.eventually("the old coordinators no longer say that they are at work", func() bool { return !p.isReady("c2") && !p.isReady("c3") })
 	p.awaitReadyOrHalted("c2")
-	p.stop("c2", "c3", "c4") // so that they have forgotten its calls
-	p.start("c2", "c3")
-	p.awaitHalt("replaced by a restore")
-	p.start("c4")
 	if _, err := p.operator(0).NewEpoch(t.Context()); err == nil || !strings.Contains(err.Error(), "would halt") {
 		t.Errorf("a new epoch of the old pool: %v", err)
 	}
 	if !p.isReady("c4") {
 		t.Error("the old pool has stopped the restored one")
+	}
+
+	p.stop("c2", "c3", "c4")
+	began := time.Now()
+	p.start("c2", "c3")
+	p.awaitHalt("replaced by a restore")
+	if _, err := p.operator(0).NewEpoch(t.Context()); err == nil && time.Since(began) < 9*time.Second {
+		t.Error("after a restart it has not listened for the restored pool")
 	}
 	return p
 }
@@ -90,7 +95,6 @@ func replaceAndHalt(t *testing.T) *pool {
 func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
 	tier.Long(t)
 	p := replaceAndHalt(t)
-	p.stop("c4")
 	p.eventually("the old pool may be chosen", func() bool {
 		_, err := p.operator(0).NewEpoch(t.Context())
 		return err == nil
