@@ -140,3 +140,18 @@ func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
 		t.Errorf("of a job that is shared with him, Bob is told: %s", told)
 	}
 }
+
+func TestDoctorAsksForAReplayOfTheJobThatWasContradicted(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.operator.run("pool", "idle-checks", "off")
+	leave := p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
+	base := p.analyst.finish(kernels.Job{Shards: 1})
+	leave()
+	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
+	extension := must(p.analyst.Wait(t.Context(), p.analyst.job("job", "extend", base.ID, "--shards", "2").ID, nil))
+	p.analyst.run("job", "delete", base.ID)
+	p.operator.run("worker", "ban", "1")
+	p.analyst.await(extension.ID, func(job client.Job) bool { return job.Dispute != nil })
+	contains(t, pooltest.Run(t, p.operator.path, "doctor").Stdout, "gives job "+base.ID+" its sealed hash")
+}

@@ -43,5 +43,6 @@ func describeDissenters(l *ledger.Ledger, j *ledger.Job) string {
 	if contradicted.AvoidedEngines() != 0 { // one on the faulty engine would repeat a wrong seal
 		replay += " with `--engine interpreter`"
 	}
-	return ". If " + replay + " gives its sealed hash, ban the workers who gave another answer instead: " + strings.Join(numbers, ", ")
+	return fmt.Sprintf(". If %s gives job %s its sealed hash, ban the workers who gave another answer instead: %s",
+		replay, ledger.JobName(contradicted.ID()), strings.Join(numbers, ", "))
 }

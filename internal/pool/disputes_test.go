@@ -152,3 +152,14 @@ func TestTheOtherCompilerIsAskedBeforeAMenderDisputesASeal(t *testing.T) {
 		}
 	}
 }
+
+func TestBansClearAMachineThatEarlierRulesCaught(t *testing.T) {
+	s := scriptOf(t, "version 5\nnovice ann eve mal moe max")
+	s.do("submit 1; vote ann 0 right; vote eve 0 wrong; vote mal 0 wrong drawn; vote moe 0 wrong drawn; vote max 0 wrong drawn; finish; ban eve")
+	s.reload()
+	s.evict()
+	s.do("version 6; ban mal; ban moe")
+	s.wantCaught("ann eve mal moe")
+	s.do("ban max")
+	s.wantCaught("eve mal moe max")
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // A faulty vouched machine, or enough faulty volunteers, can have every sound one caught, and their bans must clear them. The block that would
@@ -48,13 +49,17 @@ func (book *voteBook) liftVerdictsOfBannedArbiters() {
 	}
 }
 
-// migrateArbiters is for the machines that are on probation. Version 5 did not note on whose word, so it may be that of any vouched one.
+// migrateArbiters is for the machines that are on probation. Version 5 did not note on whose word, so unless the block shows that, it may be any vouched one's.
 func (l *Ledger) migrateArbiters() {
 	for _, w := range l.convicts {
 		if w.record.Probation == 0 || len(w.record.Verdicts) == 0 {
 			continue
 		}
 		verdict := w.record.Verdicts[len(w.record.Verdicts)-1]
+		l.saveWorker(w)
+		if verdict.Arbiters = l.volunteersBehind(verdict); verdict.Arbiters != nil {
+			continue
+		}
 		for _, arbiter := range l.vouched {
 			if arbiter != w && (!arbiter.Banned() || arbiter.record.BannedAt > verdict.Index) {
 				verdict.Arbiters = append(verdict.Arbiters, uint32(arbiter.id))
@@ -62,7 +67,25 @@ func (l *Ledger) migrateArbiters() {
 		}
 		slices.Sort(verdict.Arbiters)
 		verdict.ArbitersGuessed = true
-		l.saveWorker(w)
 	}
 	l.liftVerdictsOfBannedArbiters()
+}
+
+// volunteersBehind returns those whose votes gave an old verdict. It returns none if its block has gone, or a vouched machine had a part.
+func (l *Ledger) volunteersBehind(verdict *schema.Verdict) (ids []uint32) {
+	j := l.Job(verdict.Job)
+	if j == nil {
+		return nil
+	}
+	b, _ := j.lookup(spanOfVerdict(verdict))
+	for _, v := range orUncut(b).Votes {
+		switch voidAt := l.voter(v).firstVoidAfter(v.Index); {
+		case !isRight(b, v) || v.Index > verdict.Index || voidAt != 0 && voidAt < verdict.Index:
+		case v.Vouched || l.voter(v).Vouched():
+			return nil
+		default:
+			ids = append(ids, v.Worker)
+		}
+	}
+	return ids
 }
