@@ -10,4 +10,4 @@
 
 **Cost.** To cut such a sweep, first give it its earlier group again.
 
-**Tests.** `TestLostFilesAreMadeAgainInTheGroupThatMadeThem`, `TestNoStopOfASweepMovesAJobToAnotherGroup` and `TestAStudyFromBeforeSetsKeepsToTheGroupThatItMovedInto`, in `internal/pool`. The tester's three scripts pass.
+**Tests.** `TestLostFilesAreMadeAgainInTheGroupThatMadeThem`, `TestAnExtensionsLostFilesAreMadeAgainInItsBasesGroup`, `TestNoStopOfASweepMovesAJobToAnotherGroup` and `TestAStudyFromBeforeSetsKeepsToTheGroupThatItMovedInto`, in `internal/pool`. The tester's three scripts pass.

@@ -2,8 +2,10 @@ package pool
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -181,4 +183,24 @@ func TestAJobOfAStudysFormerGroupIsNotSealedAndNobodyWaitsForThat(t *testing.T) 
 	r.refuses(r.seal(first), "outside the group")
 	r.refuses(r.offer("", "c", 1, reading(first, "depths"), alone).Err, "can no longer be sealed")
 	r.failed(earlier, "can no longer be sealed")
+}
+
+// An extension may have its group only through its base.
+func TestAnExtensionsLostFilesAreMadeAgainInItsBasesGroup(t *testing.T) {
+	l := &life{setRig: newGroupRig(t, 5).setRig, random: rand.New(rand.NewPCG(1, 2))}
+	l.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
+	run := func(shards uint64, change func(*schema.Submit)) *ledger.Job {
+		terms := contract.Contract{Kernel: testKernel, Shards: shards, MemoryBytes: contract.PageBytes, Outputs: []contract.Output{{Name: "f", Reduce: contract.Files, MaxBytes: 100}}}
+		j := l.ledger.Job(l.add("", "", shards, change, func(s *schema.Submit) { s.Order.Contract = terms.Encode() }))
+		l.runToItsEnd(j)
+		return j
+	}
+	longer := run(4, extending(run(2, inGroup("north")).ID()))
+	for _, loss := range l.ledger.JobsLackingCrates(func(*schema.Object) bool { return true }) {
+		loss.NewId = l.newID()
+		l.must(&schema.Command{Op: &schema.Command_LoseCrates{LoseCrates: loss}})
+	}
+	if got := l.ledger.GroupOf(l.ledger.MenderOf(longer)); got != "north" {
+		t.Errorf("they are made again in %q", got)
+	}
 }

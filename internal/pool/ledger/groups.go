@@ -21,6 +21,7 @@ const Nobody = "\x00"
 // That is the group that the job or its sources were submitted in. If they have none, it is the one that their
 // sets have been kept to since. It differs between releases under one version of the rules, so Apply asks [jobBook.groupInForce].
 func (book *jobBook) GroupOf(j *Job) string {
+	j = book.originOf(j)
 	asSubmitted := func(j *Job) string { return book.originOf(j).record.Order.Group }
 	if group := book.inheritedGroup(j, asSubmitted, map[*Job]string{}); group != "" {
 		return group
