@@ -105,7 +105,7 @@ func falselyDisputed(t *testing.T, faultyEngines quorum.EngineSet) *script {
 const banTheFive = "ban eve; ban mal; ban moe; ban max; ban mia"
 
 func (s *script) wantDisputeLifted() {
-	if s.do("trusted dee; vouch dee; attach bob cy dee; wait 10; work; wait 10; work"); s.ledger.Job(1).Dispute() != nil {
+	if s.do("trusted dee fay gil; vouch dee; attach bob cy dee fay gil; wait 10; work; wait 10; work"); s.ledger.Job(1).Dispute() != nil {
 		s.t.Errorf("the job is still %s", describeJob(s.ledger.Job(1)))
 	}
 }

@@ -252,6 +252,9 @@ func TestAStudyThatGetsAGroupLeavesNoJobThatCouldRunOutsideIt(t *testing.T) {
 	if r.ledger.Job(loose).Running() || r.ledger.Job(open).Running() || !r.ledger.Job(narrowed).Running() {
 		t.Error("it did not cancel just the jobs outside the group")
 	}
+	r.ledger.Pool().Rules = 5
+	r.refuses(r.seal(screened), "outside the group")
+	r.ledger.Pool().Rules = schema.Version
 	if r.does(r.seal(screened)); r.ledger.GroupOf(r.ledger.Job(screened)) != r.ledger.Set(r.set).Record().Group {
 		t.Error("its seal would run outside the group")
 	}

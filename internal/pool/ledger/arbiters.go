@@ -11,9 +11,9 @@ import (
 // show whom goes with its job, which the analyst has every reason to cancel. So a verdict names the machines on whose word it was given.
 
 // decisiveArbiters returns the vouched backers of a block's answer, or all its backers if the volunteers' votes would have settled it alone.
-func (counter *voteCounter) decisiveArbiters(j *Job, b *block) []uint32 {
+func (counter *voteCounter) decisiveArbiters(j *Job, b *block) (ids []uint32, areVolunteers bool) {
 	if counter.RulesVersion() < 6 {
-		return nil
+		return nil, false
 	}
 	var all, vouched []uint32
 	votes := counter.appendVotes(nil, j, b)
@@ -26,9 +26,9 @@ func (counter *voteCounter) decisiveArbiters(j *Job, b *block) []uint32 {
 		}
 	}
 	if alone := quorum.Count(votes, termsOf(j, b)); vouched == nil || alone.Reached() && isRight(b, b.Votes[alone.First]) {
-		return all
+		return all, true
 	}
-	return vouched
+	return vouched, false
 }
 
 // liftVerdictsOfBannedArbiters follows a ban. A true liar is caught again if its block is still there, and gets a quorum.
@@ -38,7 +38,7 @@ func (book *voteBook) liftVerdictsOfBannedArbiters() {
 			stands := func(id uint32) bool { return book.Worker(WorkerID(id)).record.BannedAt < verdict.Index }
 			switch {
 			case len(verdict.Arbiters) == 0 || slices.ContainsFunc(verdict.Arbiters, stands):
-			case !verdict.ArbitersGuessed:
+			case !verdict.OutlastsArbiters:
 				book.liftVerdict(w, at)
 			case at == len(w.record.Verdicts)-1: // it may be a true liar, so its old votes stay void
 				w.record.Probation, verdict.Arbiters = 0, nil
@@ -57,6 +57,7 @@ func (l *Ledger) migrateArbiters() {
 		}
 		verdict := w.record.Verdicts[len(w.record.Verdicts)-1]
 		l.saveWorker(w)
+		verdict.OutlastsArbiters = true
 		if verdict.Arbiters = l.volunteersBehind(verdict); verdict.Arbiters != nil {
 			continue
 		}
@@ -66,7 +67,6 @@ func (l *Ledger) migrateArbiters() {
 			}
 		}
 		slices.Sort(verdict.Arbiters)
-		verdict.ArbitersGuessed = true
 	}
 	l.liftVerdictsOfBannedArbiters()
 }

@@ -110,7 +110,7 @@ func (book *workerBook) noteDrop(w *Worker) {
 func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block, e quorum.Engine) {
 	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time, Engine: uint32(e)}
 	b, _ := j.lookup(span)
-	verdict.Arbiters = book.decisiveArbiters(j, b)
+	verdict.Arbiters, verdict.OutlastsArbiters = book.decisiveArbiters(j, b)
 	w.record.Verdicts = append(w.record.Verdicts, verdict)
 	book.listConvict(w)
 	book.stopAwaiting(w)

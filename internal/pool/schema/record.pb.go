@@ -1937,12 +1937,12 @@ type Verdict struct {
 	Time  int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if it was for a run of a trial, on this engine.
 	Engine uint32 `protobuf:"varint,230,opt,name=engine,proto3" json:"engine,omitempty"`
-	// The vouched workers on whose word it was given, if it took theirs.
+	// The workers on whose word it was given: the vouched ones alone, if it took theirs.
 	Arbiters []uint32 `protobuf:"varint,420,rep,packed,name=arbiters,proto3" json:"arbiters,omitempty"`
-	// It is from before version 6, and may have taken none of theirs.
-	ArbitersGuessed bool `protobuf:"varint,430,opt,name=arbiters_guessed,json=arbitersGuessed,proto3" json:"arbiters_guessed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Their bans only end the probation, since they are volunteers, or the verdict is from before version 6 and may not be theirs.
+	OutlastsArbiters bool `protobuf:"varint,430,opt,name=outlasts_arbiters,json=outlastsArbiters,proto3" json:"outlasts_arbiters,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -2024,9 +2024,9 @@ func (x *Verdict) GetArbiters() []uint32 {
 	return nil
 }
 
-func (x *Verdict) GetArbitersGuessed() bool {
+func (x *Verdict) GetOutlastsArbiters() bool {
 	if x != nil {
-		return x.ArbitersGuessed
+		return x.OutlastsArbiters
 	}
 	return false
 }
@@ -5834,7 +5834,7 @@ const file_record_proto_rawDesc = "" +
 	"\faway_seconds\x18\xae\x03 \x01(\rR\vawaySeconds\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x04R\x05until\"\xd3\x01\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"\xd5\x01\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -5842,8 +5842,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x17\n" +
 	"\x06engine\x18\xe6\x01 \x01(\rR\x06engine\x12\x1b\n" +
-	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\x12*\n" +
-	"\x10arbiters_guessed\x18\xae\x03 \x01(\bR\x0farbitersGuessed\"R\n" +
+	"\barbiters\x18\xa4\x03 \x03(\rR\barbiters\x12,\n" +
+	"\x11outlasts_arbiters\x18\xae\x03 \x01(\bR\x10outlastsArbiters\"R\n" +
 	"\x04Slip\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x122\n" +
 	"\averdict\x18\x02 \x01(\v2\x18.tidepool.schema.VerdictR\averdict\"\xf3\x01\n" +

@@ -517,7 +517,7 @@ func (m *Verdict) CloneVT() *Verdict {
 	r.Index = m.Index
 	r.Time = m.Time
 	r.Engine = m.Engine
-	r.ArbitersGuessed = m.ArbitersGuessed
+	r.OutlastsArbiters = m.OutlastsArbiters
 	if rhs := m.Arbiters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3151,9 +3151,9 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ArbitersGuessed {
+	if m.OutlastsArbiters {
 		i--
-		if m.ArbitersGuessed {
+		if m.OutlastsArbiters {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -7427,7 +7427,7 @@ func (m *Verdict) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ArbitersGuessed {
+	if m.OutlastsArbiters {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12905,7 +12905,7 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 			}
 		case 430:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArbitersGuessed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutlastsArbiters", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12922,7 +12922,7 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ArbitersGuessed = bool(v != 0)
+			m.OutlastsArbiters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26306,7 +26306,7 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 430:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArbitersGuessed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutlastsArbiters", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -26323,7 +26323,7 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ArbitersGuessed = bool(v != 0)
+			m.OutlastsArbiters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
