@@ -163,3 +163,13 @@ func TestBansClearAMachineThatEarlierRulesCaught(t *testing.T) {
 	s.do("ban max")
 	s.wantCaught("eve mal moe max")
 }
+
+func TestADisputeEndsTheOtherBlocksWaitForTheOtherCompiler(t *testing.T) {
+	s := scriptOf(t, "novice eve mal moe ann bob cy\nsubmit 2")
+	s.do("vote eve 0 wrong; vote mal 0 wrong drawn; vote moe 0 wrong drawn; vote eve 1 wrong; vote mal 1 wrong drawn; vote moe 1 wrong drawn")
+	s.do("finish; ban eve; ban mal; ban moe; vote ann 1 right on=1; vote bob 1 right drawn on=1; vote cy 1 right drawn on=1")
+	s.do("vote ann 0 right on=3; vote bob 0 right drawn on=3; vote cy 0 right drawn on=3; recount")
+	if j := s.ledger.Job(1); j.Dispute() == nil || j.Unsettled() > 0 {
+		t.Errorf("the job is %s, with %d shards in doubt", describeJob(j), j.Unsettled())
+	}
+}

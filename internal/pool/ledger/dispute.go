@@ -115,12 +115,20 @@ func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
 		marked.record.Dispute = verdict
 		book.disputed, book.newDispute = enlist(book.disputed, marked), true
 		book.announce(marked)
+		book.endChallenges(marked)
 		if marked.record.Deleted && book.RulesVersion() >= 6 { // its archive is of no more use
 			book.needingLess = append(book.needingLess, marked)
 		}
 		if book.RulesVersion() >= 2 {
 			book.auditDispute(marked)
 		}
+	}
+}
+
+// endChallenges is for a job that has just been disputed. Its other blocks no longer wait for the other compiler, and so may have their quorums.
+func (book *jobBook) endChallenges(j *Job) {
+	if j.Sealed() && j.Unsettled() > 0 && !j.archiving() && book.RulesVersion() >= 6 {
+		j.record.Recounts, book.recounting = append(j.record.Recounts, &schema.Recount{}), enlist(book.recounting, j)
 	}
 }
 
