@@ -8,6 +8,6 @@
 
 **Fix.** It gives its list once an operator has added to it. Gateways and keepers compare lists at every call.
 
-**Cost.** Each makes two more small calls a second, and a revocation in a halt takes 1.5 s. That list can bring back a ban which the lost writes had lifted.
+**Cost.** Each makes two more small calls a second, and a revocation in a halt takes 1.5 s.
 
 **Test.** `TestAHaltedPoolRepeatsRevocationsBeforeItsNewEpoch`, in `internal/node`.

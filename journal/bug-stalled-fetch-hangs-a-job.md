@@ -6,8 +6,8 @@
 
 **Cause.** That fetch had no limit on silence, and every agent's request waited for it.
 
-**Fix.** After 30 s of silence the gateway goes on over a new connection. The time doubles after each try that brings nothing, so a slow bucket still gets through.
+**Fix.** After 30 s of silence in a file, the gateway goes on over a new connection. The time doubles after each try that brings nothing, so a slow bucket still gets through.
 
-**Cost.** A leader that takes minutes to read a file starts on it several times.
+**Cost.** A leader that takes [over ten minutes](bug-gateway-cuts-a-slow-buckets-read.md) to read a file starts on it several times.
 
 **Test.** `TestAFetchGoesOnWhereItBrokeOrStoodStill`, in `internal/gateway`.

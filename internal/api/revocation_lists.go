@@ -64,6 +64,22 @@ type signedList struct {
 	mu          sync.Mutex
 	term, index uint64
 	peer.Revocations
+	// lifted has the keys of the machines whose bans a halted pool has, and a list from its lost writes lacks.
+	lifted sync.Map
+}
+
+func (s *signedList) noteLifted(own, later ledger.Revocations) {
+	for _, key := range slices.Concat(own.Machines, own.Keys) {
+		s.lifted.Store(string(key), nil)
+	}
+	for _, key := range slices.Concat(later.Machines, later.Keys) {
+		s.lifted.Delete(string(key))
+	}
+}
+
+func (s *signedList) isLifted(key []byte) bool {
+	_, lifted := s.lifted.Load(string(key))
+	return lifted
 }
 
 // ownRevocations returns none while the pool may yet have the revoked gateways of other keys.
@@ -89,6 +105,9 @@ func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	err = s.withStamps(ctx, func(stamped []*schema.Account) error {
 		return s.check(func(l *ledger.Ledger) error {
 			list, index = revocationList{l.Pool().Epoch, l.LastAudit(), l.Revocations(stamped)}, l.LastRevocation()
+			if l.Pool().Halted == "" {
+				cached.lifted.Clear()
+			}
 			return nil
 		})
 	})
@@ -98,6 +117,7 @@ func (s *server) ownRevocations(ctx context.Context) (peer.Revocations, error) {
 	if list.Change.Index == 0 {
 		list.Change = s.lastStoredAudit()
 	}
+	list.Machines, list.Keys = slices.DeleteFunc(list.Machines, cached.isLifted), slices.DeleteFunc(list.Keys, cached.isLifted)
 	// That hash would let a gateway found a pool.
 	list.Tokens = slices.DeleteFunc(list.Tokens, func(a *schema.Account) bool { return bytes.Equal(a.TokenHash, s.FirstTokenHash[:]) })
 	cached.term, cached.index, cached.Revocations = term, index, list.sign(s.SigningKey)
@@ -168,6 +188,8 @@ func (s *server) heedRevocations(ctx context.Context, list revocationList) (cove
 		commands, err := read(s, func(l *ledger.Ledger) ([]*schema.Command, error) {
 			if !lacks {
 				list.Revocations = l.WithoutPardons(list.Revocations)
+			} else if l.Pool().Halted != "" && !l.RevokedInHalt() {
+				s.signedList.noteLifted(l.Revocations(stamped), list.Revocations)
 			}
 			return l.CommandsToRepeat(list.Revocations, stamped), nil
 		})

@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-// A fetch may stand still for firstSilence. That doubles after each try that has brought nothing, since the leader may first have to read a slow bucket.
+// A fetch may stand still for firstSilence. That doubles after each try that has brought nothing, as when the leader reads a slow bucket.
 const firstSilence, lastSilence = 30 * time.Second, 32 * time.Minute
+
+// The leader reads all of a kept file before it answers, so an answer may take answerSilences times as long.
+const answerSilences = 20
 
 // An openFunc returns a file's bytes from an offset on, and how many those are. They end with ctx.
 type openFunc func(ctx context.Context, offset int64) (body io.ReadCloser, size int64, err error)
@@ -32,8 +35,8 @@ func openResuming(open openFunc) (_ io.ReadCloser, size int64, err error) {
 }
 
 // watch reports whether a step stood still, and is worth another try. The caller's time between steps does not count.
-func (r *resumingBody) watch(step func()) (tryAgain bool) {
-	watchdog := time.AfterFunc(r.silence, r.cut)
+func (r *resumingBody) watch(patience time.Duration, step func()) (tryAgain bool) {
+	watchdog := time.AfterFunc(patience, r.cut)
 	if step(); watchdog.Stop() {
 		return false
 	}
@@ -48,7 +51,7 @@ func (r *resumingBody) connect() (size int64, err error) {
 		var ctx context.Context
 		ctx, r.cut = context.WithCancel(context.Background())
 		r.began = r.offset
-		tryAgain := r.watch(func() { r.body, size, err = r.open(ctx, r.offset) })
+		tryAgain := r.watch(answerSilences*r.silence, func() { r.body, size, err = r.open(ctx, r.offset) })
 		if err == nil {
 			return size, nil
 		}
@@ -65,7 +68,7 @@ func (r *resumingBody) Read(p []byte) (n int, err error) {
 				return 0, err
 			}
 		}
-		tryAgain := r.watch(func() { n, err = r.body.Read(p) })
+		tryAgain := r.watch(r.silence, func() { n, err = r.body.Read(p) })
 		r.offset += int64(n)
 		if err == nil || errors.Is(err, io.EOF) || r.offset == r.began && !tryAgain {
 			return n, err

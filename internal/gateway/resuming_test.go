@@ -24,12 +24,15 @@ func TestAFetchGoesOnWhereItBrokeOrStoodStill(t *testing.T) {
 		bytes        int
 		then         func(context.Context) error
 	}{
-		"it breaks": {0, 4, breaks}, "it stands": {0, 4, stands}, "it starts late": {5 * time.Minute, 4, breaks},
+		"it breaks": {0, 4, breaks}, "it stands": {0, 4, stands}, "it starts late": {5 * time.Minute, 4, breaks}, "it starts far later": {time.Hour, 4, breaks},
 		"it breaks at once": {0, 0, breaks}, "it never moves": {0, 0, stands},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			body, _, err := openResuming(func(ctx context.Context, offset int64) (io.ReadCloser, int64, error) {
 				if !wait.For(ctx, c.answersAfter) {
+					if c.answersAfter < time.Hour {
+						t.Errorf("%s: the leader must read the file again", name)
+					}
 					return nil, 0, ctx.Err()
 				}
 				rest := io.Reader(strings.NewReader(file[offset:]))

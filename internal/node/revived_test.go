@@ -213,3 +213,30 @@ func TestAGatewayKeepsRevocationsAfterARestoreIsAbandoned(t *testing.T) {
 		t.Error("the revoked token works")
 	}
 }
+
+func TestARevocationInAHaltUndoesNoPardon(t *testing.T) {
+	p, ctx, machine := newPool(t, 1, "c1", "g1"), t.Context(), strings.Repeat("ab", 32)
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	ended := must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"})).Token
+	must(p.operator(0).BanKey(ctx, machine))
+	p.stop("c1")
+	goBack := p.snapshot("c1")
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.UnbanKey(ctx, machine)) })
+	p.stop("c1")
+	goForward := p.snapshot("c1")
+	goBack("c1")
+	p.start("c1")
+	p.awaitHalt("rolled back")
+	must(p.operator(0).RevokeToken(ctx, "bob"))
+	p.stop("c1")
+	goForward("c1")
+	if p.start("c1"); p.accepts(ended, 0) {
+		t.Error("the newer disk revives the token")
+	}
+	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); strings.Count(log, "banned the key") != 1 {
+		t.Error(log)
+	}
+}
