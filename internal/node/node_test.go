@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,12 +89,22 @@ func (p *pool) start(names ...string) {
 		ctx, cancel := context.WithCancel(p.t.Context())
 		var running sync.WaitGroup
 		running.Go(func() {
-			if err := node.Run(ctx, p.config(name), p.log); err != nil {
+			if err := p.runOncePortsAreFree(ctx, name); err != nil {
 				p.t.Error(err)
 			}
 		})
 		p.stops[name] = func() { cancel(); running.Wait() }
 		p.t.Cleanup(p.stops[name])
+	}
+}
+
+// runOncePortsAreFree allows for all tests' nodes being in one process. A child that any of them
+// starts has a copy of every socket until it has loaded its program, even of one that has since been closed.
+func (p *pool) runOncePortsAreFree(ctx context.Context, name string) error {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if err := node.Run(ctx, p.config(name), p.log); !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > 10*time.Second {
+			return err
+		}
 	}
 }
 
