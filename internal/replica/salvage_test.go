@@ -13,14 +13,18 @@ import (
 // spoilEntry flips a bit of an entry in a stopped member's log, or cuts the log there.
 func (g *group) spoilEntry(m *member, number uint64, cut bool) {
 	segments, _ := filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
-	for _, path := range segments {
+	for i, path := range segments {
 		data, err := os.ReadFile(path)
 		must(g.t, err)
 		if at := bytes.Index(data, numbered(number, g.acknowledged[number])); at >= 0 {
 			if data[at] ^= 1; cut {
 				data = data[:at]
+				for _, later := range segments[i+1:] { // or the cut would only be a hole
+					must(g.t, os.Remove(later))
+				}
 			}
 			must(g.t, os.WriteFile(path, data, 0o600))
+			return
 		}
 	}
 }
