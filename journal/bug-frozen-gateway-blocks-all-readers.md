@@ -8,6 +8,6 @@
 
 **Fix.** A write that stands still for a minute fails.
 
-**Cost.** Readers wait for that minute.
+**Cost.** Readers wait for that minute, and again if more of that gateway's fetches were in line. A tester once saw 128 s with 16 large ones.
 
 **Test.** `TestSendingToAFrozenGatewayEnds`, in `internal/coordinator/files`.

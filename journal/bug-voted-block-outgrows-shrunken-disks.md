@@ -10,6 +10,8 @@ Part of this bug is open. It is what [block-outgrows-every-agents-disk](bug-bloc
 
 **Fixed so far.** An agent still gives the first such block back, so that the pool can cut it. After that it runs the job's blocks that may not fit one at a time, and keeps their files in memory, within its cap.
 
+On real programs, three machines of 1 MiB took over a job of 4,500 files of 264 KiB, whose first blocks had two shards and a vote. Each gave one block back, and the job was sealed in about 11 minutes. Without the fix it had 208 shards after five minutes, and over 500 leases had gone back.
+
 **Cost.** Such a block uses one core, and its work does not outlast a restart.
 
 **What stays.** The files may take half of the memory that a shard leaves. So a machine that lends under 256 MiB more than that, or has an earlier release, can still give the block back. Cutting it in the ledger was not tried.
