@@ -91,14 +91,3 @@ func replaceAndHalt(t *testing.T) *pool {
 	}
 	return p
 }
-
-func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
-	tier.Long(t)
-	p := replaceAndHalt(t)
-	p.eventually("the old pool may be chosen", func() bool {
-		_, err := p.operator(0).NewEpoch(t.Context())
-		return err == nil
-	})
-	p.start("c4")
-	p.says("c4", "has halted")
-}

@@ -24,15 +24,11 @@ func (n *Node) tellReplaced() {
 	}
 	for _, address := range n.newest.Replaced {
 		if !slices.ContainsFunc(n.newest.Seats, func(s Seat) bool { return s.Address == address }) {
-			n.giveNotice(address)
+			m := n.envelope()
+			m.Hello = &Hello{To: toReplaced, Address: n.cfg.Address, Leads: true, Timeline: n.cfg.Timeline()}
+			n.env.Send(address, m)
 		}
 	}
-}
-
-func (n *Node) giveNotice(address string) {
-	m := n.envelope()
-	m.Hello = &Hello{To: toReplaced, Address: n.cfg.Address, Leads: true, Timeline: n.cfg.Timeline()}
-	n.env.Send(address, m)
 }
 
 // An otherPool is one with the same keys, whose leader has been heard.
@@ -44,10 +40,6 @@ type otherPool struct {
 }
 
 func (n *Node) hearOfOtherPool(m Message) {
-	// The caller is a restore that the operator has since given up for this pool.
-	if m.Hello.To == toReplaced && m.Group != n.state.Group && n.office.serving && n.cfg.Timeline().Supersedes(m.Hello.Timeline.Epoch) {
-		n.giveNotice(m.Hello.Address)
-	}
 	if m.Hello.Leads && !m.Hello.Roster.Restored && m.Group != n.state.Group && m.Hello.Timeline.Epoch >= n.otherPool.Epoch {
 		n.otherPool = otherPool{m.Group, m.From + " at " + m.Hello.Address, n.now, m.Hello.Timeline}
 	}
