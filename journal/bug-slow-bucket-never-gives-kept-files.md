@@ -8,6 +8,6 @@
 
 **Fix.** With a bucket, a download of kept files or inputs sends an interim answer every 20 s until it begins. A read of parts from a bucket has the longest patience, since it already ends if it stands still.
 
-**Cost.** None.
+**Cost.** From a bucket that hangs, `outputs --files` fails later: after 225 s and not 121 s, in one run of each.
 
 **Test.** `TestADownloadFromASlowBucketIsNeverSilentForLong` failed without the first part. Only the tester's script shows the second. It now gets all 64 files in 134 s, and the link carries each once.
