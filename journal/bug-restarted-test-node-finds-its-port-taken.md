@@ -6,7 +6,7 @@
 
 **Cause.** Those tests run all their nodes in one process. A child that another test's node starts has a copy of every socket until it has loaded its program. Real nodes are separate processes.
 
-**Fix.** The tests' helper tries again while the port is in use, for up to ten seconds.
+**Fix.** The tests' helper tries again while another process has the port, for up to ten seconds. A listener that outlives its node still fails the test, as a second reader asked.
 
 **Cost.** None.
 

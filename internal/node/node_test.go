@@ -7,11 +7,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -102,10 +105,26 @@ func (p *pool) start(names ...string) {
 // starts has a copy of every socket until it has loaded its program, even of one that has since been closed.
 func (p *pool) runOncePortsAreFree(ctx context.Context, name string) error {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if err := node.Run(ctx, p.config(name), p.log); !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > 10*time.Second {
+		if err := node.Run(ctx, p.config(name), p.log); !isHeldByAnotherProcess(err) || time.Since(began) > 10*time.Second {
 			return err
 		}
 	}
+}
+
+// isHeldByAnotherProcess is false for a port at which a stopped node still listens, since that is the node's fault.
+func isHeldByAnotherProcess(err error) bool {
+	refused, isOfNetwork := errors.AsType[*net.OpError](err)
+	if !isOfNetwork || !errors.Is(err, syscall.EADDRINUSE) {
+		return false
+	}
+	wanted := must(netip.ParseAddrPort(refused.Addr.String()))
+	return !slices.ContainsFunc(must(os.ReadDir("/dev/fd")), func(open os.DirEntry) bool {
+		descriptor := must(strconv.Atoi(open.Name()))
+		address, _ := syscall.Getsockname(descriptor) // most are no sockets
+		listens, _ := syscall.GetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_ACCEPTCONN)
+		own, isInternet := address.(*syscall.SockaddrInet4)
+		return isInternet && listens != 0 && own.Port == int(wanted.Port())
+	})
 }
 
 func (p *pool) stop(names ...string) {
