@@ -26,7 +26,7 @@ An end must now reach the true one, which comes from 16,000 other records. Some 
 
 Two rules for the error of the cells were chosen on these sites. A figure that rests on one flood takes three times what halving does, since twice missed a coast's 25-year loss. And a map allows for a polder that fills between two of the floods, without which a quarter of one site's cells were missed.
 
-Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That is still open](bug-rarest-map-passes-its-cell-error.md).
+Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That has been mended](bug-rarest-map-passes-its-cell-error.md).
 
 ## A lead that was no bug
 

@@ -208,9 +208,21 @@ func (p planner) partByWater(ctx context.Context, plan *Plan, label string, day 
 	return wet, dry, err
 }
 
-// drainWhereTheTideCame makes sea of the cells that a day wetted, and that its high tide can reach over the ground.
+// drainWhereTheTideCame makes sea of the cells that a day wetted, and that its high tide can reach over the ground or through open culverts.
 func drainWhereTheTideCame(river *hydro.River, day solved, highTide float64) {
 	tidal, wetted := river.Terrain.Below(highTide, river.Sea.Cells), wetRungs{floods: []solved{day}, depths: river.Terrain.Subgrid.Size > 1}
+	from := slices.Clone(river.Sea.Cells)
+	for known := 0; known < len(from); {
+		known = len(from)
+		for _, culvert := range river.Culverts {
+			for _, link := range culvert.Links {
+				if !culvert.Flap && tidal[link.From] != tidal[link.To] && max(river.Terrain.Bed[link.From], river.Terrain.Bed[link.To]) < highTide {
+					from = append(from, link.From, link.To)
+					tidal = river.Terrain.Below(highTide, from)
+				}
+			}
+		}
+	}
 	river.Sea.Cells, river.Sea.Floors = nil, nil
 	for cell := range tidal {
 		if tidal[cell] && wetted.wet(0, cell, 0) {

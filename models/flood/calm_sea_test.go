@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 )
 
 func TestNoSeaHidesAPierBelowALake(t *testing.T) {
@@ -51,22 +52,45 @@ sea = { edge = "east", level = "tide_m", cut_off = "wet" }`, "has not come throu
 		if got := whoIsLeftOut(t, site, "fast"); !strings.Contains(got, c.want) {
 			t.Errorf("with %s: %s", name, got)
 		}
+		if got := whoIsLeftOut(t, site.Replace("s.csv", "\n0,1.13,-1.000", "\n0,1.13,0"), "fast"); !strings.Contains(got, c.want) {
+			t.Errorf("with %s, from mid-tide: %s", name, got)
+		}
 	}
+}
+
+// surgeOver has a house at 0.6 m, by a lagoon behind a culvert. Its high tide is at 1 m, and its table has only a surge over some level.
+func surgeOver(lowest float64) brook.Site {
+	return madeUp(12, 7, 100, func(x, y float64) float64 {
+		return []float64{-4, -4, 6, []float64{6, -2, -2, -2, 0.6, 1.6, 6}[int(y/100)] + x/20000}[min(int(x/100), 3)]
+	}, "low,650,450,RES,0,500000,0\n", `years = 20
+hydraulics = { series = "s.csv" }
+culvert = [{ ends = [[350, 250], [150, 250]], width = 2, height = 2 }]
+sea = { edge = "west", level = "storm_m", cut_off = "wet", location = 2.6, scale = 0.15, shape = 0, sizes = 2, extra_sizes = 0, calm_level = 1 }
+`).Append("s.csv", fmt.Sprintf("hours,storm_m\n0,%[1]v\n33,2\n78,%[1]v\n", lowest))
 }
 
 func TestATableOfSurgesIsNotTakenToShowLowWater(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
-	for _, lowest := range []float64{0, 1} { // the mean sea, and high tide
-		site := madeUp(12, 7, 100, func(x, y float64) float64 {
-			return []float64{-4, -4, 6, []float64{6, -2, -2, -2, 0.6, 1.6, 6}[int(y/100)] + x/20000}[min(int(x/100), 3)]
-		}, "low,650,450,RES,0,500000,0\n", `years = 20
-hydraulics = { series = "s.csv" }
-culvert = [{ ends = [[350, 250], [150, 250]], width = 2, height = 2 }]
-sea = { edge = "west", level = "storm_m", cut_off = "wet", calm_level = 1, location = 2.6, scale = 0.15, shape = 0, sizes = 2, extra_sizes = 0 }
-`).Append("s.csv", fmt.Sprintf("hours,storm_m\n0,%[1]v\n33,2\n78,%[1]v\n", lowest))
-		if got := whoIsLeftOut(t, site, "fast"); !strings.HasSuffix(got, "between two high waters") {
-			t.Errorf("with a lowest row of %v: %s", lowest, got)
-		}
+	tier.Numerical(t)
+	if got := whoIsLeftOut(t, surgeOver(0), "fast"); !strings.HasSuffix(got, "between two high waters") {
+		t.Errorf("over the mean sea: %s", got)
+	}
+	if got := whoIsLeftOut(t, surgeOver(1), "fast"); got != "[low]" {
+		t.Errorf("over a sea with no tide: %s", got)
+	}
+}
+
+func TestACreekNeedNotFillALagoonBehindACulvert(t *testing.T) {
+	t.Parallel()
+	tier.Numerical(t)
+	site := madeUp(8, 4, 400, func(x, _ float64) float64 { return []float64{0.9, -1.5, -1.5, -1.5, -0.2, -0.2, 6, -4}[int(x/400)] }, "house,200,600,RES,0,1000000,0\n", `years = 20
+hydraulics = { series = "s.csv", highest_dam = 9 }
+flows = { unit = "m3/s" }
+inflow = { point = [600, 1000], flow = 5, calm_flow = 0.2 }
+culvert = [{ ends = [[2200, 600], [3000, 600]], width = 30, height = 4 }]
+sea = { edge = "east", level = "storm_m", tide = "tide_m", location = 2.5, scale = 0.25, shape = 0, sizes = 3, extra_sizes = 0, cut_off = "wet" }
+`).Append("s.csv", "hours,tide_m,storm_m\n0,-0.7,-0.7\n6,0.7,1.7\n12,-0.7,-0.7\n")
+	if got := whoIsLeftOut(t, site, "fast"); got != "nobody" {
+		t.Error(got)
 	}
 }

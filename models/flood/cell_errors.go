@@ -50,7 +50,9 @@ func findCellErrors(floods []splitFlood, ladder pricedLadder, portfolio *damage.
 		oftener := ladder.chanceOfWater(total(flood.whole.tiles)) / ladder.chanceOfWater(total(flood.split.tiles))
 		e.byDamage = append(e.byDamage, average*near.share*onFarSmaller(1+near.moved(flood.whole.depths, flood.split.depths, portfolio)))
 		e.byWater = append(e.byWater, average*near.share*onFarSmaller(ladder.withChancesTimes(oftener)))
-		byWater := math.Abs(ladder.lossOfChance(chance/oftener/oftener)-ladder.lossOfChance(chance)) / cents
+		// A loss is no surer than the chance of its flood, by all of its water or by the map of chances.
+		loss := ladder.lossOfChance(chance)
+		byWater := max(math.Abs(ladder.lossOfChance(chance/oftener/oftener)-loss), ladder.lossOfChance(chance/(1+e.wetChance))-loss) / cents
 		e.losses, e.metres = append(e.losses, max(flood.lossError(portfolio), byWater)), append(e.metres, flood.depthError(firstProbe))
 		if row > 0 { // a polder that fills between two floods is as much deeper as it is topped sooner, which neither need show
 			sooner := portable.Log(1+e.wetChance) / portable.Log(sim.SplitPeriods[row]/sim.SplitPeriods[row-1])

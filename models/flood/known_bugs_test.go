@@ -2,10 +2,7 @@
 
 package flood
 
-import (
-	"math"
-	"testing"
-)
+import "testing"
 
 func TestKnownBug_steady_flow_prices_a_boathouse(t *testing.T) {
 	site := estuary(onTheFlat, `flows = { unit = "m3/s" }
@@ -17,19 +14,8 @@ sea = { edge = "west", below = -2, level = "storm_m", calm_level = -3.5, locatio
 	}
 }
 
-func TestKnownBug_rarest_map_passes_its_cell_error(t *testing.T) {
-	const parts, columns = 3, 4
-	site := banks(1.6, 2.3, gaugedSea+oneSeries).Replace("study.toml", "years = 100", "years = 20_000")
-	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, parts))[0]
-	rarest, missed := len(got.DepthMaps)-1, 0
-	for cell, depth := range got.DepthMaps[rarest].Depths {
-		middle := (cell/columns*parts+1)*columns*parts + cell%columns*parts + 1
-		if off, stated := math.Abs(float64(depth-want.DepthMaps[rarest].Depths[middle])), got.MapErrors[1+rarest].Cells; off > stated {
-			t.Logf("cell %d moves by %.3f m, and the map's error is %.3f m", cell, off, stated)
-			missed++
-		}
-	}
-	if 10*missed > columns*columns {
-		t.Errorf("the error misses %d cells", missed)
+func TestKnownBug_surge_over_high_tide_fills_a_lagoon(t *testing.T) {
+	if whoIsLeftOut(t, surgeOver(1), "fast") == "[low]" {
+		t.Error("a house that a turning tide leaves dry is left out, with no question")
 	}
 }

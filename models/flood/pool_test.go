@@ -37,7 +37,7 @@ func TestStudyOnAPool(t *testing.T) {
 	path := brook.New().Append("study.toml", "[pool]\nassurance = 'screening'").Write(t)
 
 	forecast := tidepool[map[string]any](t, config, "estimate", path)
-	if forecast["floods_before_years"] != 123.0 || forecast["core_hours"] == 0.0 {
+	if forecast["floods_before_years"] != 132.0 || forecast["core_hours"] == 0.0 {
 		t.Errorf("the estimate is %v", forecast)
 	}
 	screened := tidepool[Results](t, config, "flood", "run", path)

@@ -40,12 +40,12 @@ func (p planner) solveSplit(ctx context.Context, plan *Plan, index int) (jobs []
 	terrain, floods := &scenario.Site.River.Terrain, splitFloods(&scenario.Site)
 	probes := subgrid.Probes(terrain, splitProbes)
 	whole := withPlots(scenario.Site, probes)
-	split, how := whole, sim.Split
-	if scenario.HasLevees() { // which only the host can lay on smaller cells
-		for i := range probes {
-			probes[i].Cell = terrain.Quarters(probes[i].Cell)[i%4]
-		}
-		split, how = withPlots(plan.asRead.Halved(&plan.asRead.Scenarios[index]), probes), sim.Unsplit
+	for i := range probes {
+		probes[i].Cell = terrain.Quarters(probes[i].Cell)[i%4]
+	}
+	split, how := withPlots(plan.asRead.Halved(&plan.asRead.Scenarios[index]), probes), sim.Unsplit
+	if !scenario.HasLevees() { // the kernel can then split the cells, from an input a quarter as large
+		split, how = towardQuarters(*whole, split), sim.Split
 	}
 	outputs := map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(whole.Plots), Reduce: contract.Concat},
@@ -68,4 +68,14 @@ func (p planner) solveSplit(ctx context.Context, plan *Plan, index int) (jobs []
 func withPlots(site sim.Site, more []sim.Plot) *sim.Site {
 	site.Plots = slices.Concat(site.Plots, more)
 	return &site
+}
+
+// towardQuarters moves each plot's spot to the quarter that it has in the halved site.
+func towardQuarters(whole sim.Site, halved *sim.Site) *sim.Site {
+	whole.Plots = slices.Clone(whole.Plots)
+	sides := [2]float64{-0.25, 0.25}
+	for i, plot := range halved.Plots {
+		whole.Plots[i].East, whole.Plots[i].South = sides[plot.Cell%2], sides[plot.Cell/halved.River.Terrain.Columns%2]
+	}
+	return &whole
 }

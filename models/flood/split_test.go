@@ -129,3 +129,58 @@ func TestAFloodGoesOnAfterASurveyWithNoStep(t *testing.T) {
 		}
 	}
 }
+
+// The house stands at the upstream edge of its cell, in a steep valley. The levee is on a dry hill.
+func TestTheErrorOfTheCellsFollowsWhereAHouseStandsWithOrWithoutALevee(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(10, 6, 50, func(x, y float64) float64 { return 10 - x/200 + []float64{6, -1, 0, 0.2, 6, 6}[int(y/50)] }, "house,203,110,RES,0,1000000,0\n", `years = 20000
+uncertainty = false
+flows = { unit = "m3/s", log_mean = 2, log_sd = 0.2, log_skew = 0, sizes = 16, extra_sizes = 0 }
+inflow = { edge = "west", from = 50, to = 100 }
+outflow = [{ edge = "east", slope = 0.005 }]
+scenario = [{ name = "idle", levee = [{ line = [[100, 270], [400, 270]], raise = 1 }] }]
+`)
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios, unchecked(t, onSmallerCells(site, 2))[0]
+	if moved := math.Abs(got[0].AverageAnnualLoss - want.AverageAnnualLoss); moved > got[0].Errors.Cells || got[1].Difference.Errors.Cells > moved/100 {
+		t.Errorf("the loss moves by %.0f with an error of %.0f, and an idle levee has one of %.0f", moved, got[0].Errors.Cells, got[1].Difference.Errors.Cells)
+	}
+}
+
+func TestTheErrorOfTheCellsHoldsInTheRarestMap(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	const parts, columns = 3, 4
+	site := banks(1.6, 2.3, gaugedSea+oneSeries).Replace("study.toml", "years = 100", "years = 20_000")
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, parts))[0]
+	rarest, missed := len(got.DepthMaps)-1, 0
+	for cell, depth := range got.DepthMaps[rarest].Depths {
+		middle := (cell/columns*parts+1)*columns*parts + cell%columns*parts + 1
+		if off, stated := math.Abs(float64(depth-want.DepthMaps[rarest].Depths[middle])), got.MapErrors[1+rarest].Cells; off > stated {
+			t.Logf("cell %d moves by %.3f m, and the map's error is %.3f m", cell, off, stated)
+			missed++
+		}
+	}
+	if 10*missed > columns*columns {
+		t.Errorf("the error misses %d cells", missed)
+	}
+}
+
+func TestATownThatIsDryFor500YearsHasAnErrorOfTheCells(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := creeks(2.35, 2.35, true, "years = 100_000\nuncertainty = false\n")
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 2))[0]
+	if moved := math.Abs(got.AverageAnnualLoss - want.AverageAnnualLoss); !(moved > 0 && moved < got.Errors.Cells) {
+		t.Errorf("a loss of %.1f moves by %.1f, and its error is %.1f", got.AverageAnnualLoss, moved, got.Errors.Cells)
+	}
+}
+
+func TestAnErrorBeyondTheRarestSplitFloodGrowsNoLargerThanItsFigure(t *testing.T) {
+	var losses growing
+	measured := []float64{0, 0, 0, 0, 3000}
+	losses.errorAt(measured, 5000, 100)
+	if got := losses.errorAt(measured, 10_000, 200_000); got > 200_000 {
+		t.Errorf("its error is %v", got)
+	}
+}

@@ -105,11 +105,14 @@ func (c coverage) add(figure string, got, want, stated float64) {
 	c[figure] = append(c[figure], struct{ off, stated float64 }{max(math.Abs(got-want)-rounding*math.Abs(want), 0), stated})
 }
 
-// addRange wants each end to reach the true one.
+// addRange wants both ends to reach the true ones, so it takes the one that falls shorter.
 func (c coverage) addRange(figure string, got *Range, want Range) {
 	if got != nil {
-		c.add("range of "+figure+", low end", max(got.Low, want.Low), want.Low, 0)
-		c.add("range of "+figure+", high end", min(got.High, want.High), want.High, 0)
+		reached, end := max(got.Low, want.Low), want.Low
+		if want.High-got.High > max(got.Low-want.Low, 0) {
+			reached, end = got.High, want.High
+		}
+		c.add("range of "+figure, reached, end, 0)
 		c.add("range of "+figure+", not far too wide", max(want.Low-got.Low, got.High-want.High, 0), 0, 2*(want.High-want.Low))
 	}
 }

@@ -27,7 +27,7 @@ type Calm struct {
 	Keys []string
 	// Beyond those lie two less likely readings of the inflows: that they are usually Dry, and that one which never falls is not in flood at all.
 	Dry, Steady []hydro.Point
-	// FarEbb is the low day with a lower low water, if the table shows no tide. Its lowest row may then be the mean sea, or a high tide.
+	// FarEbb is the low day with a lower low water, if the table shows no tide. Its lowest row may then be the mean sea.
 	FarEbb *CalmDay
 }
 
@@ -94,10 +94,9 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	}
 	until, lowest := hydro.SettlingEnd(max(river.Seconds, river.MostSeconds)), extremesOf(levels).least
 	c.Low.Sea = ordinaryTide(levels, high, until)
-	if f.CalmLevel != nil && len(storm) > 1 && deepestEbb(storm) < leastTide {
-		mean := min(lowest, high-usualTide/2)
-		tide := hydro.Series{{Base: mean - (high - mean)}, {Seconds: TideSeconds / 2, Base: high}}
-		c.FarEbb = &CalmDay{Sea: ordinaryTide(tide, high, until), HighestPool: &mean}
+	if f.CalmLevel != nil && len(storm) > 1 && deepestEbb(storm) < leastTide && high-lowest >= leastTide {
+		tide := hydro.Series{{Base: lowest - (high - lowest)}, {Seconds: TideSeconds / 2, Base: high}}
+		c.FarEbb = &CalmDay{Sea: ordinaryTide(tide, high, until), HighestPool: &lowest}
 	}
 	if c.High.Sea = c.Low.Sea; known {
 		return nil
@@ -109,9 +108,10 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	return nil
 }
 
-// AtLowWater returns the day with a sea that stays there.
+// AtLowWater returns the day with a sea that stays there. Lagoons start there too, or their draining would hide a lake's filling.
 func (d CalmDay) AtLowWater() CalmDay {
-	return CalmDay{Flows: d.Flows, Sea: hydro.Series{{Base: extremesOf(d.Sea).least}}}
+	low := extremesOf(d.Sea).least
+	return CalmDay{Flows: d.Flows, Sea: hydro.Series{{Base: low}}, HighestPool: &low}
 }
 
 // HighTide returns its highest level, given the yearly flood's size.

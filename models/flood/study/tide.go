@@ -10,8 +10,8 @@ import (
 // TideSeconds is the usual time from one high water to the next.
 const TideSeconds = 12.42 * hour
 
-// An ebb of under leastTide metres may be a gauge's ripple. usualTide is a common range.
-const leastTide, usualTide = 0.1, 2
+// An ebb of under leastTide metres may be a gauge's ripple.
+const leastTide = 0.1
 
 // tideShape is the share of its range that a tide has risen, at each twelfth of that time from low water.
 var tideShape = [...]float64{0, 0.067, 0.25, 0.5, 0.75, 0.933, 1, 0.933, 0.75, 0.5, 0.25, 0.067}
