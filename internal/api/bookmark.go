@@ -57,7 +57,7 @@ func parseBookmark(key ed25519.PrivateKey, text string) (b bookmark, ok bool) {
 
 func (s *server) findBookmark(l *ledger.Ledger, analyst, text string) (bookmark, error) {
 	if text == "" {
-		return bookmark{ledger.Position{Index: math.MaxUint64}, math.MaxUint64, l.Pool().Applied}, nil
+		return bookmark{ledger.Position{Index: math.MaxUint64}, l.LastSerial() + 1, l.Pool().Applied}, nil
 	}
 	if b, ok := parseBookmark(s.SigningKey, text); ok {
 		return b, nil

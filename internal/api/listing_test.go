@@ -204,3 +204,13 @@ func TestAReportThatIsMeantToBePrivateIsNeverShared(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatIsNewerThanTheFirstPageBringsNoSetBack(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 0, 0, 0)
+	c.openStudy(100)
+	c.openStudy(101)
+	if rows := c.listAll(1, func() { c.addTo(0) }); len(rows) != 2 || rows[0] == rows[1] {
+		t.Errorf("the pages of two sets have %v", rows)
+	}
+}
