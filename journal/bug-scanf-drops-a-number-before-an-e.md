@@ -1,13 +1,15 @@
 # scanf drops a number before an E
 
-**Found by** a tester, a model. Release 0.6.0 has it too. This bug is open.
+**Found by** a tester, a model. Release 0.6.0 has it too.
 
 **How it shows.** `sscanf("85.4E", "%lf", &east)` reads 85.4 on Linux. In a kernel it reads nothing and returns 0, so a model that ignores the count goes on with another value.
 
 **Cause.** The standard calls `85.4E` a failed match, and WASI's library follows it. Linux's does not.
 
-**Why it is open.** The kit can wrap the library's scanner, but that returns 0 both here and for a word, which models try on purpose. Telling them apart needs the inside of a `FILE`.
+**Fix.** Both libraries use up the same letters. The kit notes those that the scanner takes, with the calls of `stdio_ext.h`. If the match failed on an exponent with no digit, `strtod` reads them again, and the match stands. Every other number is read as before.
 
-**A fix to try.** Compare `ftell` before and after the scanner.
+**What failed.** `ftell` does not work on the file behind `sscanf`. A first wrapper returned a `long double`, and made kernels invalid: the scanner returns a `double` unless the model links `c-printscan-long-double`.
 
-**Test.** `TestKnownBug_scanf_drops_a_number_before_an_e`, in `kit`, is expected to fail.
+**Cost.** A model must be built again, and gets a new hash.
+
+**Test.** `TestNumbersAreScannedAsOnLinux`, in `kit`, compares 30,000 seeded texts with the native build, across the ends of buffers and of fields.

@@ -52,12 +52,20 @@ func logOf(t *testing.T, kernel, arg string, workdir bool) (string, error) {
 	return string(failure.Log), err
 }
 
-func TestNamesWorkAsOnLinux(t *testing.T) {
+func TestNamesWorkAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/files.c") }
+
+func TestNumbersAreScannedAsOnLinux(t *testing.T) {
+	compareWithNative(t, "testdata/scanning.c")
+	compareWithNative(t, "testdata/scanning.c", "-fwrapv", "-lc-printscan-long-double")
+}
+
+func compareWithNative(t *testing.T, source string, kitFlags ...string) {
+	t.Helper()
 	tier.Long(t)
-	native := exec.Command(build(t, "clang-19", "testdata/files.c"))
+	native := exec.Command(build(t, "clang-19", source))
 	native.Dir = t.TempDir()
 	want := string(must(native.Output()))
-	if got, err := logOf(t, build(t, "./cc", "testdata/files.c"), "", true); got != want {
+	if got, err := logOf(t, build(t, "./cc", append([]string{source}, kitFlags...)...), "", true); got != want {
 		t.Errorf("the kernel printed\n%s%v\nbut the native build printed\n%s", got, err, want)
 	}
 }

@@ -13,10 +13,3 @@ func TestKnownBug_kit_misses_unsigned_overflow(t *testing.T) {
 		t.Errorf("the shard should give Linux's 7500000000 or stop, but %s", got)
 	}
 }
-
-func TestKnownBug_scanf_drops_a_number_before_an_e(t *testing.T) {
-	got, _ := logOf(t, build(t, "./cc", "testdata/library.c"), "", false)
-	if strings.Contains(got, "it gave") && got != "it gave 85.4\n" {
-		t.Errorf("the shard should give Linux's answer or stop, but %s", got)
-	}
-}

@@ -1,0 +1,79 @@
+/* Lets scanf read 85.4 from "85.4E", as on Linux. WASI's library uses up the same letters, but then calls the match
+ * failed, since the exponent has no digit. So the letters that its scanner takes are noted, and read again by strtod. */
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdio_ext.h>
+#include <stdlib.h>
+#include <string.h>
+#include "stop.h"
+
+/* The scanner's result is wider in the library c-printscan-long-double. */
+#ifndef SCANNED
+#define SCANNED double
+#define strtold strtod
+#endif
+
+SCANNED __real___floatscan(FILE *, int, int);
+int __real___shgetc(FILE *);
+void __real___shlim(FILE *, long long);
+
+static bool is_scanning, has_failed;
+static char taken[2048]; /* more than any double has digits */
+static size_t taken_bytes;
+/* What the file's buffer held when last looked at. */
+static const char *unread;
+static size_t unread_bytes;
+
+static void look_at_buffer(FILE *file) {
+	unread_bytes = 0;
+	unread = __freadptr(file, &unread_bytes);
+}
+
+static void note_taken(FILE *file) {
+	size_t bytes = unread_bytes - __freadahead(file);
+	if (bytes > 0 && taken_bytes + bytes < sizeof taken)
+		memcpy(taken + taken_bytes, unread, bytes);
+	taken_bytes += bytes;
+}
+
+/* The scanner calls this for a letter only at the end of the buffer, or of the field. */
+int __wrap___shgetc(FILE *file) {
+	if (!is_scanning)
+		return __real___shgetc(file);
+	note_taken(file);
+	int letter = __real___shgetc(file);
+	size_t got = letter != EOF; /* It counts as unread, since the scanner may put it back. */
+	__freadptrinc(file, -got);
+	look_at_buffer(file);
+	__freadptrinc(file, got);
+	return letter;
+}
+
+/* The scanner calls this only to tell scanf of a failed match. */
+void __wrap___shlim(FILE *file, long long width) {
+	if (is_scanning)
+		has_failed = true;
+	else
+		__real___shlim(file, width);
+}
+
+SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {
+	if (is_strtod)
+		return __real___floatscan(file, size, is_strtod);
+	look_at_buffer(file);
+	is_scanning = true, has_failed = false, taken_bytes = 0;
+	SCANNED value = __real___floatscan(file, size, is_strtod);
+	is_scanning = false;
+	if (!has_failed)
+		return value;
+
+	note_taken(file);
+	if (taken_bytes >= sizeof taken)
+		__kit_stop("The model scanned a broken number of %zu letters, which a kernel cannot read as Linux does.", taken_bytes);
+	taken[taken_bytes] = '\0';
+	char *rest;
+	value = size == 0 ? strtof(taken, &rest) : size == 1 ? strtod(taken, &rest) : strtold(taken, &rest);
+	if (rest == taken || strspn(rest, "eEpP") == 0)
+		__real___shlim(file, 0);
+	return value;
+}
