@@ -103,6 +103,12 @@ func TestFlawsInEveryStoreStopNobodyAndRefuseARemoval(t *testing.T) {
 	g := startGroup(t, 3)
 	g.fillStores()
 	g.settleStores()
+	// A store that still has the damaged blocks in its cache sends a sound copy, and all are mended.
+	g.stop(g.members...)
+	g.start(g.members...)
+	for _, m := range g.members {
+		g.eventually(m.cfg.Name+" has started", func() bool { return m.isSound(t) })
+	}
 	for _, m := range g.members {
 		damage(t, m, "store-*/*.blob")
 	}
@@ -113,7 +119,10 @@ func TestFlawsInEveryStoreStopNobodyAndRefuseARemoval(t *testing.T) {
 	}
 	g.write(3, 100)
 	g.eventually("the leader knows of each", func() bool {
-		return !slices.ContainsFunc(g.leader().host().Status().Members, func(m Member) bool { return !strings.Contains(m.Damage, ".blob") })
+		// The check or a snapshot may meet the damage first, and only the check knows the file.
+		return slices.EqualFunc(g.leader().host().Status().Members, g.members, func(known Member, m *member) bool {
+			return strings.HasPrefix(known.Damage, filepath.Join(m.cfg.Dir, "store-")) && strings.Contains(known.Damage, "checksum mismatch")
+		})
 	})
 	err := g.onLeader(func(h *Host) error { return h.RemoveMember(t.Context(), "c3") })
 	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "sound stores") {
