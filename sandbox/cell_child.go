@@ -67,8 +67,9 @@ func serveRuns(link *child.Link) error {
 			go func() {
 				defer runs.Delete(o.Run)
 				defer cancel()
+				began := time.Now()
 				kind, parts := run.compute(context.WithValue(ctx, servedRunKey{}, run), program, o)
-				_ = link.Send(report{Run: o.Run, Kind: kind}, parts...) // Receive finds a dead parent
+				_ = link.Send(report{Run: o.Run, Kind: kind, Took: time.Since(began)}, parts...) // Receive finds a dead parent
 				if AreLarge(parts) {
 					debug.FreeOSMemory()
 				}

@@ -75,6 +75,8 @@ type report struct {
 	Input  int    `json:",omitzero"`
 	Offset uint64 `json:",omitzero"`
 	Length uint64 `json:",omitzero"`
+	// Took is how long the cell had a run that has ended.
+	Took time.Duration `json:",omitzero"`
 }
 
 const (

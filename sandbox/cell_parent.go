@@ -158,6 +158,7 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	c.runs.Store(r.number, r)
 	defer c.runs.Delete(r.number)
 
+	began := time.Now()
 	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout, Files: opts.Files != nil, Deep: opts.deep})
 	ended := make(chan struct{})
 	defer close(ended)
@@ -169,6 +170,9 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	} else if end.Kind != reportOutputs {
 		result, err := decodeEnd(end.Kind, end.parts)
 		return []Result{result}, r.explain(err)
+	}
+	if opts.InTransit != nil {
+		opts.InTransit(time.Since(began) - end.Took)
 	}
 	for parts := range slices.Chunk(end.parts, 1+len(c.contract.Outputs)) {
 		results = append(results, Result{Log: parts[0], Outputs: parts[1:]})

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
@@ -69,7 +70,7 @@ func (p *Isolated) unconfined() error {
 }
 
 func withRights(why string) error {
-	return errors.New("kernels run in a process with this account's rights: " + why)
+	return fmt.Errorf("kernels run in a process with this account's rights: %w", errors.New(why))
 }
 
 // Run is [Program.Run]. Its error may also be [ErrCrashed].

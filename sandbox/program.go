@@ -81,6 +81,8 @@ type RunOptions struct {
 	// Files, if not nil, is shown each file that the shard has left in /out, however it ended. It must copy
 	// what it keeps. A name is the kernel's choice, and may be unsafe as a path. It does not go with WantedUpTo.
 	Files func(name string, data []byte)
+	// InTransit, if not nil, is told how long an [Isolated] took to pass the shard to its child, and the outputs back.
+	InTransit func(time.Duration)
 	// deep lets the only run of a cell have all of the interpreter's stack.
 	deep bool
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -32,6 +33,15 @@ func (l Loader) SelfTest(ctx context.Context) (unconfined, err error) {
 		return p, err
 	})
 	return unconfined, err
+}
+
+// WhyUnconfined is nil if this program can start a child, and the system confines that.
+func WhyUnconfined(ctx context.Context) error {
+	unconfined, err := Loader{Engine: Interpreter}.SelfTest(ctx) // which has nothing to compile
+	if err != nil {
+		return errors.New("the program cannot start itself")
+	}
+	return errors.Unwrap(unconfined)
 }
 
 func selfTest(e Engine, load func(*contract.Contract, []byte) (Runner, error)) (err error) {

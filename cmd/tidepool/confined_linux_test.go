@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,4 +47,47 @@ func TestKernelsRunInAConfinedProcess(t *testing.T) {
 		}
 		runner.Close()
 	}
+}
+
+func TestASampleRunsInAConfinedProcess(t *testing.T) {
+	file, err := replay.Job(exporttest.Chain(t, 1, 1, 0).Open(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	wasConfined := false
+	_, err = takeSample(t.Context(), file, func(sample) bool {
+		wasConfined = hasConfinedChild()
+		return false
+	})
+	if err != nil || !wasConfined {
+		t.Errorf("confined: %v, %v", wasConfined, err)
+	}
+}
+
+// A program that the dynamic loader has started cannot start itself, as under some emulators.
+func TestAnExportIsCompiledOnlyIfConfinedOrAskedFor(t *testing.T) {
+	program, err := exec.LookPath("tidepool")
+	if err != nil {
+		t.Fatal(err)
+	}
+	loaders, _ := filepath.Glob("/lib*/ld-linux*.so.*")
+	at := slices.IndexFunc(loaders, func(loader string) bool { return exec.Command(loader, "--verify", program).Run() == nil })
+	if at < 0 {
+		t.Skip("no dynamic loader can start this program")
+	}
+	path, fastest := filepath.Join(t.TempDir(), "job.zip"), string(sandbox.DefaultEngine)
+	if err := os.WriteFile(path, exporttest.Chain(t, 2, 1, 0).Export(t, nil), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantEngine := func(engine, name string, args ...string) {
+		t.Helper()
+		cmd := exec.Command(name, args...)
+		cmd.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir())
+		if said, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(said), "recomputed on "+engine) {
+			t.Errorf("%v should run on %s, but gave %v: %s", cmd, engine, err, said)
+		}
+	}
+	wantEngine(fastest, program, "replay", path)
+	wantEngine("interpreter", loaders[at], program, "replay", path)
+	wantEngine(fastest, loaders[at], program, "replay", path, "--engine", fastest)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -29,11 +30,12 @@ import (
 // compileLimits leave room above a pool's, so that whatever its agents could compile replays here.
 var compileLimits = sandbox.Limits{MemoryBytes: 1280 << 20, Processor: time.Hour}
 
+var unconfinedNote sync.Once
+
 func init() {
-	var warned sync.Once
 	compute.Confinement = &compute.Children{
 		Budget:     sandbox.NewBudget(func() sandbox.Limits { return compileLimits }),
-		Unconfined: func(why error) { warned.Do(func() { fmt.Fprintln(os.Stderr, "warning:", why) }) },
+		Unconfined: func(why error) { unconfinedNote.Do(func() { fmt.Fprintln(os.Stderr, "warning:", why) }) },
 	}
 }
 
@@ -43,6 +45,22 @@ type localFlags struct {
 	cores   uint16
 	timeout time.Duration
 	files   string
+	// mayChoose says that the user has named no engine, and engineForExport has yet to choose one.
+	mayChoose bool
+}
+
+// engineForExport turns a stranger's kernel into machine code only where the system confines that, or the user has asked for it.
+func (f *localFlags) engineForExport() sandbox.Engine {
+	if f.mayChoose {
+		f.mayChoose = false
+		if why := sandbox.WhyUnconfined(context.Background()); why != nil {
+			f.engine = string(sandbox.Interpreter)
+			unconfinedNote.Do(func() {
+				fmt.Fprintf(os.Stderr, "warning: no process can be confined here (%v), so the export runs on the interpreter, which can take 200 times as long. If you trust it, give --engine %s\n", why, sandbox.DefaultEngine)
+			})
+		}
+	}
+	return sandbox.Engine(f.engine)
 }
 
 func (f *localFlags) registerFiles(cmd *cobra.Command) {
@@ -58,6 +76,7 @@ func (f *localFlags) register(cmd *cobra.Command) {
 		return err
 	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		f.mayChoose = !cmd.Flags().Changed("engine")
 		f.files = syspath.Clean(f.files)
 		if !slices.Contains(sandbox.AllEngines(), sandbox.Engine(f.engine)) {
 			return fmt.Errorf("there is no engine %q: choose from %v", f.engine, sandbox.AllEngines())
@@ -94,7 +113,7 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 	}
 	switch {
 	case source.export != nil:
-		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
+		runner, err = replay.Load(source.export, f.engineForExport())
 	case source.onPool != nil:
 		runner, err = source.onPool.load(sandbox.Engine(f.engine), source.contract)
 	default:

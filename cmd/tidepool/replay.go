@@ -14,7 +14,6 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/replay"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 type replayCommand struct {
@@ -160,10 +159,10 @@ func (r *replayCommand) runShare(cmd *cobra.Command, export *bundle.Export, shar
 
 func (r *replayCommand) openRecord(contractHash contract.Hash) (path string, record *replay.Record, err error) {
 	if path = r.record; path == "" {
-		if path, err = replay.DefaultRecordPath(contractHash, sandbox.Engine(r.local.engine)); err != nil {
+		if path, err = replay.DefaultRecordPath(contractHash, r.local.engineForExport()); err != nil {
 			return "", nil, err
 		}
 	}
-	record, err = replay.OpenRecord(path, contractHash, sandbox.Engine(r.local.engine))
+	record, err = replay.OpenRecord(path, contractHash, r.local.engineForExport())
 	return path, record, err
 }

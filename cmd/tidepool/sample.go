@@ -46,25 +46,22 @@ type sample struct {
 
 // takeSample runs two shards, and then more while goOn holds. It returns what it has so far with any error.
 func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) (s sample, err error) {
-	// The kernel is the analyst's own. In a child, the trips for each shard and file would count as its time, though no agent makes them.
-	here := sandbox.Loader{Engine: sandbox.DefaultEngine, Cache: sandbox.UserCodeCache(), Budget: compute.Confinement.Budget}
-	program, err := here.Load(context.WithoutCancel(ctx), file.Contract, sandbox.Fetched(file.Admitted), file.Local.Set())
+	runner, err := compute.Load(sandbox.DefaultEngine, file.Contract, file.Admitted, file.Local.Set())
 	if err != nil {
 		return s, err
 	}
-	defer program.Close()
+	defer runner.Close()
 	s.fewestRows = map[string]int{}
-	options := sandbox.RunOptions{Timeout: file.Timeout, Files: func(name string, data []byte) {
-		if at := file.Contract.OutputIndex(name); at >= 0 && file.Contract.Outputs[at].Reduce == contract.Files {
-			s.fileBytes += len(wire.Pack(data))
-		}
-	}}
+	program := filePacker{runner.Program, file.Contract, &s.fileBytes}
+	began := time.Now()
+	// The trips to the child do not count, since an agent makes one for many short shards.
+	options := sandbox.RunOptions{Timeout: file.Timeout, InTransit: func(trip time.Duration) { began = began.Add(trip) }}
 	options.Room = func(bytes uint64) error {
 		s.scratchBytes = max(s.scratchBytes, bytes)
 		return nil
 	}
 	shard := rand.N(file.Contract.Shards)
-	for began := time.Now(); s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
+	for ; s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
 		before := s
 		leaf, _, err := compute.ShardWithOptions(ctx, program, file.Contract, shard, options)
@@ -89,6 +86,23 @@ func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) 
 		}
 	}
 	return s, nil
+}
+
+// A filePacker adds up the sizes of shards' kept files, as a pool packs them.
+type filePacker struct {
+	sandbox.Runner
+	contract *contract.Contract
+	bytes    *int
+}
+
+func (p filePacker) Run(ctx context.Context, shard uint64, options sandbox.RunOptions) (sandbox.Result, error) {
+	result, err := p.Runner.Run(ctx, shard, options)
+	for i, data := range result.Outputs {
+		if p.contract.Outputs[i].Reduce == contract.Files {
+			*p.bytes += len(wire.Pack(data))
+		}
+	}
+	return result, err
 }
 
 func within(patience time.Duration) func(sample) bool {
