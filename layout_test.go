@@ -36,8 +36,9 @@ func TestImportsPointOneWay(t *testing.T) {
 		"internal/replica":     {},
 		"internal/keeper":      {"contract", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
 		"internal/coordinator": {"contract", "inputs", "reduce", "bundle", "internal/keeper", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
-		"internal/gateway":     {"contract", "inputs", "reduce", "internal/pki", "internal/wire"},
-		"internal/agent":       append([]string{"internal/pki", "internal/wire"}, deciding...),
+		"internal/gateway":     {"contract", "inputs", "reduce", "internal/cacheusers", "internal/pki", "internal/wire"},
+		"internal/cacheusers":  {"contract"},
+		"internal/agent":       append([]string{"internal/cacheusers", "internal/pki", "internal/wire"}, deciding...),
 	}
 	for i, name := range deciding {
 		may[name] = deciding[:i]

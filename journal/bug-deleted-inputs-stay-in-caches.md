@@ -1,6 +1,6 @@
 # Deleted inputs stay in caches
 
-This bug is open, and no fix has been tried here.
+Part of this bug is open.
 
 **Found by** a reviewer, a model, in reading the manual.
 
@@ -8,6 +8,18 @@ This bug is open, and no fix has been tried here.
 
 **Cause.** Nobody tells them of a deletion, and a cache drops a file only to make room.
 
-**A fix to try.** Tell gateways and agents to drop a deleted job's files.
+**Fix.** Each cache notes, on disk, one job for each file. With each heartbeat an agent names eight of those jobs, drawn at random. Every two seconds a gateway asks the leader about 32 that its agents have named, and 16 of its own. Both drop the files of a job that the ledger has buried or does not know, and an agent drops the kernel's code too.
 
-**Test.** `scenarios/known-bug-deleted-inputs-stay-in-caches.py` is expected to fail.
+**What was weighed.**
+
+| Design | Why not |
+|---|---|
+| The leader announces each deletion | A machine that was off would never hear of it. |
+| Caches ask by a file's hash | A volunteer could confirm a guess at another group's file. |
+| Files expire after a day | Each day's first job would download its terrain again. |
+
+**Cost.** A cached file takes a second, empty one. The leader looks up at most 24 jobs a second for each gateway. An agent with the files of 1,000 jobs needs 20 minutes on average to come to a given one. A file is fetched again if the last job that used it was deleted.
+
+**What stays.** An office's cache is any HTTP proxy, and HTTP has no way to recall a file. It holds only ciphertext, whose key the group's machines know. Files that earlier releases fetched have no note until a job uses them, so the changelog says to empty those caches.
+
+**Tests.** `TestCachesDropADeletedJobsInputAndNoOther`, in `internal/launch`, and `TestEachFileHasOneOfItsJobsThroughRestarts`. `scenarios/known-bug-deleted-inputs-stay-in-caches.py` needs gateways and agents to drop the input, and is expected to fail on the office's cache.

@@ -94,6 +94,13 @@ func (c *CodeCache) put(name string, code []byte) {
 	})
 }
 
+// Drop removes this build's code of a kernel, if there is any.
+func (c *CodeCache) Drop(kernel contract.Hash) {
+	for _, e := range AllEngines() {
+		_ = os.Remove(filepath.Join(c.Dir, codeName(e, kernel)))
+	}
+}
+
 // Trim applies a limit that has fallen.
 func (c *CodeCache) Trim() { c.makeRoom(0) }
 

@@ -48,6 +48,8 @@ type Config struct {
 	Gateways []string
 	Dialer   Dialer
 	Runner   Runner
+	// Cache is the runner's, or nil.
+	Cache JobCache
 	// Engines are those that the runner has, its own first. Without any, the pool assigns none.
 	Engines []sandbox.Engine
 	// Office, unless it is nil, is asked for kernels and inputs before the gateway is.

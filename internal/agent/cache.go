@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/cacheusers"
 )
 
 // partSuffix marks a download that has not finished, and can be resumed.
@@ -32,7 +33,8 @@ var errCacheFull = errors.New("the disk cap leaves no room")
 // alike. Past its limit it drops those that were used longest ago. It touches no file
 // with another kind of name. It syncs nothing, so whoever reads a file must check it.
 type cache struct {
-	dir string
+	dir   string
+	users *cacheusers.Users
 
 	mu           sync.Mutex
 	limit, bytes uint64
@@ -76,6 +78,7 @@ func openCache(dir string, limit uint64) (*cache, error) {
 			c.resize(f, f.size+uint64(info.Size()))
 		}
 	}
+	c.users = cacheusers.Open(dir, func(hash contract.Hash) bool { return c.files[hash] != nil })
 	c.setLimit(limit)
 	return c, nil
 }
@@ -99,6 +102,7 @@ func (c *cache) usage() (bytes, limit uint64) {
 // callers that want the same file wait for each other.
 func (c *cache) open(ctx context.Context, from origin, hash contract.Hash, maxBytes uint64) (*os.File, error) {
 	if file := c.openComplete(hash); file != nil {
+		c.users.Note(hash, from.Job.ID)
 		return file, nil
 	}
 	defer waitingForData(ctx)()
@@ -190,6 +194,7 @@ func (c *cache) claim(hash contract.Hash) (_ *cached, busy <-chan struct{}) {
 func (c *cache) fill(ctx context.Context, from origin, f *cached, maxBytes uint64) (file *os.File, err error) {
 	d := download{path: c.path(f.hash) + partSuffix, hash: f.hash, maxBytes: maxBytes, paused: from.Paused, reserve: func(size uint64) error { return c.reserve(f, size) }}
 	_, limit := c.usage()
+	c.users.Note(f.hash, from.Job.ID)
 	err = from.thrift.allow(from.Job, limit)
 	if err == nil {
 		err = d.run(ctx, from)
@@ -235,6 +240,21 @@ func (c *cache) discard(hash contract.Hash) {
 	}
 }
 
+// dropFilesOf leaves those that are being downloaded for the next time. It returns the job's files.
+func (c *cache) dropFilesOf(job uint64) []contract.Hash {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hashes := c.users.FilesOf(job)
+	for _, hash := range hashes {
+		if f := c.files[hash]; f == nil {
+			c.users.Forget(hash)
+		} else if f.busy == nil {
+			c.remove(f)
+		}
+	}
+	return hashes
+}
+
 // The methods below need c.mu.
 
 func (c *cache) use(hash contract.Hash) *cached {
@@ -270,5 +290,6 @@ func (c *cache) remove(f *cached) bool {
 	c.resize(f, 0)
 	c.byUse.Remove(f.place)
 	delete(c.files, f.hash)
+	c.users.Forget(f.hash)
 	return true
 }

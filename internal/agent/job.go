@@ -19,6 +19,12 @@ type Runner interface {
 	Run(ctx context.Context, shard Shard) (sandbox.Result, error)
 }
 
+// JobCache keeps jobs' files, and so must hear of deletions. [Kernels] is the real one.
+type JobCache interface {
+	SomeCachedJobs(most int) []uint64
+	DropJob(job uint64)
+}
+
 // Shard is one shard of a leased block.
 type Shard struct {
 	Job   *Job

@@ -121,6 +121,16 @@ func (k *Kernels) CachedBytes() uint64 {
 	return bytes
 }
 
+// SomeCachedJobs implements [JobCache].
+func (k *Kernels) SomeCachedJobs(most int) []uint64 { return k.cache.users.SomeJobs(most) }
+
+// DropJob implements [JobCache].
+func (k *Kernels) DropJob(job uint64) {
+	for _, hash := range k.cache.dropFilesOf(job) {
+		k.loader.Cache.Drop(hash)
+	}
+}
+
 // SetThrifty says whether to give a job up, once it has downloaded its inputs twice over.
 func (k *Kernels) SetThrifty(on bool) { k.thrift.on.Store(on) }
 

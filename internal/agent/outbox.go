@@ -51,6 +51,7 @@ func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 	quiet := time.NewTimer(0)
 	defer quiet.Stop()
 	var pacer wire.Pacer
+	var askedAt time.Time
 	for {
 		frame, heartbeat := a.nextFrame(s)
 		if frame == nil {
@@ -64,6 +65,9 @@ func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 			case <-ctx.Done():
 				return
 			}
+		}
+		if cache := a.config.Cache; cache != nil && time.Since(askedAt) >= heartbeat/2 {
+			frame.CachedJobs, askedAt = cache.SomeCachedJobs(wire.MaxCachedJobs), time.Now()
 		}
 		if s.conn.Send(frame) != nil {
 			return // the reader reports it, after any refusal that explains it

@@ -114,6 +114,11 @@ func (a *Agent) receive(ctx context.Context, s *session, moved func()) error {
 		return &Refusal{r.Reason, r.Message, time.Duration(r.RetryAfterMs) * time.Millisecond}
 	}
 	a.obey(s, frame)
+	if cache := a.config.Cache; cache != nil {
+		for _, job := range frame.DeletedJobs {
+			go cache.DropJob(job) // a slow disk must not pass for a silent gateway
+		}
+	}
 	return nil
 }
 

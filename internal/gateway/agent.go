@@ -115,10 +115,11 @@ func (g *Gateway) readHello(s *session, challenge []byte) (hello *wire.Hello, er
 // readEvent handles one frame from an attached agent.
 func (g *Gateway) readEvent(s *session) error {
 	var event *wire.Event
+	var cachedJobs []uint64
 	var size int
 	err := s.readFrame(func() error { return nil }, func(data []byte) (err error) {
 		size = len(data)
-		event, err = decodeEvent(data)
+		event, cachedJobs, err = decodeEvent(data)
 		return err
 	})
 	if err != nil {
@@ -126,6 +127,7 @@ func (g *Gateway) readEvent(s *session) error {
 	}
 	cost := 1 + len(event.Answers) + len(event.Released) + len(event.Pieces) + len(event.Progress)/progressPerToken + size/bytesPerToken
 	g.checkValues(s, event)
+	g.askAfter(s, cachedJobs)
 	if debt := g.pass(s, event, cost); debt > 0 {
 		g.metrics.throttled.Inc()
 		s.pulse.noteDeaf()

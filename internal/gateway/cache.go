@@ -15,6 +15,7 @@ import (
 	"github.com/shirou/gopsutil/v4/disk"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/cacheusers"
 )
 
 // recheckAfter bounds how long a file that has rotted on disk is served.
@@ -40,6 +41,7 @@ func (noRoom) Error() string { return "the gateway's disk has no room for it" }
 type cache struct {
 	dir      string
 	maxBytes int64
+	users    *cacheusers.Users
 	fetch    fetchFunc
 	measure  func(dir string) (*disk.UsageStat, error)
 
@@ -82,21 +84,22 @@ func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
 			c.bytes += info.Size()
 		}
 	}
+	c.users = cacheusers.Open(dir, func(hash contract.Hash) bool { return c.entries[hash] != nil })
 	c.trim()
 	return c, nil
 }
 
 func (c *cache) path(hash contract.Hash) string { return filepath.Join(c.dir, hash.String()) }
 
-// open returns the blob, after fetching it if need be. Giving up does not stop the fetch.
-func (c *cache) open(ctx context.Context, hash contract.Hash) (io.ReadSeekCloser, error) {
-	return c.openFrom(ctx, hash, c.fetch)
+// open returns a job's blob, after fetching it if need be. Giving up does not stop the fetch.
+func (c *cache) open(ctx context.Context, job uint64, hash contract.Hash) (io.ReadSeekCloser, error) {
+	return c.openFrom(ctx, job, hash, c.fetch)
 }
 
 // openFrom is open for a file that its hash alone does not fetch.
-func (c *cache) openFrom(ctx context.Context, hash contract.Hash, fetch fetchFunc) (io.ReadSeekCloser, error) {
+func (c *cache) openFrom(ctx context.Context, job uint64, hash contract.Hash, fetch fetchFunc) (io.ReadSeekCloser, error) {
 	for ctx.Err() == nil {
-		file, f := c.tryOpen(hash, fetch)
+		file, f := c.tryOpen(job, hash, fetch)
 		if file != nil {
 			return file, nil
 		}
@@ -113,7 +116,7 @@ func (c *cache) openFrom(ctx context.Context, hash contract.Hash, fetch fetchFun
 	return nil, ctx.Err()
 }
 
-func (c *cache) tryOpen(hash contract.Hash, fetch fetchFunc) (*os.File, *filling) {
+func (c *cache) tryOpen(job uint64, hash contract.Hash, fetch fetchFunc) (*os.File, *filling) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[hash]
@@ -123,6 +126,7 @@ func (c *cache) tryOpen(hash contract.Hash, fetch fetchFunc) (*os.File, *filling
 	}
 	c.byUse.MoveToBack(e.place)
 	e.used = time.Now()
+	c.users.Note(hash, job)
 	if e.filling == nil && time.Since(e.checked) < recheckAfter {
 		if file, err := os.Open(c.path(hash)); err == nil {
 			return file, nil
@@ -216,6 +220,17 @@ func (c *cache) trim() {
 	c.evict(c.room())
 }
 
+// dropFilesOf leaves those that are being fetched for the next time. It lets downloads in between, since a job may have very many files.
+func (c *cache) dropFilesOf(job uint64) {
+	for _, hash := range c.users.FilesOf(job) {
+		c.mu.Lock()
+		if e := c.entries[hash]; e != nil && e.filling == nil {
+			c.remove(hash)
+		}
+		c.mu.Unlock()
+	}
+}
+
 // room, resize, remove and evict need c.mu.
 
 // room returns how many more bytes the cache may write, which can be less than none.
@@ -235,6 +250,7 @@ func (c *cache) remove(hash contract.Hash) {
 	c.bytes -= c.entries[hash].size
 	c.byUse.Remove(c.entries[hash].place)
 	delete(c.entries, hash)
+	c.users.Forget(hash)
 }
 
 func (c *cache) evict(room int64) {

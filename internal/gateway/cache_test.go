@@ -32,7 +32,7 @@ func TestTheCacheLeavesItsDiskToOthersAndServesWhatDoesNotFit(t *testing.T) {
 	for i, size := range []int{2000, 2000, 2000, 2000, 2000, 7000, 9000, 2000, 2000, 2000} {
 		blob := append([]byte{1, 2, 3, 4}, bytes.Repeat([]byte{byte(i)}, size-4)...)
 		blobs[contract.HashOf(blob)] = blob
-		file, err := c.open(t.Context(), contract.HashOf(blob))
+		file, err := c.open(t.Context(), 1, contract.HashOf(blob))
 		if err != nil {
 			t.Fatal(err)
 		}

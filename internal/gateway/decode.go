@@ -105,11 +105,16 @@ func copyHello(h *wire.Hello) *wire.Hello {
 }
 
 // decodeEvent reads any later frame. Its values are still to be checked against their jobs.
-func decodeEvent(data []byte) (*wire.Event, error) {
+func decodeEvent(data []byte) (_ *wire.Event, cachedJobs []uint64, _ error) {
 	frame, err := unmarshal(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	event, err := cleanEvent(frame)
+	return event, frame.CachedJobs[:min(len(frame.CachedJobs), wire.MaxCachedJobs)], err
+}
+
+func cleanEvent(frame *wire.FromAgent) (_ *wire.Event, err error) {
 	if frame.Hello != nil {
 		return nil, violation("a second Hello")
 	}

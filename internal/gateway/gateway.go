@@ -96,6 +96,7 @@ type Gateway struct {
 	lastSession uint64
 	jobs        map[uint64]*job
 	listings    map[contract.Hash]*listing
+	deletions   deletions
 }
 
 // New prepares a gateway and its cache.
@@ -119,6 +120,7 @@ func New(config Config) (*Gateway, error) {
 		byToken:         map[string]*session{},
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
+		deletions:       deletions{known: map[uint64]bool{}, askers: map[uint64]map[*session]bool{}},
 	}
 	g.poolMark = pki.MarkOf(config.Identity.FirstPin())
 	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
@@ -155,6 +157,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	g.dialAll()
 	g.mu.Unlock()
 	g.dialling.Go(func() { g.pool.Witness(g.ctx, g.toKeepers, g.Leader) })
+	g.dialling.Go(g.followDeletions)
 
 	sweep := time.NewTicker(g.config.CutOffAfter / 2)
 	defer sweep.Stop()

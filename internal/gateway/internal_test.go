@@ -35,7 +35,7 @@ func TestTheCacheStaysWithinItsBoundAndMendsItself(t *testing.T) {
 		}
 		for range 20 {
 			hash := hashes[random.IntN(len(hashes))]
-			file, err := c.open(t.Context(), hash)
+			file, err := c.open(t.Context(), 1, hash)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -111,7 +111,10 @@ func FuzzAgentFrames(f *testing.F) {
 			}
 			wantOnlyKnownFields(t, hello)
 		}
-		event, err := decodeEvent(data)
+		event, cachedJobs, err := decodeEvent(data)
+		if len(cachedJobs) > wire.MaxCachedJobs {
+			t.Fatalf("let through %d jobs", len(cachedJobs))
+		}
 		if err != nil {
 			return
 		}

@@ -43,12 +43,12 @@ func (g *Gateway) announceJob(fresh *job) {
 	if j == nil {
 		j = fresh
 		g.jobs[j.message.Id] = j
-		j.files = g.holdListing(j.contract, j.message.CacheSecret)
+		j.files = g.holdListing(j.message.Id, j.contract, j.message.CacheSecret)
 	}
 	j.announcer = g.leader
 	if !bytes.Equal(j.message.CacheSecret, fresh.message.CacheSecret) {
 		g.dropListing(j.files)
-		j.files = g.holdListing(j.contract, fresh.message.CacheSecret)
+		j.files = g.holdListing(j.message.Id, j.contract, fresh.message.CacheSecret)
 	}
 	if j.message.TimeoutMs != fresh.message.TimeoutMs {
 		for s, secret := range j.told {

@@ -21,7 +21,7 @@ var errNoSuchPart = errors.New("no running job has that part")
 func (g *Gateway) openAsked(ctx context.Context, l *listing, hash contract.Hash, partName string) (_ io.ReadSeekCloser, key contract.Hash, err error) {
 	input, isKept := l.kept[hash]
 	if !isKept && partName == "" {
-		file, err := g.cache.open(ctx, hash)
+		file, err := g.cache.open(ctx, l.newestJob.Load(), hash)
 		return file, hash, err
 	}
 	part, ok := inputs.ParseKeptPart(partName, input.Source.Shards)
@@ -57,7 +57,7 @@ func (k keptInput) open(ctx context.Context, part inputs.KeptPart) (io.ReadSeekC
 	}
 	want := (&contract.Decoder{Rest: listing[part.Number%inputs.ListingFiles*contract.DigestBytes:]}).Digest()
 	if want.Size > smallPartBytes {
-		return k.cache.openFrom(ctx, want.Hash, func(_ contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+		return k.cache.openFrom(ctx, k.of.newestJob.Load(), want.Hash, func(_ contract.Hash, offset int64) (io.ReadCloser, int64, error) {
 			return k.fetch(part, want.Size, offset)
 		})
 	}

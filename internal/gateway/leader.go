@@ -82,6 +82,7 @@ func (g *Gateway) follow(l *link) {
 	ld.ctx, ld.end = context.WithCancel(l.ctx)
 	ld.depot.parcels = map[uint64][]byte{}
 	g.leader = ld
+	clear(g.deletions.known) // a restore may have brought those jobs back
 	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
 	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {
 		g.report(g.sessions[id].attachEvent())

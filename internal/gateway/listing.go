@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -24,6 +25,8 @@ type listing struct {
 	listed        chan struct{}
 	// kept has the kept inputs by their handles, which are among the named.
 	kept map[contract.Hash]contract.Input
+	// newestJob is the one for which the cache keeps these files.
+	newestJob atomic.Uint64
 
 	// ctx ends when the listing is dropped: its last job has ended, or a ban has replaced its secret.
 	ctx  context.Context
@@ -47,7 +50,7 @@ func blobsOf(c *contract.Contract) []contract.Hash {
 }
 
 // holdListing returns a job's listing, until dropListing. The caller holds g.mu.
-func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *listing {
+func (g *Gateway) holdListing(job uint64, c *contract.Contract, secret wire.CacheSecret) *listing {
 	files := contract.Contract{Kernel: c.Kernel, Inputs: c.Inputs}
 	key := contract.HashOf(append(files.Encode(), secret...))
 	l := g.listings[key]
@@ -67,9 +70,11 @@ func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *li
 			}
 		}
 		g.listings[key] = l
+		l.newestJob.Store(job)
 		go g.listChunks(ctx, l, c)
-		go g.prefetch(ctx, c) // the first agents will ask within a round trip
+		go g.prefetch(ctx, l, c) // the first agents will ask within a round trip
 	}
+	l.newestJob.Store(job)
 	l.jobs++
 	return l
 }
@@ -83,9 +88,9 @@ func (g *Gateway) dropListing(l *listing) {
 }
 
 // prefetch leaves chunks until they are asked for: a job may have more than the cache holds, and read few.
-func (g *Gateway) prefetch(ctx context.Context, c *contract.Contract) {
+func (g *Gateway) prefetch(ctx context.Context, l *listing, c *contract.Contract) {
 	for _, hash := range blobsOf(c) {
-		file, err := g.cache.open(ctx, hash)
+		file, err := g.cache.open(ctx, l.newestJob.Load(), hash)
 		if err != nil {
 			return // an agent's request tries again
 		}
@@ -96,7 +101,7 @@ func (g *Gateway) prefetch(ctx context.Context, c *contract.Contract) {
 func (g *Gateway) listChunks(ctx context.Context, l *listing, c *contract.Contract) {
 	defer close(l.listed)
 	load := func(input contract.Input) ([]byte, error) {
-		file, err := g.cache.open(ctx, input.Hash)
+		file, err := g.cache.open(ctx, l.newestJob.Load(), input.Hash)
 		if err != nil {
 			return nil, err
 		}

@@ -116,6 +116,7 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, sta
 	nodes.Handle("GET "+wire.LinkPath, forGateways(c, http.HandlerFunc(c.ServeLink)))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(c, files.Store{Node: c}))
 	nodes.Handle("GET "+wire.LinkKeptPath+"{job}/{input}/{part}", forGateways(c, files.NewParts(c)))
+	nodes.Handle("POST "+wire.LinkDeletedPath, forGateways(c, peer.Handler(c.AnswerDeleted)))
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority, starter.awaitsFounding))
 	nodes.Handle("POST "+timeline.FoundPath, forGateways(c, http.HandlerFunc(starter.found)))
 	nodes.Handle("POST "+holdingPath, pki.Only(pki.Coordinator, peer.Handler(starter.holding)))

@@ -278,7 +278,9 @@ type FromAgent struct {
 	// Sent for each started lease when the agent pauses, and after a Welcome.
 	Progress []*Progress `protobuf:"bytes,5,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Parts of values that Acks have asked for.
-	Pieces        []*Piece `protobuf:"bytes,20,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Pieces []*Piece `protobuf:"bytes,20,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Some jobs whose files it has in its cache, about once a heartbeat. It hears only of those that are deleted.
+	CachedJobs    []uint64 `protobuf:"fixed64,6,rep,packed,name=cached_jobs,json=cachedJobs,proto3" json:"cached_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *FromAgent) GetPieces() []*Piece {
 	return nil
 }
 
+func (x *FromAgent) GetCachedJobs() []uint64 {
+	if x != nil {
+		return x.CachedJobs
+	}
+	return nil
+}
+
 // An empty ToAgent is the gateway's heartbeat. Fields are handled in order.
 type ToAgent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +378,9 @@ type ToAgent struct {
 	Cancelled []*Block `protobuf:"bytes,6,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Leases    []*Lease `protobuf:"bytes,7,rep,name=leases,proto3" json:"leases,omitempty"`
 	// Jobs whose kernels and inputs the agent may let go of.
-	EndedJobs     []uint64 `protobuf:"fixed64,8,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
+	EndedJobs []uint64 `protobuf:"fixed64,8,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
+	// Those of its cached jobs whose files it must drop.
+	DeletedJobs   []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_jobs,json=deletedJobs,proto3" json:"deleted_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +467,13 @@ func (x *ToAgent) GetLeases() []*Lease {
 func (x *ToAgent) GetEndedJobs() []uint64 {
 	if x != nil {
 		return x.EndedJobs
+	}
+	return nil
+}
+
+func (x *ToAgent) GetDeletedJobs() []uint64 {
+	if x != nil {
+		return x.DeletedJobs
 	}
 	return nil
 }
@@ -1634,14 +1652,16 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\rtidepool.wire\"\xb2\x02\n" +
+	"\vagent.proto\x12\rtidepool.wire\"\xd3\x02\n" +
 	"\tFromAgent\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tidepool.wire.HelloR\x05hello\x123\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12/\n" +
 	"\aanswers\x18\x03 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
 	"\breleased\x18\x04 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
 	"\bprogress\x18\x05 \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\x12,\n" +
-	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xdc\x02\n" +
+	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\x12\x1f\n" +
+	"\vcached_jobs\x18\x06 \x03(\x06R\n" +
+	"cachedJobs\"\xff\x02\n" +
 	"\aToAgent\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x120\n" +
 	"\awelcome\x18\x02 \x01(\v2\x16.tidepool.wire.WelcomeR\awelcome\x120\n" +
@@ -1651,7 +1671,8 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xc7\x04\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\x12!\n" +
+	"\fdeleted_jobs\x18\t \x03(\x06R\vdeletedJobs\"\xc7\x04\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +

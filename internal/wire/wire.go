@@ -29,6 +29,8 @@ const (
 	LinkPath     = "/link"
 	LinkBlobPath = "/link/blobs/" // and the hash; takes Range
 	LinkKeptPath = "/link/kept/"  // and JOB/INPUT/PART, with the job in decimal; takes Range
+	// LinkDeletedPath is a call that takes jobs' ids, and gives those whose files no cache may keep.
+	LinkDeletedPath = "/link/deleted"
 )
 
 // PaddingHeader is sent back as it came by whoever serves [LinkPath], so that a link needs large packets both ways.
@@ -56,6 +58,8 @@ const (
 	MaxLabelBytes = 100
 	// MaxEngines bounds those that an agent says it has.
 	MaxEngines = 16
+	// MaxCachedJobs bounds those that an agent asks after in one frame.
+	MaxCachedJobs = 8
 )
 
 const (

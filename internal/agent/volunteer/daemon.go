@@ -102,7 +102,7 @@ func (d *daemon) open(ctx context.Context) (err error) {
 	d.decision = d.decide()
 	d.kernels.SetCapacity(d.decision.capacity)
 	d.kernels.SetThrifty(d.decision.trafficBytes > 0)
-	d.runner.Runner = d.kernels
+	d.runner.Runner, config.Cache = d.kernels, d.kernels
 	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
 	config.Engines = d.kernels.Engines()
 	config.Office = agent.NewOfficeCache(d.membership.Cache, d.network.OfficeTransport(), d.options.Logger)
