@@ -61,7 +61,7 @@ function resolve(folder, path) {
   const names = path.toString("latin1").split("/");
   const name = names.pop() ?? "";
   for (const step of names.filter((step) => step !== ".")) {
-    const next = folder.files.get(step);
+    const next = folder.kept ? undefined : folder.find(step); // which would make the file
     need(next?.type === FOLDER, NOENT);
     folder = next;
   }

@@ -1,5 +1,4 @@
 // spec-sandbox.md: the state and the limits of "Nodes and descriptors".
-import { TABLE } from "./contract.js";
 import { BADF, ISDIR, SPIPE, need } from "./memory.js";
 import { Failure } from "./tree.js";
 
@@ -58,37 +57,6 @@ export class Node {
     if (this.lender) this.lender.read(buffer, at);
     else this.storage.copy(buffer, 0, at);
   }
-}
-
-/**
- * @param {import("./contract.js").Input[]} inputs @param {import("./inputs.js").Index[]} indexes
- * @param {(input: number, buffer: Buffer, at: number) => void} read @returns {Inputs}
- */
-export function layOutInputs(inputs, indexes, read) {
-  const root = new Node(FOLDER, 1);
-  let nextInode = 3;
-  /** Entries are added in the order of their names. @type {(folder: Node, name: string, type: number) => Node} */
-  const entry = (folder, name, type) => {
-    const found = folder.files.get(name);
-    if (found) return found;
-    const node = new Node(type, nextInode++);
-    folder.files.set(name, node);
-    (folder.sorted ??= []).push([name, node]);
-    return node;
-  };
-  inputs.forEach(({ name, kind, source, template }, i) => {
-    if (name === TABLE) return;
-    const top = entry(root, name, kind === "folder" || source ? FOLDER : FILE);
-    nextInode += source?.shards ?? 0;
-    if (template) return;
-    for (const { path, start, size } of indexes[i].files) {
-      const names = path ? Buffer.from(path).toString("latin1").split("/") : [];
-      const file = names.reduce((folder, part, n) => entry(folder, part, n < names.length - 1 ? FOLDER : FILE), top);
-      file.size = size;
-      file.read = (buffer, at) => read(i, buffer, start + at);
-    }
-  });
-  return { root, nextInode, read };
 }
 
 /** One shard's nodes and descriptors. */

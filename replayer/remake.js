@@ -1,6 +1,5 @@
 // spec.md: in "Replaying", the making of a source's file when a shard resolves its name.
 import { hexHash } from "./bytes.js";
-import { Recent } from "./store.js";
 import { Failure } from "./tree.js";
 
 /**
@@ -75,23 +74,4 @@ export class Workshop {
       }
     }
   }
-}
-
-/** A source that is laid out has a node for every file of its inputs. Those that stay so have at most this many together. */
-const KEPT_NODES = 1_000_000;
-
-/**
- * Returns what lays a source out, unless that was done lately. Each shard of a chain goes through all its steps in turn.
- * @template {{inputs: {files: unknown[]}[]}} Job, Layout
- * @param {Map<string, Job>} jobs @param {(job: Job) => Layout} layOut
- */
-export function keepLayouts(jobs, layOut) {
-  /** @type {Recent<Layout>} */
-  const kept = new Recent(KEPT_NODES, () => {});
-  return (/** @type {string} */ hash) => {
-    const job = /** @type {Job} */ (jobs.get(hash));
-    const layout = kept.get(hash) ?? layOut(job);
-    kept.add(hash, layout, job.inputs.reduce((nodes, { files }) => nodes + 1 + files.length, 1));
-    return layout;
-  };
 }

@@ -3,10 +3,10 @@ import { openSync } from "node:fs";
 import { parentPort, workerData } from "node:worker_threads";
 import { hexHash } from "./bytes.js";
 import { encodeValue } from "./encoding.js";
+import { layOutInputs } from "./infolder.js";
 import { openInputs } from "./inputs.js";
 import { fillKeptFolder } from "./kept.js";
-import { layOutInputs } from "./nodes.js";
-import { Workshop, keepLayouts } from "./remake.js";
+import { Workshop } from "./remake.js";
 import { runShard } from "./shard.js";
 import { FileStore } from "./store.js";
 import { Failure, Overflow, fold, leaf } from "./tree.js";
@@ -18,7 +18,6 @@ import { Failure, Overflow, fold, leaf } from "./tree.js";
  */
 
 const archive = openSync(workerData.path, "r");
-const sourceOf = keepLayouts(workerData.sources, programOf);
 const workshop = new Workshop(new FileStore(workerData.folder, workerData.threads), runSource);
 const program = programOf(workerData.job);
 const { outputs } = program.contract;
@@ -36,7 +35,7 @@ function programOf({ contract, module, inputs: stored }) {
 
 /** @type {import("./remake.js").Run} */
 function runSource(hash, shard) {
-  const source = sourceOf(hash);
+  const source = programOf(workerData.sources.get(hash));
   const files = runShard(source, shard);
   leaf(source.contract.outputs, files); // any of its outputs may fail the shard
   return new Map(source.contract.outputs.flatMap(({ name, reduce }, i) => (reduce === "files" ? [[name, files[i]]] : [])));

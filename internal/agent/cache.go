@@ -78,7 +78,7 @@ func openCache(dir string, limit uint64) (*cache, error) {
 			c.resize(f, f.size+uint64(info.Size()))
 		}
 	}
-	c.users = cacheusers.Open(dir, func(hash contract.Hash) bool { return c.files[hash] != nil })
+	c.users = cacheusers.Open(filepath.Join(dir, "users"), func(hash contract.Hash) bool { return c.files[hash] != nil })
 	c.setLimit(limit)
 	return c, nil
 }

@@ -32,9 +32,9 @@ type Users struct {
 // Only the first is on disk, since jobs that run side by side take turns at being the last.
 type user struct{ first, last uint64 }
 
-// Open reads the notes in a cache's folder, and removes those of files that the cache no longer has.
-func Open(cacheDir string, has func(file contract.Hash) bool) *Users {
-	u := &Users{dir: filepath.Join(cacheDir, "users"), byFile: map[contract.Hash]user{}, byJob: map[uint64]map[contract.Hash]bool{}}
+// Open reads the notes in a folder of their own, and removes those of files that the cache no longer has.
+func Open(dir string, has func(file contract.Hash) bool) *Users {
+	u := &Users{dir: dir, byFile: map[contract.Hash]user{}, byJob: map[uint64]map[contract.Hash]bool{}}
 	notes, _ := os.ReadDir(u.dir)
 	for _, note := range notes {
 		name, digits, _ := strings.Cut(note.Name(), ".")

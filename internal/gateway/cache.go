@@ -84,7 +84,7 @@ func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
 			c.bytes += info.Size()
 		}
 	}
-	c.users = cacheusers.Open(dir, func(hash contract.Hash) bool { return c.entries[hash] != nil })
+	c.users = cacheusers.Open(dir+".users", func(hash contract.Hash) bool { return c.entries[hash] != nil })
 	c.trim()
 	return c, nil
 }
