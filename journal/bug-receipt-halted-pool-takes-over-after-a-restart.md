@@ -1,11 +1,13 @@
-# A pool that a receipt halted can take over after a restart
+# A pool that a receipt had halted could take over after a restart
 
-**Found by** a tester, a model. This bug is open.
+**Found by** a tester, a model.
 
-**How it shows.** If a receipt has halted a replaced pool, `pool new-epoch` is taken just after its restart, though the restored pool runs, and both then confirm jobs.
+**How it showed.** A receipt had halted a replaced pool. `pool new-epoch` was taken just after its restart, though the restored pool ran, and both then confirmed jobs.
 
-**Cause.** `WasReplaced` goes by the first reason for a halt, and a leader that has just started has yet to hear its successor.
+**Cause.** `WasReplaced` went by the first reason for a halt, and a leader that has just started has yet to hear its successor.
 
-**A fix to try.** Record the successor's call in the ledger of a pool that has halted already.
+**Fix.** A pool that has halted already still logs its successor's call. If a new epoch is taken all the same, [the successor halts](bug-given-up-restore-is-never-halted.md).
 
-**Test.** `scenarios/known-bug-receipt-halted-pool-takes-over-after-a-restart.py` is expected to fail.
+**Cost.** The pool shows the later reason for its halt. The audit log has both.
+
+**Test.** `TestAPoolThatAReceiptHasHaltedRemembersItsSuccessor`, in `internal/node`.

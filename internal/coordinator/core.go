@@ -103,9 +103,10 @@ type Core struct {
 	// sweptAt is the tick of the last sweep, whoever led then.
 	sweptAt int
 
-	// halted and timeline are the ledger's, for any goroutine to read.
+	// These three are the ledger's, for any goroutine to read.
 	halted   atomic.Bool
 	timeline atomic.Pointer[timeline.Timeline]
+	givenUp  atomic.Pointer[[]uint64]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -172,6 +173,7 @@ func (c *Core) Timeline() timeline.Timeline { return *c.timeline.Load() }
 func (c *Core) publish() {
 	c.halted.Store(c.ledger.Pool().Halted != "")
 	if published := c.timeline.Load(); published == nil || *published != c.ledger.Timeline() {
+		c.givenUp.Store(new(c.ledger.GivenUpEpochs())) // first, or the new epoch might yield to one of them
 		c.timeline.Store(new(c.ledger.Timeline()))
 	}
 }

@@ -14,15 +14,16 @@ const replacedReason = "it was replaced by a restore or a new epoch, and "
 func WasReplaced(l *ledger.Ledger) bool { return strings.HasPrefix(l.Pool().Halted, replacedReason) }
 
 // haltIfOutdated stops a pool whose leader has heard of writes that it lacks, or of a restore that has replaced it.
+// One that has halted already still notes the restore, which a new epoch would give up.
 func (c *Core) haltIfOutdated(status replica.Status) {
-	if c.reign == nil || c.ledger.Pool().Halted != "" {
+	if c.reign == nil {
 		return
 	}
-	if later := status.Replaced; later != nil {
+	if later := status.Replaced; later != nil && (!WasReplaced(c.ledger) || c.ledger.IsNewRival(later.Epoch)) {
 		reason := replacedReason + later.Leader + " leads the pool now. " +
-			"An operator must stop these coordinators, and move their data folders away"
+			"An operator must stop these coordinators, and move their data folders away. To keep this pool instead, stop those, and run `tidepool pool new-epoch`"
 		c.Propose(&schema.Command{Actor: ledger.PoolActor, ShownEpoch: later.Epoch, Op: &schema.Command_Halt{Halt: reason}}, nil)
-	} else if status.Lost != "" {
+	} else if status.Lost != "" && c.ledger.Pool().Halted == "" {
 		c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
 	}
 }

@@ -46,6 +46,93 @@ func TestAnEmptiedGatewayFindsAPoolWhoseFoundersAreAllReplaced(t *testing.T) {
 
 func TestARestoredPoolHaltsTheOneThatItReplaced(t *testing.T) { replaceAndHalt(t) }
 
+func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
+	tier.Long(t)
+	p := replaceAndHalt(t)
+	p.eventually("the old pool may be chosen", func() bool {
+		_, err := p.operator(0).NewEpoch(t.Context())
+		return err == nil
+	})
+	must(p.operator(0).NewEpoch(t.Context())) // a later one forgets nothing
+	p.start("c4")
+	p.says("c4", "has halted")
+	p.awaitReady("c2", "c3")
+}
+
+// restoreElsewhere leaves the restored pool stopped. No node could tell it of any epoch beyond the backup's.
+func (p *pool) restoreElsewhere(name, backup string) {
+	added := must(launch.LoopbackHosts(name))
+	p.check(p.Add(added, nil))
+	p.check(os.Remove(filepath.Join(p.Folder("c1"), "added.toml")))
+	p.list(name, added...)
+	p.check(p.replaceWith(name, backup))
+	p.start(name)
+	p.check(p.recover(name))
+	p.awaitReady(name)
+	p.stop(name)
+}
+
+func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	for name, epochs := range map[string]int{"as many": 1, "more": 2} {
+		t.Run(name, func(t *testing.T) {
+			p := newPool(t, 1, "c1", "g1")
+			p.start("c1", "g1")
+			p.awaitReady("c1", "g1")
+			backup := p.backUp()
+			for range epochs {
+				must(p.operator(0).NewEpoch(t.Context()))
+			}
+			p.stop("c1", "g1")
+			p.restoreElsewhere("c4", backup)
+			p.start("c1", "g1", "c4")
+			p.awaitHalt("replaced by a restore")
+			if time.Sleep(2 * time.Second); !p.isReady("c4") { // in which it has had an answer
+				t.Error("the stale pool has halted its restore")
+			}
+		})
+	}
+}
+
+func TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.loseAndRestore(backup)
+	p.awaitReady("c1", "g1")
+	p.stop("c1", "g1")
+	p.restoreElsewhere("c4", backup)
+	p.start("c1", "c4")
+	p.says("c1", "has halted")
+	p.says("c4", "has halted")
+}
+
+func TestAPoolThatAReceiptHasHaltedRemembersItsSuccessor(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.stop("c1")
+	goBack := p.snapshot("c1")
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "bob"})) })
+	p.stop("c1")
+	goBack("c1")
+	p.start("c1")
+	p.awaitHalt("rolled back")
+	p.stop("c1", "g1")
+	p.restoreElsewhere("c4", backup)
+	p.start("c1", "g1", "c4")
+	p.awaitHalt("replaced by a restore")
+	p.stop("c1", "c4")
+	p.refusesNewEpochOnStarting("c1")
+}
+
 // The gateway has never met the restored pool, and no node of the old one knows its address.
 func replaceAndHalt(t *testing.T) *pool {
 	p := newPool(t, 3, "c1", "c2", "c3", "g1")
@@ -83,11 +170,15 @@ func replaceAndHalt(t *testing.T) *pool {
 	}
 
 	p.stop("c2", "c3", "c4")
-	began := time.Now()
-	p.start("c2", "c3")
-	p.awaitHalt("replaced by a restore")
-	if _, err := p.operator(0).NewEpoch(t.Context()); err == nil && time.Since(began) < 9*time.Second {
-		t.Error("after a restart it has not listened for the restored pool")
-	}
+	p.refusesNewEpochOnStarting("c2", "c3")
 	return p
+}
+
+func (p *pool) refusesNewEpochOnStarting(names ...string) {
+	began := time.Now()
+	p.start(names...)
+	p.awaitHalt("replaced by a restore")
+	if _, err := p.operator(0).NewEpoch(p.t.Context()); err == nil && time.Since(began) < 9*time.Second {
+		p.t.Error("after a restart it has not listened for the restored pool")
+	}
 }

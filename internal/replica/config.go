@@ -52,6 +52,8 @@ type Config struct {
 	Halted func() bool
 	// Timeline, if set, returns the machine's. It must not block.
 	Timeline func() timeline.Timeline
+	// GivenUp, if set, returns the epochs that the machine has given up, as in [timeline.Claim]. It must not block.
+	GivenUp func() []uint64
 	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
 	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
@@ -144,6 +146,9 @@ func (c Config) withDefaults() (Config, error) {
 	c.Patience = cmp.Or(c.Patience, 30*time.Second)
 	if c.Timeline == nil {
 		c.Timeline = func() timeline.Timeline { return timeline.Timeline{} }
+	}
+	if c.GivenUp == nil {
+		c.GivenUp = func() []uint64 { return nil }
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

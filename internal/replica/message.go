@@ -51,6 +51,8 @@ type Hello struct {
 	Roster Roster `json:"roster"`
 	// Timeline is that of the sender's machine.
 	Timeline timeline.Timeline `json:"timeline,omitzero"`
+	// Claim comes from a leader that serves, since release 0.7.0.
+	Claim *timeline.Claim `json:"claim,omitempty"`
 	// Echo is the receiver's nonce, which proves that the hello is newer than its boot.
 	Echo uint64 `json:"echo"`
 	// Seen is the sender's mark of the receiver.

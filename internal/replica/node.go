@@ -80,8 +80,8 @@ type Node struct {
 	peers       []*peer // by name
 	marks       []Mark
 	marksDirty  bool
-	newest      Roster // the newest heard of, which may be ahead of applied.Roster
-	otherPool   otherPool
+	newest      Roster      // the newest heard of, which may be ahead of applied.Roster
+	otherPools  []otherPool // the last heard first
 	note        Note
 	writtenNote Note // as Config.OnNote last got it
 

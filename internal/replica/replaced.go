@@ -8,10 +8,11 @@ import (
 
 // Most coordinators may have been down during a restore. Once they are back they elect a leader, and nothing on their
 // disks tells them that the pool has gone on elsewhere. So the restored pool's leader keeps calling their addresses.
+// A leader there answers, since it may be the restore that an operator has given up.
 
 const (
-	// toReplaced is no coordinator's name. So a hello to it makes no peer of its sender, who offers no seat.
-	toReplaced = "(replaced)"
+	// These are no coordinator's names. So a hello to one makes no peer of its sender, who offers no seat.
+	toReplaced, toCaller = "(replaced)", "(caller)"
 	// noticeTicks is less than a group takes to start while a member is absent.
 	noticeTicks = graceTicks / 2
 	// atWorkTicks outlasts a change of the other pool's leader.
@@ -24,11 +25,23 @@ func (n *Node) tellReplaced() {
 	}
 	for _, address := range n.newest.Replaced {
 		if !slices.ContainsFunc(n.newest.Seats, func(s Seat) bool { return s.Address == address }) {
-			m := n.envelope()
-			m.Hello = &Hello{To: toReplaced, Address: n.cfg.Address, Leads: true, Timeline: n.cfg.Timeline()}
-			n.env.Send(address, m)
+			n.sendClaim(toReplaced, address)
 		}
 	}
+}
+
+func (n *Node) sendClaim(to, address string) {
+	m := n.envelope()
+	m.Hello = &Hello{To: to, Address: n.cfg.Address, Leads: true, Timeline: n.cfg.Timeline(), Claim: n.claim()}
+	n.env.Send(address, m)
+}
+
+// claim is nil unless this member serves, since only then is its own epoch known to be current.
+func (n *Node) claim() *timeline.Claim {
+	if !n.office.serving {
+		return nil
+	}
+	return &timeline.Claim{Timeline: n.cfg.Timeline(), Restores: n.newest.Restores, GivenUp: n.cfg.GivenUp()}
 }
 
 // An otherPool is one with the same keys, whose leader has been heard.
@@ -36,16 +49,28 @@ type otherPool struct {
 	group   uint64
 	leader  string
 	heardAt int64
-	timeline.Timeline
+	timeline.Claim
 }
 
 func (n *Node) hearOfOtherPool(m Message) {
-	if m.Hello.Leads && !m.Hello.Roster.Restored && m.Group != n.state.Group && m.Hello.Timeline.Epoch >= n.otherPool.Epoch {
-		n.otherPool = otherPool{m.Group, m.From + " at " + m.Hello.Address, n.now, m.Hello.Timeline}
+	claim := m.Hello.Claim
+	if m.Group == n.state.Group {
+		return
+	}
+	if earlierRelease := claim == nil && m.Hello.Version < n.cfg.Version; earlierRelease && m.Hello.Leads && !m.Hello.Roster.Restored {
+		claim = &timeline.Claim{Timeline: m.Hello.Timeline}
+	}
+	if claim == nil {
+		return
+	}
+	n.otherPools = slices.DeleteFunc(n.otherPools, func(o otherPool) bool { return o.group == m.Group })
+	n.otherPools = slices.Insert(n.otherPools, 0, otherPool{m.Group, m.From + " at " + m.Hello.Address, n.now, *claim})
+	if m.Hello.To == toReplaced {
+		n.sendClaim(toCaller, m.Hello.Address)
 	}
 }
 
-// A Replacement says that an operator has chosen another group's history over this one's.
+// A Replacement says that an operator has chosen another group's history over this one's, or may have.
 type Replacement struct {
 	// Leader is that group's, in words.
 	Leader string
@@ -54,11 +79,11 @@ type Replacement struct {
 	AtWork bool
 }
 
-// replacement is nil unless this member serves, since only then is its own epoch known to be current.
 func (n *Node) replacement() *Replacement {
-	other := n.otherPool
-	if !n.office.serving || other.group == n.state.Group || !other.Supersedes(n.cfg.Timeline().Epoch) {
-		return nil
+	for _, other := range n.otherPools {
+		if own := n.claim(); own != nil && other.group != n.state.Group && own.YieldsTo(other.Claim) {
+			return &Replacement{other.leader, other.Epoch, n.now-other.heardAt < atWorkTicks}
+		}
 	}
-	return &Replacement{other.leader, other.Epoch, n.now-other.heardAt < atWorkTicks}
+	return nil
 }

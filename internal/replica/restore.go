@@ -103,7 +103,7 @@ func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]
 		Group: newID(env.Rand), ID: newID(env.Rand), Store: newID(env.Rand), AdmittedAt: at.Applied.Index,
 		Term: at.Applied.Term, Commit: at.Applied.Index,
 	}
-	at.Roster = c.restoredRoster(at, former, s.ID)
+	at.Roster = c.restoredRoster(at, former, s)
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
@@ -188,9 +188,10 @@ func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
 	return log.Append(entries, encodeState(s, nil))
 }
 
-func (c Config) restoredRoster(from checkpoint, former map[string]string, id uint64) Roster {
+func (c Config) restoredRoster(from checkpoint, former map[string]string, s state) Roster {
 	roster := Roster{At: from.Applied, KnownIn: from.Applied.Term, Restored: true, Former: former, Replaces: c.Replaces, Retired: from.Roster.Retired, Replaced: from.Roster.Replaced}
-	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
+	roster.Restores = append(slices.Clip(from.Roster.Restores), s.Group)
+	roster = roster.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: s.ID})
 	for name, address := range c.Peers {
 		if name != c.Name {
 			roster = roster.withSeat(Seat{Name: name, Address: address})

@@ -30,7 +30,9 @@ type Roster struct {
 	Replaces bool `json:"replaces,omitempty"`
 	// Replaced has the addresses of all coordinators that the pool was known to have had when it was last restored.
 	Replaced []string `json:"replaced,omitempty"`
-	// Retired names those that were removed, or given up in a restore. Releases before 0.7.0 keep neither list.
+	// Restores has the group that each restore of this data has made, oldest first.
+	Restores []uint64 `json:"restores,omitempty"`
+	// Retired names those that were removed, or given up in a restore. Releases before 0.7.0 keep none of these three lists.
 	Retired []string `json:"retired,omitempty"`
 }
 

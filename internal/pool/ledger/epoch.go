@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
@@ -42,6 +44,7 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 		return err
 	}
 	l.pool.Secret, l.pool.Halted, l.pool.Cells, l.pool.Bucket = secret, "", nil, ""
+	l.pool.GivenUpEpochs, l.pool.RivalEpochs = append(l.pool.GivenUpEpochs, l.pool.RivalEpochs...), nil
 	l.dealAnew() // every place followed from the old secret
 	if !forks {
 		l.pool.Epoch = l.datedEpoch()
@@ -64,4 +67,21 @@ func (l *Ledger) halt(reason string, shownEpoch uint64) {
 		most = 1 << 40 // beyond any clock's date
 	}
 	l.pool.Halted, l.pool.ShownEpoch = reason, max(l.pool.ShownEpoch, min(shownEpoch, most))
+	if l.IsNewRival(shownEpoch) {
+		l.pool.RivalEpochs = append(l.pool.RivalEpochs, shownEpoch)
+	}
+}
+
+// IsNewRival reports whether a halt would note another history's epoch, for the next epoch to give up.
+func (l *Ledger) IsNewRival(epoch uint64) bool {
+	return l.RulesVersion() >= 6 && epoch != 0 && !slices.Contains(l.pool.RivalEpochs, epoch)
+}
+
+// GivenUpEpochs returns those of the other histories that had halted the pool before its last new epoch. Earlier rules keep only the latest.
+func (l *Ledger) GivenUpEpochs() []uint64 {
+	epochs := slices.Clone(l.pool.GivenUpEpochs)
+	if latest := l.pool.ShownEpoch; latest != 0 && l.pool.Halted == "" && !slices.Contains(epochs, latest) {
+		return append(epochs, latest)
+	}
+	return epochs
 }

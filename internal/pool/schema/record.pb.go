@@ -297,6 +297,9 @@ type Pool struct {
 	Halted string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The latest epoch of a receipt that has halted it. The next epoch supersedes it.
 	ShownEpoch uint64 `protobuf:"varint,180,opt,name=shown_epoch,json=shownEpoch,proto3" json:"shown_epoch,omitempty"`
+	// From version 6 on, the epochs of the other histories that have halted it in this epoch, and in earlier ones.
+	RivalEpochs   []uint64 `protobuf:"varint,181,rep,packed,name=rival_epochs,json=rivalEpochs,proto3" json:"rival_epochs,omitempty"`
+	GivenUpEpochs []uint64 `protobuf:"varint,182,rep,packed,name=given_up_epochs,json=givenUpEpochs,proto3" json:"given_up_epochs,omitempty"`
 	// How many of its signing keys had been retired when this epoch began. Their receipts no longer count.
 	RetiredKeys uint32 `protobuf:"varint,200,opt,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
@@ -421,6 +424,20 @@ func (x *Pool) GetShownEpoch() uint64 {
 		return x.ShownEpoch
 	}
 	return 0
+}
+
+func (x *Pool) GetRivalEpochs() []uint64 {
+	if x != nil {
+		return x.RivalEpochs
+	}
+	return nil
+}
+
+func (x *Pool) GetGivenUpEpochs() []uint64 {
+	if x != nil {
+		return x.GivenUpEpochs
+	}
+	return nil
 }
 
 func (x *Pool) GetRetiredKeys() uint32 {
@@ -5669,7 +5686,8 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xba\t\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x87\n" +
+	"\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5679,6 +5697,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12 \n" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
 	"shownEpoch\x12\"\n" +
+	"\frival_epochs\x18\xb5\x01 \x03(\x04R\vrivalEpochs\x12'\n" +
+	"\x0fgiven_up_epochs\x18\xb6\x01 \x03(\x04R\rgivenUpEpochs\x12\"\n" +
 	"\fretired_keys\x18\xc8\x01 \x01(\rR\vretiredKeys\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
