@@ -6,6 +6,6 @@
 
 **Fix** (`coordinator/crates.go`). The leader cancels and deletes a mender once none of its job's crates is missing.
 
-**Cost.** A restarted leader takes a damaged crate for sound until it is next read. It then dismisses the mender, and that read starts another.
+**Cost.** A restarted leader at first [dismissed menders that were needed](bug-restart-dismisses-a-needed-mender.md).
 
 **Test.** `TestAMenderGoesOnceItsFilesAreFound`.

@@ -1,13 +1,13 @@
-# A restart dismisses a needed mender
+# A restart dismissed a needed mender
 
-**Found by** a tester, a model, in trying the fix that caused it. This bug is open.
+**Found by** a tester, a model, in trying the fix that caused it. No release had it.
 
-**How it shows.** A crate is damaged in the bucket, and the leader is restarted before the job that makes its files again has ended. The pool deletes that job, and `doctor` is silent until another read fails.
+**How it showed.** A crate was damaged in the bucket, and the leader was restarted before the job that makes its files again had ended. The pool deleted that job, and `doctor` was silent until another read failed.
 
-**Cause.** [The fix](bug-found-files-still-hold-their-readers.md) takes an object that is not known to be missing for one that was found. A new process takes every listed object for sound.
+**Cause.** [The earlier fix](bug-found-files-still-hold-their-readers.md) took an object that is not known to be missing for one that was found. A new process takes every listed object for sound. So does a new leader that was never restarted, since only the old one met the damage.
 
-**Why the fix stays.** The files can still be made again, and the old bug could hold their readers for good.
+**Fix** (`objects/question.go`). Before it dismisses a mender, the leader reads and hashes the crates of the pages that the mender runs. A bad read marks the crate as damaged again.
 
-**A fix to try.** Dismiss a mender only once this leader has read and hashed the crates that it was started for.
+**Cost.** Each new leader reads those crates once. For a mender that has failed or was cancelled, and that a reader waits for, it reads all of the job's crates.
 
-**Test.** `scenarios/known-bug-restart-dismisses-a-needed-mender.py` is expected to fail.
+**Tests.** `TestAMenderStaysThoughItsDamagedCrateIsListed` in `internal/coordinator`, and `TestOnlyAGoodReadEndsAQuestion` in `internal/objects`.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/room"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -52,6 +53,8 @@ type crating struct {
 	loads       []*load
 	lossesDue   time.Duration
 	lossesAsked int
+	// questioned has, for each mender that seems needless, the crates that must first be read well.
+	questioned map[uint64][]objects.Name
 }
 
 // timeForFiles is how much longer than a value a cargo may take, for what has come of it. Another volunteer's link may be no faster.
@@ -210,9 +213,23 @@ func (r *valueFetcher) proposeCrate(j *ledger.Job, cargoes []*gathering, made ke
 }
 
 // dismissNeedlessMenders is for files that have come back, as when a bucket has denied them for a moment. Their readers would wait for the mender.
+// That none is known to be missing is not enough, since an earlier leader may have met the damage.
 func (r *valueFetcher) dismissNeedlessMenders() {
 	isMissing := func(object *schema.Object) bool { return r.config.Inventory.IsMissing(nameOf(object)) }
+	earlier := r.fetching.crating.questioned
+	r.fetching.crating.questioned = map[uint64][]objects.Name{}
 	for _, mender := range r.ledger.NeedlessMenders(r.dispatcher.JobsLackingFiles(), isMissing) {
+		crates, wereQuestioned := earlier[mender.ID()]
+		if !wereQuestioned {
+			for _, crate := range r.ledger.CratesToRemake(mender) {
+				crates = append(crates, nameOf(crate))
+			}
+			r.config.Inventory.Question(crates...)
+		}
+		r.fetching.crating.questioned[mender.ID()] = crates
+		if slices.ContainsFunc(crates, r.config.Inventory.InQuestion) {
+			continue
+		}
 		r.fetching.crating.lossesAsked++
 		r.Propose(&schema.Command{Op: &schema.Command_Cancel{Cancel: mender.ID()}}, func(ledger.Outcome) {}) // it may have ended
 		r.Propose(&schema.Command{Op: &schema.Command_Delete{Delete: mender.ID()}}, func(ledger.Outcome) { r.fetching.crating.lossesAsked-- })

@@ -228,9 +228,29 @@ func TestAMenderGoesOnceItsFilesAreFound(t *testing.T) {
 	}
 	f.shelf[name] = crate
 	f.inventory.SetHeld(true, name)
+	f.until("the crate was to be read", func() bool { return f.inventory.InQuestion(name) })
+	for name := range f.shelf {
+		f.inventory.Confirm(name)
+	}
 	f.until("the mender had gone", mender.Deleted)
 	f.wantEndedWithItsFiles(reader)
 	f.wantEndedWithItsFiles(source)
+}
+
+func TestAMenderStaysThoughItsDamagedCrateIsListed(t *testing.T) {
+	f := newFilesRig(t, 1, 1, 2, 3)
+	j := f.submit(30, &schema.Order{})
+	f.wantEndedWithItsFiles(j)
+	name := nameOf(f.core.ledger.CratedRuns(j, 11, 12)[0].Crate)
+	f.delays = func(*wire.Lease) bool { return true }
+	mender := f.awaitMender(j, 11)
+	f.inventory.SetHeld(true, name) // as a new leader does
+	if f.pass(10 * time.Second); !mender.Running() {
+		t.Fatalf("the mender is %v", mender.State())
+	}
+	f.delays = func(*wire.Lease) bool { return false }
+	f.until("the mender had gone", mender.Deleted)
+	f.wantEndedWithItsFiles(j)
 }
 
 func TestFilesThatComeOutOtherwiseTheSecondTimeAreNotTaken(t *testing.T) {

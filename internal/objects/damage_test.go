@@ -93,3 +93,14 @@ func TestAListingDoesNotTakeADamagedCopyBack(t *testing.T) {
 		eventually(t, "the dead file was deleted", func() bool { _, err := os.Stat(h.Folder.path(name)); return err != nil })
 	}
 }
+
+func TestOnlyAGoodReadEndsAQuestion(t *testing.T) {
+	holders := startHolders(t, 1, nil)
+	h, good, bad := holders[0], keepEverywhere(t, holders, []byte("losses")), keepEverywhere(t, holders, []byte("depths"))
+	must(0, os.WriteFile(h.Folder.path(bad), []byte("dePths"), 0o600))
+	h.Inventory.Question(good, bad)
+	eventually(t, "both were read", func() bool { return !h.Inventory.InQuestion(good) && h.Inventory.IsLost(bad) })
+	if !h.Inventory.InQuestion(bad) {
+		t.Error("the damaged object was confirmed")
+	}
+}

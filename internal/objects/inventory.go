@@ -81,11 +81,12 @@ type Inventory struct {
 	pinnedElsewhere uint64
 	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
 	loads, filledAt uint64
+	questions       map[Name]question
 }
 
 // NewInventory returns one that wants and holds nothing.
 func NewInventory() *Inventory {
-	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, justDropped: set{}, pins: map[*Pin]bool{}}
+	return &Inventory{states: map[Name]state{}, missing: set{}, surplus: set{}, justDropped: set{}, pins: map[*Pin]bool{}, questions: map[Name]question{}}
 }
 
 // A Change is what one command did to the ledger's objects.

@@ -148,6 +148,7 @@ func (m *mender) round(ctx context.Context) {
 	if lostToo {
 		m.soughtLost = time.Now()
 	}
+	m.answerQuestions(ctx, lostToo)
 	missing := m.Inventory.Missing(roundObjects, lostToo)
 	if len(missing) > 0 && wait.For(ctx, roundPause) { // the log often outruns the slowest copy of a put
 		each(missing, func(name Name) { m.fetch(ctx, name) })

@@ -84,6 +84,21 @@ func (book *valueBook) NeedlessMenders(readers []uint64, isMissing func(*schema.
 	return menders
 }
 
+// CratesToRemake returns the crates of a mender's job that have files of the pages which it runs. One that has ended no longer knows which those were.
+func (book *valueBook) CratesToRemake(mender *Job) (crates []*schema.Object) {
+	pages := reduce.Kept(mender.contract)
+	isRun := func(span uint64) bool {
+		b := mender.Block(pages[mender.pageOf(packedSpan(span).unpack().Start).number])
+		return !b.Exists() || !b.Inherited()
+	}
+	for _, crate := range book.crates[mender.record.Order.Mends] {
+		if !mender.Running() || slices.ContainsFunc(crate.Spans, isRun) {
+			crates = append(crates, crate.Object)
+		}
+	}
+	return crates
+}
+
 // ReadsLostFiles reports whether one of the jobs whose files j reads has a mender, or needs one.
 func (book *valueBook) ReadsLostFiles(j *Job) bool {
 	return slices.ContainsFunc(j.record.Order.KeptBy, func(id uint64) bool {
