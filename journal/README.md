@@ -87,6 +87,7 @@ Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its te
 | | [the-past-in-the-store](the-past-in-the-store.md) | How can ended jobs and departed workers leave memory, when a catch must still reach them? |
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
+| | [second-opinions](second-opinions.md) | How is a leader with faulty memory kept from answering wrongly? |
 | The leader's load | [throughput](throughput.md) | What limits durable votes a second? |
 | | [a-crowd-of-calls](a-crowd-of-calls.md) | Why did a thousand waiting clients keep a new leader down? |
 | | [overload](overload.md) | Why did a command time out on a pool that kept working? |

@@ -1,6 +1,6 @@
 # A leader whose state differs can answer
 
-Open.
+A part of this bug is open.
 
 **Found** by earlier work, on [comparing states](comparing-states.md).
 
@@ -14,8 +14,15 @@ The first half is mended for the answer that matters most. A leader with a plant
 
 **A wider fix that was tried.** Each read of a job logged a digest with that job's record in it, and waited until a majority had the same. That also caught the planted flip. But a `status` took 9.4 ms where it had taken 2.6, and 36 ms for 10 with twenty readers (one run, 2,000 agents, three cores). Every read became a synced write and a digest under each coordinator's lock, so polling would use up the space that a full disk keeps for `job delete`. And it does not close the bug: a list cannot be in one digest, and the answer is built after it, by one server alone. It was dropped.
 
-**What stays, and why no server can mend it.** Any other field, such as a job's progress or its dispute, can be wrong until a sample shows it. Whatever the coordinators check, one server then builds the answer and encrypts it. A bit that flips there after the last check reaches the client, so each further check only narrows the gap. Closing it takes a client that compares the answers of two coordinators for the same entry of the log. Followers serve no reads, and a browser or `curl` would compare nothing. The pool promises to survive crashes and lost disks, and a coordinator that computes wrongly is neither.
+**The fix for progress and disputes.** `status`, `wait`, `job list` and `check-seal` now ask for [a second opinion](second-opinions.md). The leader sends its followers a hash of the state, counts, assurance and dispute of each job and set that it is going to show.
+It answers once one has the same for that entry of the log. If one contradicts it and none agrees, it refuses, and has the states compared.
 
-**Cost.** One faulty coordinator and one that is down now stop analysts' requests. Showing a sealed job checks one more signature.
+**What stays.**
 
-**Test.** `TestALeaderShowsNoResultHashThatItMisremembers` in `internal/launch` plants the flip. `TestTwoThatDisagreeWaitForTheThirdToSettleIt` in `internal/replica` shows the doubt. The API's refusal has no test of its own. `TestKnownBug_differing_coordinator_answers` fails on what stays.
+- Names, readers, machines and the count of shards in a recheck are in no such hash. They can be wrong until a sample shows it.
+- If no follower answers within a second, the answer goes out unconfirmed. To refuse it would turn a slow follower into an outage. A pool of one coordinator has nobody to ask.
+- One server builds the answer and encrypts it, so a bit that flips after the check reaches the client. Only a client that compared two answers could see that.
+
+**Cost.** One faulty coordinator and one that is down stop analysts' requests. Showing a sealed job checks one more signature. Showing any job takes one more round trip between coordinators, and up to a second if all followers lag.
+
+**Tests.** `TestALeaderShowsNoResultHashThatItMisremembers` and `TestALeaderShowsNoProgressThatItMiscounts` in `internal/launch` plant the flips. `TestLives` holds that a sound follower contradicts nothing true, and all that is false. `TestTwoThatDisagreeWaitForTheThirdToSettleIt` in `internal/replica` shows the doubt. `TestKnownBug_differing_coordinator_answers` fails on what stays.

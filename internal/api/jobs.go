@@ -51,6 +51,7 @@ type snapshot struct {
 // readJob returns a job or a set that the caller may read. Another's gets the same answer as one that never existed.
 func (s *server) readJob(c *call, name string) (snapshot, error) {
 	var recalled []recollection
+	var gists []ledger.Gist
 	job, err := readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (job snapshot, _ error) {
 		id, err := ledger.ParseJobName(name)
 		switch j := l.Job(id); {
@@ -62,13 +63,14 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		default:
 			return snapshot{}, noSuchJob(name)
 		}
+		gists = l.Gists(id)
 		// One who has only some jobs of a set gets no more than a short answer about it.
 		if job.view.Analyst != c.account.Name && mayReadID(l, c.account.Name, id) {
 			c.sharedJob.Store(id)
 		}
 		return job, nil
 	})
-	return job, cmp.Or(err, s.checkMemory(recalled...))
+	return job, cmp.Or(err, s.checkMemory(gists, recalled...))
 }
 
 func mayReadID(l *ledger.Ledger, analyst string, id uint64) bool {

@@ -108,6 +108,13 @@ func merged(jobs iter.Seq[*ledger.Job], sets []ledger.Position) iter.Seq[candida
 	}
 }
 
+func (c candidate) id() uint64 {
+	if c.job != nil {
+		return c.job.ID()
+	}
+	return c.Set
+}
+
 // rowOf returns what makes a candidate's row, or nil if it has none.
 func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c candidate) func() client.Job {
 	if c.job == nil {
@@ -135,6 +142,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		return list, err
 	}
 	var recalled []recollection
+	var gists []ledger.Gist
 	var next string
 	var outrun error
 	add := func(j *ledger.Job, row client.Job) {
@@ -159,9 +167,10 @@ func (s *server) listJobs(c *call) (any, error) {
 				list.Next = next
 			default:
 				add(c.job, view())
+				gists = append(gists, l.Gists(c.id())...)
 			}
 			return list.Next == ""
 		})
 	})
-	return list, cmp.Or(err, outrun, s.checkMemory(recalled...))
+	return list, cmp.Or(err, outrun, s.checkMemory(gists, recalled...))
 }

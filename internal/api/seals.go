@@ -46,6 +46,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	}
 	check = client.SealCheck{Job: ledger.JobName(id), ResultHash: hash, State: client.SealUnknown, Nonce: nonce}
 	var recalled recollection
+	var gists []ledger.Gist
 	var search ledger.DoubtSearch
 	done := false
 	// Each step judges the job afresh, since a recheck may begin or end between two.
@@ -71,6 +72,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			check.State, check.TwoVoteShards = client.SealStands, twoVoteShards(l, j)
 			check.Rechecking, done = l.Rechecking(j, &search)
 		}
+		if check.State != client.SealUnknown { // or the time taken would show a stranger that the job exists
+			gists = l.Gists(id)
+		}
 		return nil
 	}
 	for !done && err == nil {
@@ -84,7 +88,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	if check.TwoVoteShards != nil {
 		check.TwoVoteSignature = ed25519.Sign(s.SigningKey, check.TwoVoteStatement())
 	}
-	return check, cmp.Or(err, s.checkMemory(recalled))
+	return check, cmp.Or(err, s.checkMemory(gists, recalled))
 }
 
 func viewDispute(l *ledger.Ledger, j *ledger.Job, reader string) *client.Dispute {

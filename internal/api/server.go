@@ -47,6 +47,7 @@ type Options struct {
 type server struct {
 	Options
 	node        *coordinator.Coordinator
+	others      coordinator.SecondOpinions
 	files       files.Store
 	parts       *files.Parts
 	limits      *limits
@@ -80,7 +81,7 @@ type server struct {
 // New returns the handler of /api/ and of the web page, and that of [peer.WitnessPath] and [peer.RevocationsPath].
 // It keeps a record of the pool's activity and its gateways, and trims its packs, until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) (public, witnesses http.Handler) {
-	s := &server{Options: options, node: node, files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
+	s := &server{Options: options, node: node, others: node.SecondOpinions(), files: files.Store{Node: node}, parts: files.NewParts(node), limits: newLimits()}
 	s.arrivals.requests = map[*room.Request]string{}
 	s.submitters.underWay = map[string]int{}
 	s.admissions = newAdmissions(s.files)

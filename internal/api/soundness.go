@@ -13,6 +13,9 @@ import (
 var errMisremembered = refuse(http.StatusServiceUnavailable, "the leader's record of a job contradicts that job's seal, as after a fault of its memory: "+
 	"if this lasts, an operator must restart it")
 
+var errContradicted = refuse(http.StatusServiceUnavailable, "the coordinators' records of a job differ, as after a fault of one's memory: "+
+	"if this lasts, an operator must see `tidepool doctor`")
+
 // A recollection is what a leader's memory has of a sealed job. It is compared with other coordinators' only
 // now and then, but the seal is signed. So no result hash is shown that the seal does not bear out.
 type recollection struct {
@@ -35,12 +38,15 @@ func (r recollection) sound() bool {
 }
 
 // checkMemory is slow, so it must not run under the ledger's lock.
-func (s *server) checkMemory(recalled ...recollection) error {
+func (s *server) checkMemory(gists []ledger.Gist, recalled ...recollection) error {
 	for _, r := range recalled {
 		if !r.sound() {
 			s.node.CompareJob(r.job)
 			return errMisremembered
 		}
+	}
+	if s.others.Contradict(gists) {
+		return errContradicted
 	}
 	return nil
 }

@@ -28,17 +28,24 @@ func (c *Coordinator) keeper(ctx context.Context) keeper.Keeper {
 
 // DoTask is for [keeper.Path].
 func (c *Coordinator) DoTask(r *http.Request, task *keeper.Task) ([]keeper.Outcome, error) {
-	lagging, stop := context.WithTimeout(r.Context(), lagPatience)
-	defer stop()
-	for c.host.Status().Applied < task.Applied {
-		if !wait.For(lagging, time.Millisecond) {
-			return nil, errors.New("it lags behind the log")
-		}
+	if err := c.awaitApplied(r.Context(), task.Applied); err != nil {
+		return nil, err
 	}
 	if err := c.roster().Check(task); err != nil {
 		return nil, err
 	}
 	return c.keeper(c.objects.Unhurried(r.Context())).Do(task), nil
+}
+
+func (c *Coordinator) awaitApplied(ctx context.Context, index uint64) error {
+	lagging, stop := context.WithTimeout(ctx, lagPatience)
+	defer stop()
+	for c.host.Status().Applied < index {
+		if !wait.For(lagging, time.Millisecond) {
+			return errors.New("it lags behind the log")
+		}
+	}
+	return nil
 }
 
 func (c *Coordinator) roster() keeper.Roster {

@@ -12,7 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
-const addsWrongly, trustsTooSoon, misremembers = "adds-wrongly", "trusts-too-soon", "misremembers"
+const addsWrongly, trustsTooSoon, misremembers, miscounts = "adds-wrongly", "trusts-too-soon", "misremembers", "miscounts"
 
 var plantedBugs = mutant.Bugs{
 	// It flips a bit of every value that it adds up, after it has checked the hash.
@@ -23,6 +23,10 @@ var plantedBugs = mutant.Bugs{
 	misremembers: {{
 		File:  "internal/pool/ledger/ending.go",
 		Sound: "j.record.Result = finish.Result.CloneVT()", Broken: "j.record.Result = finish.Result.CloneVT()\nj.record.Result.Hash[0] ^= 1",
+	}},
+	miscounts: {{
+		File:  "internal/pool/ledger/ending.go",
+		Sound: "j.record.Result = finish.Result.CloneVT()", Broken: "j.record.Result = finish.Result.CloneVT()\nj.record.Accepted ^= 64",
 	}},
 	trustsTooSoon: {{
 		File:  "internal/pool/ledger/trust.go",
@@ -49,22 +53,26 @@ func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
 	}
 }
 
-func TestALeaderShowsNoResultHashThatItMisremembers(t *testing.T) {
+func TestALeaderShowsNoResultHashThatItMisremembers(t *testing.T) { checkFaultyLeader(t, misremembers) }
+
+func TestALeaderShowsNoProgressThatItMiscounts(t *testing.T) { checkFaultyLeader(t, miscounts) }
+
+func checkFaultyLeader(t *testing.T, bug string) {
 	tier.Long(t)
 	if testing.Short() {
 		t.Skip("it builds the product with a fault")
 	}
 	t.Parallel()
 	p := startRolling(t, pooltest.Program(t, "tidepool"))
-	p.restart("c1", pooltest.Planted(t, plantedBugs, misremembers))
+	p.restart("c1", pooltest.Planted(t, plantedBugs, bug))
 	p.awaitCoordinators()
 	p.makeLeader("c1")
 	w := p.submit(kernels.Job{Shards: 4})
 	want := jobOf(t, p.dir, "run", w.file).ResultHash
 	pooltest.Eventually(t, "the job was shown as sealed", func() bool {
 		job, err := p.analyst.Wait(t.Context(), w.id, nil)
-		if err == nil && job.ResultHash != want {
-			t.Fatalf("got %v, want %v", job.ResultHash, want)
+		if err == nil && (job.ResultHash != want || job.Accepted != 4) {
+			t.Fatalf("got %v of %d shards, want %v of 4", job.ResultHash, job.Accepted, want)
 		}
 		return err == nil
 	})

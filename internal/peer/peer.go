@@ -34,6 +34,14 @@ func (c Client) Telling(d *Directory) Client {
 	return c
 }
 
+// WithAtMost returns a client that keeps its own connections, and only so many to each server. Further calls wait for one.
+func (c Client) WithAtMost(connections int) Client {
+	transport := c.Transport.(*http.Transport).Clone()
+	transport.MaxConnsPerHost = connections
+	c.Client = &http.Client{Transport: transport}
+	return c
+}
+
 // NewClient dials in the clear without a configuration. It speaks HTTP/1.1, since one HTTP/2 connection would carry all bytes on one core.
 func NewClient(config *tls.Config) Client {
 	const dialPatience, idleConnections, bufferBytes = 2 * time.Second, 128, 64 << 10

@@ -90,6 +90,28 @@ func (l *life) checkProgress() {
 	}
 }
 
+// checkGists holds that a follower contradicts nothing that the leader has shown lately, and anything else that it might show now.
+func (l *life) checkGists() {
+	const jobsShown, lag = 12, 3
+	var now []ledger.Gist
+	jobs := l.ledger.Jobs()
+	for _, j := range jobs[max(len(jobs)-jobsShown, 0):] {
+		now = append(now, l.ledger.Gists(j.ID())...)
+	}
+	now = append(now, l.ledger.Gists(l.set)...)
+	l.gists = append(l.gists[max(len(l.gists)-lag, 0):], now)
+	for _, gist := range slices.Concat(l.gists[0], now) {
+		if l.follower.ledger.Contradicts(gist) {
+			l.t.Fatalf("at entry %d, the follower contradicts %+v", l.ledger.Pool().Applied, gist)
+		}
+	}
+	for _, gist := range now {
+		if gist.Sum++; !l.follower.ledger.Contradicts(gist) {
+			l.t.Fatalf("the follower lets the false %+v pass", gist)
+		}
+	}
+}
+
 // checkSetLists holds that both ledgers list the sets that there are, and know which have no job.
 func (l *life) checkSetLists() {
 	for _, book := range []*ledger.Ledger{l.ledger, l.follower.ledger} {

@@ -56,6 +56,8 @@ type life struct {
 	doomed []uint64
 	// progress is what each run of a set has last shown.
 	progress map[watchedRun]shownProgress
+	// gists are the leader's after each of the last few commands.
+	gists [][]ledger.Gist
 
 	follower *rig
 	// tail is the log since the follower's last checkpoint.
@@ -76,6 +78,9 @@ func newLife(t testing.TB, seed uint64, version uint32) *life {
 	luck := rand.New(rand.NewPCG(seed, 8))
 	l.onApply = func(command *schema.Command) {
 		l.checkProgress()
+		if seed%5 < 2 { // not in all, since it keeps jobs in the follower's memory
+			l.checkGists()
+		}
 		l.follow(command, luck)
 	}
 	for i := range 24 {

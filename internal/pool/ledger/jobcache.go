@@ -99,6 +99,7 @@ func (book *jobBook) noteLately(j *Job) {
 
 // reviewChanged ends a command.
 func (book *jobBook) reviewChanged() {
+	book.noteGists()
 	for _, j := range book.changed {
 		rests := book.mayRest(j)
 		if rests != j.rests || book.indexed && j.hasUnlistedVoters() {

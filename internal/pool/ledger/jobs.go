@@ -22,6 +22,7 @@ type jobBook struct {
 	setsByID     map[uint64]*Set
 	setsByKey    map[setKey][]*Set
 	directory    setDirectory
+	gists        gistLog
 	// These have only a part of the answer: use [jobBook.readersOf] and [jobBook.twinsOf].
 	readersAtHand map[uint64][]*Job
 	twinsAtHand   map[contract.Hash][]*Job

@@ -86,6 +86,9 @@ func (book *jobBook) holdSet(r *schema.Set) *Set {
 }
 
 func (book *jobBook) saveSet(s *Set) {
+	if !s.changed {
+		s.changed, book.gists.changedSets = true, append(book.gists.changedSets, s)
+	}
 	book.directory.note(s)
 	if s.usedAt = book.checkpoints; !s.unsaved {
 		s.unsaved, book.unsaved.sets = true, append(book.unsaved.sets, s)

@@ -25,6 +25,8 @@ type Set struct {
 	usedAt           uint64
 	listed           listing
 	unsaved, dropped bool
+	// changed is about the command being applied.
+	changed bool
 }
 
 type setKey struct {

@@ -1,0 +1,115 @@
+package ledger
+
+import "slices"
+
+// Digests find a coordinator whose state differs only after it has answered from that state. So before a leader shows
+// a job or a set, it asks another coordinator whether that had the same gist of it at the same entry of the log.
+// The other may be further by then, so each ledger remembers the gists that its latest commands have left.
+
+// A Gist sums up the state, the progress and the dispute of a job or a set, as they were after one command.
+type Gist struct{ ID, Index, Sum uint64 }
+
+// keptGists is about a second of the busiest pool's changes. Between one and two times as many are kept.
+const keptGists = 1 << 14
+
+type gistLog struct {
+	// newer and older have, by id and in order, the gist that each change has left since the index olderSince.
+	newer, older           map[uint64][]Gist
+	newerSince, olderSince uint64
+	count                  int // in newer
+	// through is the index of the last command that has ended.
+	through uint64
+	// changedSets are those of the command being applied.
+	changedSets []*Set
+}
+
+func mixAll(words ...uint64) (sum uint64) {
+	for _, word := range words {
+		sum = mix(sum+1, word)
+	}
+	return sum
+}
+
+func (j *Job) gistSum() uint64 {
+	r := j.record
+	return mixAll(uint64(j.State()), bit(r.Settings.GetPaused()), uint64(r.Order.Assurance), bit(r.Order.Vouched), r.PlacedAt,
+		j.Accepted(), r.Screened, r.Runs, bit(r.Dispute != nil), r.Dispute.GetJob(), r.Dispute.GetStart(), uint64(r.Dispute.GetLevel()))
+}
+
+func (s *Set) gistSum() uint64 {
+	r := s.record
+	sum := mixAll(bit(r.MoreToCome), bit(r.CutShort), bit(r.Settings.GetPaused()), uint64(r.Assurance), r.Began, uint64(r.Places), r.Shards, r.LeastDone, mixAll(r.NewWork...))
+	for _, held := range r.ReadersProgress {
+		sum = mix(sum, held.LeastDone)
+	}
+	return sum
+}
+
+// noteGists ends a command, or a load.
+func (book *jobBook) noteGists() {
+	g := &book.gists
+	g.through = book.pool.Applied
+	if g.newer == nil {
+		g.newer, g.newerSince, g.olderSince = map[uint64][]Gist{}, g.through, g.through
+	}
+	for _, j := range book.changed {
+		g.add(j.ID(), j.gistSum())
+	}
+	for _, s := range g.changedSets {
+		g.add(s.ID(), s.gistSum())
+		s.changed = false
+	}
+	g.changedSets = nil
+	if g.count >= keptGists {
+		g.older, g.olderSince = g.newer, g.newerSince
+		g.newer, g.newerSince, g.count = map[uint64][]Gist{}, g.through, 0
+	}
+}
+
+func (g *gistLog) add(id, sum uint64) {
+	g.newer[id] = append(g.newer[id], Gist{id, g.through, sum})
+	g.count++
+}
+
+// Gists returns that of a job, or those of a set and its members. It leaves out what a long command is changing just now.
+func (book *jobBook) Gists(id uint64) (gists []Gist) {
+	var jobs []*Job
+	if s := book.Set(id); s != nil {
+		if jobs = s.jobs; !s.changed {
+			gists = append(gists, Gist{id, book.gists.through, s.gistSum()})
+		}
+	} else if j := book.Job(id); j != nil {
+		jobs = []*Job{j}
+	}
+	for _, j := range jobs {
+		if !j.changed {
+			gists = append(gists, Gist{j.ID(), book.gists.through, j.gistSum()})
+		}
+	}
+	return gists
+}
+
+// Contradicts reports whether this ledger had another gist at that entry. It is false if it cannot tell.
+func (book *jobBook) Contradicts(theirs Gist) bool {
+	g := &book.gists
+	if theirs.Index < g.olderSince || theirs.Index > g.through {
+		return false
+	}
+	changedSince := false
+	for _, earlier := range [][]Gist{g.newer[theirs.ID], g.older[theirs.ID]} {
+		for _, own := range slices.Backward(earlier) {
+			if own.Index <= theirs.Index {
+				return own.Sum != theirs.Sum
+			}
+			changedSince = true
+		}
+	}
+	if changedSince {
+		return false
+	}
+	if j := book.Job(theirs.ID); j != nil {
+		return !j.changed && j.gistSum() != theirs.Sum
+	}
+	s := book.Set(theirs.ID)
+	return s != nil && !s.changed && s.gistSum() != theirs.Sum
+}
