@@ -20,7 +20,7 @@ func TestMain(m *testing.M) { pooltest.Main(m) }
 
 func TestVectors(t *testing.T) {
 	tier.Long(t)
-	nodeTest(t, "", "test/vectors.test.js", "test/damage.test.js", "test/remake.test.js")
+	nodeTest(t, "", "test/vectors.test.js", "test/damage.test.js", "test/remake.test.js", "test/infolder.test.js")
 }
 
 func TestAgreesWithTidepool(t *testing.T) {
