@@ -3,7 +3,6 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
-	"compress/flate"
 	"crypto/sha256"
 	"errors"
 	"hash"
@@ -32,7 +31,6 @@ func newChecksummedZIP(out io.Writer) *checksummedZIP {
 	z := &checksummedZIP{out: out, hasher: sha256.New()}
 	z.sink.Writer = io.MultiWriter(out, z.hasher)
 	z.Writer = zip.NewWriter(&z.sink)
-	z.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
 	return z
 }
 

@@ -5,8 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -40,15 +38,7 @@ func TestAnInputCannotEndItsOwnEntry(t *testing.T) {
 			if _, unread := exporttest.Read(twice.Bytes(), nil); err != nil || unread != nil {
 				t.Fatal(err, unread)
 			}
-			once, path := job.Export(t, nil), filepath.Join(t.TempDir(), "job.zip")
-			if err := os.WriteFile(path, once, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			size, err := bundle.WrapFalseEnds(path)
-			if wrapped, _ := os.ReadFile(path); err != nil || size != int64(twice.Len()) || !bytes.Equal(wrapped, twice.Bytes()) {
-				t.Errorf("a pool's export was not made the same as a local one: %v", err)
-			}
-			if crcError == 0 {
+			if once := job.Export(t, nil); crcError == 0 {
 				wantRefusal(t, once, "inputs/a.csv", "stream")
 			} else if !bytes.Equal(once, twice.Bytes()) {
 				t.Error("a harmless mark changed the export")

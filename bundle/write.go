@@ -3,6 +3,7 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func Write(w io.Writer, source Source) error {
 	}
 	c := source.Contract
 	out := &writer{archive: newChecksummedZIP(w), source: source, seal: seal, sources: map[contract.Hash]bool{}}
+	out.archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
 	if out.holders, err = chooseHolders(source, seal.PoolKey != nil); err != nil {
 		return fmt.Errorf("exporting the inputs: %w", err)
 	}

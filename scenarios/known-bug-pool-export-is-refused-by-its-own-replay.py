@@ -1,8 +1,8 @@
-"""A job's input starts with the bytes PK 07 08 and four zeros. `tidepool export` writes a file that replays, but `replay` refuses the one that
-the API and the web page give, until it is repacked by hand. That of 0.6.0 passes it.
+"""A job's input starts with the bytes PK 07 08 and four zeros. The pool seals it and `export` succeeds, but `replay`, `audit`, `check-seal` and the
+replayer for Node all refuse the untouched export. Those of 0.6.0 pass it. The refusal says to repack it by hand.
 
 Promise: the brief: "Regulators may demand a replay years later, and it must produce the same result hash".
-Cause: a pool streams an export, so it cannot wrap such an input.
+Cause: internal/ziplayout checkEnd is new, and only `run -o` sets bundle.Source.ReadsTwice, so a pool writes such archives even for new jobs.
 
 The control's input starts with other bytes."""
 from harness.accounts import analyst
@@ -16,9 +16,5 @@ path = integer_job("z", input_bytes=10)
 job = submit(path)
 need(analyst.wait(job, 60)["state"] == "sealed", "it was not sealed")
 analyst.must("export", job, "-o", "z.zip")
-analyst.must("replay", "z.zip")
-link = analyst.connect()
-link.request("GET", f"/api/v1/jobs/{job}/export", headers={"Authorization": "Bearer " + analyst.token()})
-(WORK / "page.zip").write_bytes(link.getresponse().read())
-got = analyst.call("replay", "page.zip")
+got = analyst.call("replay", "z.zip")
 verdict(got["exit"] == 0, f"the replay of the pool's export gave: {got.get('error', 'a match')}")

@@ -9,7 +9,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
@@ -37,14 +36,10 @@ func newExportCommand() *cobra.Command {
 			rest := func(had io.Reader, w io.Writer) error {
 				return pool.ResumeExport(cmd.Context(), job.ID, disputed, had, w)
 			}
-			_, err = atomicfile.Resume(path, partial, 0o644, rest)
+			size, err := atomicfile.Resume(path, partial, 0o644, rest)
 			if errors.Is(err, client.ErrChanged) && os.Remove(partial) == nil {
-				_, err = atomicfile.Resume(path, partial, 0o644, rest)
+				size, err = atomicfile.Resume(path, partial, 0o644, rest)
 			}
-			if err != nil {
-				return err
-			}
-			size, err := bundle.WrapFalseEnds(path)
 			if err != nil {
 				return err
 			}

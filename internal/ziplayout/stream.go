@@ -12,8 +12,7 @@ import (
 // to end at the first sizesMark that has the CRC-32 of all before it.
 const sizesMark, markAndCRC = "PK\x07\x08", 8
 
-// ErrOtherEnd is the fault of an entry that holds such a mark itself.
-var ErrOtherEnd = errors.New("would end elsewhere for tools that read the archive as a stream, so they would unpack other files: unpack it with unzip, and pack it again with zip -0")
+var errOtherEnd = errors.New("would end elsewhere for tools that read the archive as a stream, so they would unpack other files: unpack it with unzip, and pack it again with zip -0")
 
 // An EndFinder is written a stored entry's bytes, and finds where such a tool would end it.
 type EndFinder struct {
@@ -49,7 +48,7 @@ func checkEnd(file *io.SectionReader, entry *zip.File, body uint64) error {
 	size := entry.CompressedSize64 + markAndCRC
 	_, _ = io.CopyBuffer(&end, io.NewSectionReader(file, int64(body), int64(size)), make([]byte, min(size, 32<<10)))
 	if !end.Found || end.size != entry.CompressedSize64 {
-		return ErrOtherEnd
+		return errOtherEnd
 	}
 	return nil
 }
