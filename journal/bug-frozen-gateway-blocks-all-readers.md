@@ -6,8 +6,10 @@
 
 **Cause.** The leader sends only so many bytes of them at a time, and its writes had no deadline.
 
-**Fix.** A write that stands still for a minute fails.
+**A first fix** failed a write that stood still for a minute. Readers then waited for that minute, and again if more of that gateway's fetches were in line. A tester saw 128 s with 16 large ones.
 
-**Cost.** Readers wait for that minute, and again if more of that gateway's fetches were in line. A tester once saw 128 s with 16 large ones.
+**Fix.** Each gateway also has its own 128 MiB, in place of 256 MiB that all shared.
 
-**Test.** `TestSendingToAFrozenGatewayEnds`, in `internal/coordinator/files`.
+**Cost.** With over two gateways, the leader may hold more of those files in memory. One gateway fetches two of the largest at a time, and not four.
+
+**Tests.** `TestSendingToAFrozenGatewayEnds` and `TestAFrozenGatewaysFetchesHoldUpNoOther`, in `internal/coordinator/files`.

@@ -55,7 +55,7 @@ func (s *server) refusalFor(err error) *client.Error {
 		status = http.StatusLocked
 	case errors.Is(err, ledger.ErrNoSuchJob):
 		status = http.StatusNotFound
-	case errors.As(err, new(ledger.Refusal)), errors.Is(err, replica.ErrRefused):
+	case errors.As(err, new(ledger.Refusal)), errors.Is(err, replica.ErrRefused), errors.Is(err, coordinator.ErrFileLost):
 		status = http.StatusConflict
 	default:
 		s.Logger.Error("a request failed", "error", err)

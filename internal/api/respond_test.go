@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -17,5 +18,12 @@ func TestALeadersDamagedDiskIsAReasonToRetryAndShowsNoPath(t *testing.T) {
 		if refusal.Status != http.StatusBadGateway || strings.Contains(refusal.Message, "/var/lib") {
 			t.Errorf("%v gave %d: %s", cause, refusal.Status, refusal.Message)
 		}
+	}
+}
+
+func TestFilesThatAreBeingMadeAgainAreNoFaultOfTheServer(t *testing.T) {
+	s := &server{Options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	if refusal := s.refusalFor(fmt.Errorf("exporting: %w", coordinator.ErrFileLost)); refusal.Status != http.StatusConflict {
+		t.Errorf("it gave %d: %s", refusal.Status, refusal.Message)
 	}
 }

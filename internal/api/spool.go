@@ -30,12 +30,30 @@ func (s *server) spoolBytes() int64 {
 type spools struct {
 	folder string
 	limit  func() int64
-	taken  atomic.Int64
+
+	mu        sync.Mutex
+	taken     int64
+	byAnalyst map[string]int64
+}
+
+// book lets an analyst take no more than stays free, so that none can leave the others nothing. It always takes bytes back.
+func (all *spools) book(analyst string, bytes, allowance int64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	own := all.byAnalyst[analyst] + bytes
+	if bytes > 0 && own > allowance-all.taken-bytes {
+		return false
+	}
+	if all.byAnalyst == nil {
+		all.byAnalyst = map[string]int64{}
+	}
+	all.taken, all.byAnalyst[analyst] = all.taken+bytes, own
+	return true
 }
 
 // write calls produce, and has the call give up its outputs as soon as that ends. It returns once all is sent.
 func (all *spools) write(c *call, to io.Writer, produce func(io.Writer) error) (err error) {
-	s := &spool{spools: all, to: to, holdsOutputs: func() bool { return c.leaveRoom != nil }, due: time.Now().Add(spoolAfter)}
+	s := &spool{spools: all, to: to, analyst: c.account.GetName(), holdsOutputs: func() bool { return c.leaveRoom != nil }, due: time.Now().Add(spoolAfter)}
 	defer func() {
 		c.releaseOutputs()
 		if unsent := s.drain(); err == nil {
@@ -49,6 +67,7 @@ func (all *spools) write(c *call, to io.Writer, produce func(io.Writer) error) (
 type spool struct {
 	*spools
 	to           io.Writer
+	analyst      string
 	holdsOutputs func() bool
 	due          time.Time
 
@@ -101,13 +120,13 @@ func (s *spool) open() {
 
 func (s *spool) store(piece []byte) bool {
 	size := int64(len(piece))
-	if s.unsent.Load() != nil || s.taken.Load()+size > s.allowance {
+	if s.unsent.Load() != nil || !s.book(s.analyst, size, s.allowance) {
 		return false
 	}
 	if _, err := s.file.Write(piece); err != nil {
+		s.book(s.analyst, -size, s.allowance)
 		return false
 	}
-	s.taken.Add(size)
 	s.size.Add(size)
 	select {
 	case s.grown <- struct{}{}:
@@ -123,7 +142,7 @@ func (s *spool) drain() error {
 		s.sending.Wait()
 		_, _ = s.file.Close(), os.Remove(s.file.Name())
 		s.file = nil
-		s.taken.Add(-s.size.Swap(0))
+		s.book(s.analyst, -s.size.Swap(0), s.allowance)
 	}
 	if err := s.unsent.Load(); err != nil {
 		return *err

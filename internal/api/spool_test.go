@@ -40,7 +40,7 @@ func TestASlowReaderGivesBackItsMemoryLongBeforeItHasAll(t *testing.T) {
 	}{"slow": {size, size, true}, "with a full disk": {300 << 10, size, false}, "hanging up": {size, size * 3 / 4, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			s, got := new(server), slowRecorder{recorder{httptest.NewRecorder()}, each.patience}
-			s.spools.folder, s.spools.limit = t.TempDir(), func() int64 { return int64(each.disk) }
+			s.spools.folder, s.spools.limit = t.TempDir(), func() int64 { return 2 * int64(each.disk) } // of which an analyst may have half
 			left, ended := make(chan bool, 1), make(chan any)
 			c := &call{Request: httptest.NewRequest(http.MethodGet, "/root", nil), response: got, leaveRoom: func() { left <- true }}
 			outputs := newOutputs()
@@ -56,9 +56,28 @@ func TestASlowReaderGivesBackItsMemoryLongBeforeItHasAll(t *testing.T) {
 				t.Errorf("%s: it has left the room: %v, and freed its outputs: %v", name, len(left) == 1, held.Value() == nil)
 			}
 			aborted := <-ended != nil
-			if aborted != (each.patience < size) || !aborted && !bytes.Equal(got.Body.Bytes(), newOutputs()[:]) || s.spools.taken.Load() != 0 {
-				t.Errorf("%s: %d bytes came, %d stay on the disk, and it was cut short: %v", name, got.Body.Len(), s.spools.taken.Load(), aborted)
+			if aborted != (each.patience < size) || !aborted && !bytes.Equal(got.Body.Bytes(), newOutputs()[:]) || s.spools.taken != 0 {
+				t.Errorf("%s: %d bytes came, %d stay on the disk, and it was cut short: %v", name, got.Body.Len(), s.spools.taken, aborted)
 			}
 		})
+	}
+}
+
+func TestOneAnalystLeavesTheOthersRoomToSpool(t *testing.T) {
+	all, piece := &spools{folder: t.TempDir(), limit: func() int64 { return 12 }}, []byte("x")
+	fill := func(analyst string) (s *spool) {
+		s = &spool{spools: all, to: io.Discard, analyst: analyst}
+		for s.open(); s.store(piece); {
+			continue
+		}
+		t.Cleanup(func() { _ = s.drain() })
+		return s
+	}
+	first := fill("ann")
+	if got := [...]int64{first.size.Load(), fill("ann").size.Load(), fill("bob").size.Load()}; got != [...]int64{6, 0, 3} {
+		t.Errorf("ann's two downloads and bob's took %v", got)
+	}
+	if _ = first.drain(); fill("ann").size.Load() == 0 {
+		t.Error("a download that has ended keeps its share")
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
@@ -18,18 +16,14 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-const (
-	// treesBytes holds the trees of a dozen of the largest sources, or of thousands of small ones.
-	treesBytes = 64 << 20
-	// sendingBytes bounds the files that are in memory on their way to gateways.
-	sendingBytes = 4 * contract.MaxFileBytes
-)
+// treesBytes holds the trees of a dozen of the largest sources, or of thousands of small ones.
+const treesBytes = 64 << 20
 
 // Parts gives later jobs the files that earlier ones kept, and the listings that prove them.
 type Parts struct {
 	node    *coordinator.Coordinator
 	trees   *memo.Cache[treeKey, *inputs.Tree]
-	sending *semaphore.Weighted
+	sending sendingRooms
 }
 
 // A treeKey has the job's root too, which sealing may change.
@@ -40,7 +34,7 @@ type treeKey struct {
 
 // NewParts returns those that a coordinator serves while it leads.
 func NewParts(node *coordinator.Coordinator) *Parts {
-	return &Parts{node, memo.New[treeKey](treesBytes, (*inputs.Tree).MaxBytes), semaphore.NewWeighted(sendingBytes)}
+	return &Parts{node: node, trees: memo.New[treeKey](treesBytes, (*inputs.Tree).MaxBytes)}
 }
 
 // Read returns a part of one of a job's outputs, which must have it.
@@ -103,11 +97,11 @@ func (p *Parts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	size, _ := strconv.ParseUint(r.URL.Query().Get("bytes"), 10, 64)
-	weight := int64(min(size, contract.MaxFileBytes))
-	if p.sending.Acquire(r.Context(), weight) != nil {
+	leave, gone := p.sending.enter(r.Context(), gatewayOf(r), size)
+	if gone != nil {
 		return
 	}
-	defer p.sending.Release(weight)
+	defer leave()
 	var data []byte
 	if err == nil {
 		data, err = p.read(r.Context(), source, input.Source.Output, part, func(listing []byte) error {

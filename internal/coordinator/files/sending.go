@@ -3,11 +3,36 @@ package files
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
-// sendPatience is how long a frozen gateway keeps its share of [Parts], which all gateways draw on.
-const sendPatience = time.Minute
+const (
+	// sendingBytes bounds the files that are in memory on their way to one gateway.
+	sendingBytes = 2 * contract.MaxFileBytes
+	// sendPatience is how long a frozen gateway keeps one of them there.
+	sendPatience = time.Minute
+)
+
+// sendingRooms has a semaphore for each gateway, so that one which is frozen holds up no other.
+type sendingRooms struct{ byGateway sync.Map }
+
+func (rooms *sendingRooms) enter(ctx context.Context, gateway string, bytes uint64) (leave func(), err error) {
+	found, _ := rooms.byGateway.LoadOrStore(gateway, semaphore.NewWeighted(sendingBytes))
+	room, weight := found.(*semaphore.Weighted), int64(min(bytes, contract.MaxFileBytes))
+	return func() { room.Release(weight) }, room.Acquire(ctx, weight)
+}
+
+func gatewayOf(r *http.Request) string {
+	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+		return ""
+	}
+	return r.TLS.PeerCertificates[0].Subject.CommonName
+}
 
 // A timedResponse fails a write that stands still.
 type timedResponse struct {
