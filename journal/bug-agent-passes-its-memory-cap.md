@@ -12,4 +12,6 @@ This bug is open. Its larger part is fixed.
 
 **What is left.** The compiler's limit is a constant, and wazero does not say when that stack grows. To book 100 MiB for every shard on wazero would cost ordinary jobs their slots. The memory now goes back to the system after an overflow, but the peak stays.
 
+**What failed.** A limit of 32 MiB on the child's Go heap should give outgrown stacks back sooner. The scenario's agent still peaked at 329 MiB, against 339 without it. A lower limit on depth for a first run was weighed too. But a frame's size on wazero does not follow from the units that the limit counts, so it would stop ordinary kernels and miss the largest frames.
+
 **Test.** `scenarios/known-bug-agent-passes-its-memory-cap.py` is expected to fail.

@@ -20,4 +20,15 @@ Where the program cannot start itself, as under some emulators, it warns and run
 | 300 shards that only write 2 MB | 0.8 s | 1.7 s |
 | 12 shards that only read 200 MB | 0.7 s | 2.7 s |
 
+Chains of empty shards cost more. These are the means of two replays of `exporttest.Chain`, on four cores of a busy machine. Their processor time rose 11 to 23 times.
+
+| Steps | Shards in each | 0.6.0 | Confined |
+|---|---|---|---|
+| 10 | 500 | 0.26 s | 4.8 s |
+| 40 | 64 | 0.33 s | 5.2 s |
+| 100 | 4 | 0.42 s | 5.2 s |
+| 300 | 2 | 0.87 s | 13.8 s |
+
+[A later fix](bug-replay-can-run-unconfined.md) confined `submit` and `estimate` too.
+
 **Test.** `TestKernelsRunInAConfinedProcess` and `TestAChainReplaysInChildProcesses`.
