@@ -327,6 +327,17 @@ func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
 	g.converge()
 }
 
+// holdFlushes makes it seem that each member's store is busy with a flush that never ends.
+func (g *group) holdFlushes(members ...*member) {
+	for _, m := range members {
+		g.eventually("its last flush has ended", func() (ended bool) {
+			n := m.host().node
+			n.do(func() { ended, n.flushing = !n.flushing, true })
+			return ended
+		})
+	}
+}
+
 func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 	tier.Long(t)
 	t.Parallel()
@@ -334,7 +345,10 @@ func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
 		t.Run(strings.Repeat("c", size), func(t *testing.T) {
 			g := startGroup(t, size)
 			retired := map[string]string{}
-			for range 3 {
+			for i := range 3 {
+				if i == 2 { // so that only the logs have the last retirement
+					g.holdFlushes(g.members[:size]...)
+				}
 				m := g.newMember()
 				retired[m.cfg.Name] = m.cfg.Address
 				must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), m.cfg.Name, m.cfg.Address) }))
