@@ -1,7 +1,9 @@
 # The test of digests was slowed
 
-This weakness of the tests is open. A reviewer, a model, found it in reading their history.
+**Found by** a reviewer, a model, in reading the tests' history.
 
-**How it shows.** `TestAMemberThatKeepsDifferingStaysOutUntilItIsRestarted` sleeps between writes, since digests that came flat out were dropped before the peers had told theirs.
+**How it showed.** `TestAMemberThatKeepsDifferingStaysOutUntilItIsRestarted` wrote until the member gave up, and slept between writes. Digests that came flat out were dropped before the peers had told theirs.
 
-**A fix to try.** Keep one digest until every peer has answered for it.
+**Cause.** The test's machine gives a digest for each entry, where a leader asks for one a second.
+
+**Fix.** The test writes once before the rebuilding and once after it, and does not sleep. Each time, one digest must be enough. A member that lags by over eight digests is still compared only once it has caught up.

@@ -1,9 +1,10 @@
 # Fixes without a test
 
-This weakness of the tests is open. A reviewer, a model, found it in reading their history.
+**Found by** a reviewer, a model, in reading the tests' history.
 
-**How it shows.** A doubted leader's refusal in the API has no test of its own.
+| Fix | Its test, which fails without it |
+|---|---|
+| Lines by faulty engine | `TestAJobDoesNotWaitBehindOneThatDistrustsTheFleetsOnlyEngine` |
+| A doubted leader's refusal in the API | `TestADoubtedLeaderShowsNoJobAndChecksNoSeal` |
 
-**A fix to try.** Plant each fault, and add the test that catches it.
-
-Lines by faulty engine now have `TestAJobDoesNotWaitBehindOneThatDistrustsTheFleetsOnlyEngine`, which fails without them.
+**What failed.** The second test changes a record in the leader's memory. Its first version raced with a checkpoint in about one run of 50, since that reads changed records outside the lock. It now takes a backup first, which writes them out.

@@ -77,4 +77,7 @@ func TestANewEpochEndsEverySessionThatTheOldSecretMade(t *testing.T) {
 	if before != http.StatusOK || after != http.StatusUnauthorized {
 		t.Errorf("the cookie got %d, and then %d", before, after)
 	}
+	if cookie = p.analyst.cookie(); ask() != http.StatusOK {
+		t.Error("a new session is refused too")
+	}
 }

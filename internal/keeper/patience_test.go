@@ -14,11 +14,13 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
+const distantRead = 200 * time.Millisecond
+
 // A distantBucket has the same value in every object.
 type distantBucket struct{ Objects }
 
 func (distantBucket) Get(objects.Name) ([]byte, error) {
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(distantRead)
 	return wire.Pack(encoded(1)), nil
 }
 
@@ -30,11 +32,14 @@ func TestAKeeperHasTimeToReadEveryPageFromADistantBucket(t *testing.T) {
 	}
 	plan.Sent = nil
 	synctest.Test(t, func(t *testing.T) {
-		last, longest := time.Now(), time.Duration(0)
+		began, last, longest := time.Now(), time.Now(), time.Duration(0)
 		hear := func(peer.News) { last, longest = time.Now(), max(longest, time.Since(last)) }
 		made := ForTask(peer.Listening(t.Context(), hear), nil, distantBucket{}, nil).Do(task)[0]
 		if hear(peer.Moved); made.Err() != nil || longest > task.Patience() {
 			t.Errorf("it gave no news for %v of %v, and gave %v", longest, task.Patience(), made.Err())
+		}
+		if took := time.Since(began); took > reduce.MaxKept*distantRead {
+			t.Errorf("it took %v, which is more than one read for each page", took)
 		}
 	})
 }

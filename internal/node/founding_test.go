@@ -303,11 +303,15 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.start("c1", "g1", "k1")
 	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1", "k1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "bob"})) })
 
 	p.stop("c1", "g1", "k1")
 	p.check(errors.Join(os.RemoveAll(data), os.Rename(old, data)))
 	p.start("c1", "g1", "k1")
-	p.awaitReadyOrHalted("c1") // by their receipts
+	p.eventually("the gateway's receipt has halted the old pool", func() bool {
+		_, reason := call(nil, "GET http://"+p.config("c1").Monitor+node.ReadyPath)
+		return strings.Contains(reason, node.ErrHalted.Error())
+	})
 	p.eventually("the gateway gives its reason", func() bool {
 		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "before a restore")
 	})

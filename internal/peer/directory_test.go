@@ -51,8 +51,11 @@ func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 		{60, 60, errSecondPool},
 		{0, generation + 7, nil},
 		{0, 70, errReplacedPool},
-		{0, generation + 800, errReplacedPool}, // another restore of the same backup
+		{0, generation + 7 + 65, errReplacedPool}, // another restore of the same backup
+		{0, generation + 6, errReplacedPool},
 		{0, generation + 7, nil},
+		{0, generation + 8, nil}, // a leader of release 0.5.0 has counted up
+		{0, generation + 7, errReplacedPool},
 		{0, 2*generation + 1, nil},
 	} {
 		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler), dir)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 // A comparedLedger gives its count as a digest after each entry, and can be made to err.
@@ -118,13 +117,14 @@ func TestALeaderThatDiffersIsRebuiltAndServesNoMore(t *testing.T) {
 func TestAMemberThatKeepsDifferingStaysOutUntilItIsRestarted(t *testing.T) {
 	g, planted := startComparedGroup(t)
 	odd := g.others(g.leader())[0]
+	id := odd.id()
 	planted[odd].miscounts.Store(true)
-	g.eventually("it gives up", func() bool {
-		g.write(1, 100)
-		// Each entry has a digest here, where a pool has one a second. Written flat out, they leave the kept few between two hellos.
-		time.Sleep(helloTicks * TickInterval)
-		return strings.Contains(odd.host().Status().Why, "even after it was rebuilt")
+	g.write(1, 100) // each time, one digest must be enough
+	g.leaderSees(odd, "was rebuilt", func(m Member) bool {
+		return m.Differences == 1 && m.Voter && m.ID != id || m.Differences == maxDifferences
 	})
+	g.write(1, 100)
+	g.says(odd, "even after it was rebuilt")
 	g.leaderSees(odd, "is out", func(m Member) bool { return m.Differences == maxDifferences && !m.Reachable })
 	g.stop(odd)
 	g.startCompared(odd, new(faults))

@@ -10,36 +10,63 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 )
 
-// spoilEntry flips a bit of an entry in a stopped member's log, or cuts the log there.
-func (g *group) spoilEntry(m *member, number uint64, cut bool) {
+type logDamage int
+
+const (
+	flippedBit logDamage = iota
+	cutSegment
+	cutLog
+)
+
+// spoilEntry damages a stopped member's log at an entry.
+func (g *group) spoilEntry(m *member, number uint64, how logDamage) {
 	segments, _ := filepath.Glob(filepath.Join(m.cfg.Dir, "log", "*.log"))
 	for i, path := range segments {
 		data, err := os.ReadFile(path)
 		must(g.t, err)
-		if at := bytes.Index(data, numbered(number, g.acknowledged[number])); at >= 0 {
-			if data[at] ^= 1; cut {
-				data = data[:at]
-				for _, later := range segments[i+1:] { // or the cut would only be a hole
-					must(g.t, os.Remove(later))
-				}
-			}
-			must(g.t, os.WriteFile(path, data, 0o600))
-			return
+		at := bytes.Index(data, numbered(number, g.acknowledged[number]))
+		if at < 0 {
+			continue
 		}
+		if data[at] ^= 1; how != flippedBit {
+			data = data[:at]
+		}
+		must(g.t, os.WriteFile(path, data, 0o600))
+		if how == cutLog {
+			for _, later := range segments[i+1:] {
+				must(g.t, os.Remove(later))
+			}
+		}
+		return
 	}
+	g.t.Fatalf("the log of %s lacks entry %d", m.cfg.Name, number)
 }
 
-func TestDamagedLogsMakeUpForEachOther(t *testing.T) {
-	g := startGroup(t, 3)
-	g.write(30, 100)
+func TestDamagedLogsMakeUpForEachOther(t *testing.T) { restoreFromDamagedLogs(t, cutLog, 1) }
+
+func TestACutSegmentWithASuccessorIsOnlyAHole(t *testing.T) { restoreFromDamagedLogs(t, cutSegment, 0) }
+
+func restoreFromDamagedLogs(t *testing.T, cut logDamage, unranked int) {
+	g := newGroup(t, 3, nil)
+	g.sizes.Keep = g.sizes.Hold // so that each log goes back to the founding
+	g.start(g.members...)
+	var spoilt [4]uint64
+	for i := range spoilt {
+		g.write(6, 100)
+		spoilt[i] = g.next
+		// A slow member writes many entries in one frame, and a bad bit costs them all. Each hole must end before the next.
+		g.converge()
+		g.converge()
+	}
+	g.write(3, g.sizes.Segment)
 	g.converge()
 	g.stop(g.members...)
 	for i, m := range g.members {
 		stores, _ := filepath.Glob(filepath.Join(m.cfg.Dir, storePrefix+"*"))
 		must(t, os.RemoveAll(stores[0]))
-		g.spoilEntry(m, g.next-uint64(10+5*i), false)
+		g.spoilEntry(m, spoilt[2-i], flippedBit)
 	}
-	g.spoilEntry(g.members[0], g.next-2, true)
+	g.spoilEntry(g.members[0], spoilt[3], cut)
 	var sources []*Source
 	for _, m := range g.members {
 		s, err := OpenSurvivor(m.cfg, m.cfg.Dir)
@@ -47,8 +74,8 @@ func TestDamagedLogsMakeUpForEachOther(t *testing.T) {
 		defer s.Close()
 		sources, m.cfg.Dir = append(sources, s), t.TempDir()
 	}
-	// A write may have been confirmed by the member whose log is cut, and by the one that is left out.
-	if newest, err := Newest(sources[:2]...); err != nil || !slices.Equal(newest.Unranked, sources[:1]) {
+	// A write may have been confirmed by a member whose log has lost its end, and by the one that is left out.
+	if newest, err := Newest(sources[:2]...); err != nil || !slices.Equal(newest.Unranked, sources[:unranked]) {
 		t.Errorf("from two folders: %+v, %v", newest, err)
 	}
 	newest, err := Newest(sources...)
