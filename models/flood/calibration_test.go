@@ -60,7 +60,7 @@ func TestAnObservedFloodIsReadAsFloodSolveReadsIt(t *testing.T) {
 // The levels of HEC-RAS stand in for high-water marks, and the levees' own cells for a survey of their crests.
 func TestEvidenceRefusesAMuncieThatIsSmoothedOrMisnamed(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	read := func(path string) string {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -136,7 +136,7 @@ func TestAnObservedFloodHasTheSeaThatCameWithIt(t *testing.T) {
 
 func TestADryMarkIsComparedWithTheNearestWater(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	// The marks at the flood's edge lie 2 m above the water that the model gives. Only the one in the channel agrees with it.
 	site := func(level float64) string {
 		return oneHouse(275, 0, "years = 100").Append("study.toml", "[[observed]]\nsize = 150\npoints = 'marks.csv'\n").

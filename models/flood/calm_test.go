@@ -14,7 +14,7 @@ import (
 
 func TestBuildingsInCalmWaterAreLeftOutOfEveryScenario(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	river := func() brook.Site { return brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 6") }
 	sea := func() brook.Site {
 		return brook.Coast().Replace("study.toml", "flow = 5", "flow = 0").Append("study.toml", "sizes = 6\n")
@@ -151,7 +151,7 @@ func TestEveryKindOfSeaHasACalmDay(t *testing.T) {
 
 func TestBothModesLeaveOutTheSameBuildings(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	site := brook.New().Replace("study.toml", "[flows]", "[flows]\nsizes = 8\nextra_sizes = 0\nlowest = 60")
 	for i := range 100 {
 		site.Append("buildings.csv", fmt.Sprintf("pier%d,850,450,,SHOP,%v,100000,0\n", i, 1+float64(i)/50))
@@ -197,7 +197,7 @@ func TestACalmDaysTideEbbsAfterItsLastRow(t *testing.T) {
 
 func TestAHouseInAValleyThatMayBeDryIsNotLeftOutOnAGuess(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	for calm, want := range map[string]string{"": "as its calm_flow", ", calm_flow = 0": "nobody", ", calm_flow = 1": "[house]"} {
 		site := madeUp(12, 9, 50, func(x, y float64) float64 { return 10 - x/500 + math.Abs(y-225)/100 }, "house,275,225,RES,0,1000000,0\n", `years = 100
 outflow = [{ edge = "east", slope = 0.002 }]
@@ -212,7 +212,7 @@ inflow = { edge = "west", from = 200, to = 250`+calm+" }")
 // A quarter of either flow leaves the flat dry. The larger puts over a metre on it.
 func TestABuildingThatASteadyFlowCoversIsRefusedOrIsPartOfTheError(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	with := func(flow string) brook.Site {
 		return estuary(onTheFlat, `flows = { unit = "m3/s" }
 sea = { edge = "west", below = -2, level = "storm_m", calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }
@@ -296,7 +296,7 @@ func TestRipplesInATableDoNotQuickenTheCalmTide(t *testing.T) {
 
 func TestACreekNeedNotFillALagoonThatTheTideFills(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	site := madeUp(8, 4, 400, func(x, _ float64) float64 { return []float64{0.9, -1.5, -1.5, -1.5, -1.5, -1.5, -0.2, -4}[int(x/400)] }, "house,200,600,RES,0,1000000,0\n", `years = 20
 hydraulics = { series = "s.csv" }
 flows = { unit = "m3/s" }

@@ -23,7 +23,8 @@ raise = 2
 
 // Every job and map of either mode must read the solver's cells as the terrain's.
 func TestAStudyInLargerCellsHasTheSameLossesAndMaps(t *testing.T) {
-	tier.Long(t)
+	t.Parallel()
+	tier.Numerical(t)
 	for _, mode := range []string{sim.Fast, sim.Full} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
@@ -94,7 +95,7 @@ func TestAStudyFitsItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 }
 
 func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	lay := func(site brook.Site) *Plan {
 		s := load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) })
@@ -142,7 +143,7 @@ func TestACulvertInsideOneLargeCellIsRefused(t *testing.T) {
 
 // An analyst calibrates with one flood, which loads only a part of the study.
 func TestOneFloodIsThatOfTheStudysMap(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	path := brook.Fine(3).Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 3").Write(t)
 	whole, err := study.Load(path, nil)

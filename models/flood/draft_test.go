@@ -25,7 +25,7 @@ func countingFloods(s *study.Study, floods *float64) Runner {
 }
 
 func TestADraftIsNearTheStudyForATenthOfItsFloods(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	const pier = "pier,1550,450,,HOME,0,9000000,0\n" // which stands in the sea, and would be most of the loss
 	for _, site := range []brook.Site{brook.Coast(), brook.Estuary()} {

@@ -21,7 +21,7 @@ import (
 var drawnSeeds = flag.Int("drawn-seeds", 0, "test the errors of years that draw more than a peak over so many seeds; 200 take some minutes")
 
 func TestARangeOfNoWidthGivesTheFixedValuesLoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(n string, mode string, years int64) Scenario {
 		site := brook.New().Replace("study.toml", "[hydraulics]", "[hydraulics]\nmanning_n = "+n)
@@ -49,7 +49,7 @@ func centralLoss(flood sim.Flood, portfolio *damage.Portfolio) (loss float64) {
 }
 
 func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	const correlation, step = 0.5, 0.25
 	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty, f.Years = false, 2048 })
@@ -85,7 +85,7 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 }
 
 func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for mode, years := range map[string]int64{sim.Fast: 10_000, sim.Full: 300} {
 		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
@@ -113,7 +113,7 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 }
 
 func TestReachesAddTheirLoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := brook.Leveed().Replace("study.toml", "log_mean = 2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
 	s := load(t, site, func(f *study.File) { f.Years = 200 })
@@ -138,7 +138,7 @@ func TestReachesAddTheirLoss(t *testing.T) {
 }
 
 func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(chance string) Scenario {
 		site := brook.Leveed().Replace("study.toml", "[[102.4, 0], [103, 0.3], [103.5, 1]]", "[[102.4, "+chance+"]]")
@@ -152,7 +152,7 @@ func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
 }
 
 func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(infiltration string) *Results {
 		return run(t, load(t, brook.Stormy().Replace("study.toml", "infiltration = 5", "sizes = 4\ninfiltration = "+infiltration), nil), t.TempDir(), nil)
@@ -164,7 +164,7 @@ func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
 }
 
 func TestJointRangeIsTheUsualOneWhereOnlyThePeakMatters(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(n string) Scenario {
 		site := brook.New().Replace("study.toml", "[hydraulics]", "record_years = 30\n[hydraulics]\nmanning_n = "+n)
@@ -210,7 +210,7 @@ func TestDrawnYearsErrorsAreHonest(t *testing.T) {
 
 // The river hardly matters beside the fixed tributary, which wets the house only under a large factor.
 func TestADrawnFlowFactorMultipliesFixedFlowsToo(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(mode string) brook.Site {
 		return oneHouse(275, 0, "years = 200\nmode = '"+mode+"'\ntributary = [{ point = [25, 175], flow = 150 }]").
@@ -239,7 +239,7 @@ func TestWeightsLoseNothingToRounding(t *testing.T) {
 }
 
 func TestMapsAreWithinTheirErrors(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	dir := t.TempDir()
 	truth := run(t, load(t, brook.Estuary(), study.WithYears(4096)), dir, nil).Scenarios[0]

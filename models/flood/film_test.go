@@ -12,7 +12,7 @@ import (
 )
 
 func TestRunoffIsNoFlood(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	// One house stands on a hill, and a little below its cell.
 	site := func() brook.Site {
@@ -31,7 +31,7 @@ func TestRunoffIsNoFlood(t *testing.T) {
 }
 
 func TestRainDoesNotDryAHouseInShallowRiverWater(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := func() brook.Site {
 		return brook.Flashy().Replace("study.toml", "log_sd", "sizes = 8\nlog_sd").Replace("series.csv", ",20\n", ",0.1\n").Replace("series.csv", ",10\n", ",0.1\n")
@@ -93,7 +93,7 @@ flows = { unit = "m3/s", log_mean = 1.7, log_sd = 0.15, log_skew = 0 }
 }
 
 func TestNoYearHasWaterThatCountsAsDry(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	// The house loses 100,000 for each metre, so 10,000 in the least runoff that counts.
 	site := madeUp(8, 5, 50, func(x, y float64) float64 { return 10 - x/500 + math.Abs(y-125)/100 }, "house,275,125,RES,0,1000000,0\n", `years = 5000

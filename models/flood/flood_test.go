@@ -43,7 +43,7 @@ func run(t *testing.T, s *study.Study, dir string, progress Progress) *Results {
 }
 
 func TestScenariosAreComparedYearByYear(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	results := run(t, load(t, brook.New().Append("study.toml", scenarios), nil), t.TempDir(), nil)
 	baseline, levee, wetter := results.Scenarios[0], results.Scenarios[1], results.Scenarios[2]
@@ -82,7 +82,7 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 }
 
 func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	plan, err := Prepare(t.Context(), load(t, brook.New(), nil), t.TempDir(), Local{})
 	if err != nil {
@@ -140,7 +140,7 @@ func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
 }
 
 func TestFullModeAgreesWithFastMode(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	inMode := func(mode string, years int64) *Results {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, years }), t.TempDir(), nil)
@@ -188,7 +188,7 @@ func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
 }
 
 func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	alone := run(t, load(t, brook.New(), nil), t.TempDir(), nil).Scenarios[0]
 	beside := run(t, load(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'double'\nflow_factor = 2\n"), nil), t.TempDir(), nil).Scenarios
@@ -203,7 +203,7 @@ func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
 }
 
 func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	large := func() brook.Site { return brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 2.7") }
 	dammed := run(t, load(t, large().Append("study.toml", "[[scenario]]\nname = 'dam'\nflow_factor = 0.1\n"), nil), t.TempDir(), nil).Scenarios[1]
@@ -219,7 +219,7 @@ func TestAScenarioWithFarSmallerFloodsSolvesThem(t *testing.T) {
 }
 
 func TestASmallRingDikeBesideAWideRiverGetsItsExtraFloods(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := madeUp(16, 16, 50, func(x, y float64) float64 {
 		switch {
@@ -264,7 +264,7 @@ func (n noRows) Run(ctx context.Context, job *Job) error {
 }
 
 func TestTheRowsOfEveryJobAreCounted(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for output, site := range map[string]brook.Site{
 		sim.LimitsOutput: brook.Estuary(), sim.RefitsOutput: brook.Estuary(), sim.WeightedYearsOutput: brook.Estuary(), sim.WeightedFloodsOutput: brook.Estuary(), sim.RareOutput: brook.New(),

@@ -36,6 +36,7 @@ func buildKernel(t *testing.T) []byte {
 }
 
 func TestKernelMatchesItsSource(t *testing.T) {
+	t.Parallel()
 	fresh := buildKernel(t)
 	if *update {
 		if err := os.WriteFile("kernel.wasm", fresh, 0o644); err != nil {

@@ -326,7 +326,7 @@ scenario = [{ name = "ring", levee = [{ line = [[115, 125], [195, 125], [195, 16
 }
 
 func TestALeveeThatOnlyTheLargestFloodTopsStopsNoStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	var houses strings.Builder
 	for i := range 32 {
@@ -406,7 +406,7 @@ scenario = [{ name = "wall", levee = [{ cells = "wall.csv", crest = 20 }] }]`).A
 }
 
 func TestALeveeOfUnevenPointsIsRefusedIfItHasAHole(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	draw := rand.New(rand.NewPCG(5, 6))
 	for range 200 {
@@ -460,7 +460,7 @@ func TestTheJointOfTwoSectionsIsAWall(t *testing.T) {
 
 // The houses' cells reach from y = 120 to the foot of the hill at 150, and the wall passes each side of their centres.
 func TestAWallThatIsOpenAtAnEndSparesNoHouseBelowASlope(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	belowSlope := func(x, y float64) float64 {
 		if y > 30 && y < 90 {

@@ -11,7 +11,7 @@ import (
 const anyRiver = "years = 10\nflows = { unit = 'm3/s', log_mean = 1, log_sd = 0.1, log_skew = 0 }\n"
 
 func TestABreachPassesAWeirsFlowHoweverItsLeveeRuns(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	slanting := func(x, y float64) float64 { return (y - x - 50) / math.Sqrt2 }
 	ring := func(x, y float64) float64 { return 100 - math.Hypot(max(math.Abs(x-122), 0), max(272-y, 0)) }

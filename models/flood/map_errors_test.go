@@ -10,7 +10,7 @@ import (
 )
 
 func TestFastModesMapOfChancesHasNoErrorOfSampling(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	dir, site := t.TempDir(), oneHouse(275, 0, "years = 100").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = [0.9, 1.1, 1.2]")
 	few, many := run(t, load(t, site, nil), dir, nil).Scenarios[1], run(t, load(t, site, study.WithYears(200_000)), dir, nil).Scenarios[1]
@@ -24,7 +24,7 @@ func TestFastModesMapOfChancesHasNoErrorOfSampling(t *testing.T) {
 }
 
 func TestAMapMayLieUnderEveryReferenceFlood(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	const hollow = 9 + 5
 	ground := func(x, y float64) float64 {

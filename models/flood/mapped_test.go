@@ -30,7 +30,7 @@ func TestLossIsLinearInTheLogarithmOfAMapsPeriod(t *testing.T) {
 }
 
 func TestABuildingLosesAsOftenAsItsCellIsWet(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	s := load(t, brook.Mapped("depth"), func(f *study.File) { f.Years, f.Uncertainty = 100_000, false })
 	got, chances := run(t, s, t.TempDir(), nil).Scenarios[0], map[string]bool{}
@@ -95,7 +95,7 @@ func TestDepthsBetweenTwoMaps(t *testing.T) {
 }
 
 func TestAMapsCostDoesNotDependOnTheYearsThatMeetIt(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	costs := func(seed, years int64) []MapLoss {
 		return run(t, load(t, brook.Mapped("depth"), func(f *study.File) { f.Seed, f.Years = seed, years }), t.TempDir(), nil).Scenarios[0].Maps
@@ -111,7 +111,7 @@ func TestAMapsCostDoesNotDependOnTheYearsThatMeetIt(t *testing.T) {
 }
 
 func TestTheErrorAtTheFirstMapsPeriodHoldsALongStudysLoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	tenYear := func(seed, years int64) PeriodLoss {
 		return run(t, load(t, brook.Mapped("depth"), func(f *study.File) { f.Seed, f.Years = seed, years }), t.TempDir(), nil).Scenarios[0].Losses[0]

@@ -69,7 +69,8 @@ func forEachTown(t *testing.T, check func(t *testing.T, with func(buildings stri
 }
 
 func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
-	tier.Long(t)
+	t.Parallel()
+	tier.Numerical(t)
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
 		alone, among := with(house), with(house+shed+"barn,350,150,HOME,0,9000000,0\n")
 		if alone.BuildingLoss[0] != among.BuildingLoss[0] || alone.BuildingChance[0] != among.BuildingChance[0] || alone.BuildingLoss[0] == 0 {
@@ -90,7 +91,8 @@ func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
 }
 
 func TestMapsHaveTheDepthsOfTheYears(t *testing.T) {
-	tier.Long(t)
+	t.Parallel()
+	tier.Numerical(t)
 	const gauges, apart = 300, 0.02
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
 		var buildings strings.Builder
@@ -130,7 +132,7 @@ func TestWaterThatIsTheSameEveryYearHasItsDepthOnEveryMap(t *testing.T) {
 }
 
 func TestABreachThatNoYearMeetsHasItsBuildingsAndItsRange(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := polders(0)
 	site["study.toml"], _, _ = strings.Cut(site["study.toml"], "[[reach]]")
@@ -141,7 +143,7 @@ func TestABreachThatNoYearMeetsHasItsBuildingsAndItsRange(t *testing.T) {
 }
 
 func TestFloodsThatAreStillRisingBehindABreachStopTheStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for name, site := range map[string]brook.Site{
 		"a reach that seldom fails": leveed(9).Append("study.toml", reach("town", 1050, 650, 101, 102, 0.1, 5)),

@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -17,7 +20,11 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 )
 
-func TestMain(m *testing.M) { pooltest.Main(m) }
+func TestMain(m *testing.M) {
+	// The tests run many studies at once, whose jobs have few shards. Two turns among them all would leave most cores idle.
+	localTurns = semaphore.NewWeighted(int64(2 + runtime.GOMAXPROCS(0)/5))
+	pooltest.Main(m)
+}
 
 // tidepool runs the program, and decodes what it prints.
 func tidepool[T any](t *testing.T, config string, args ...string) (printed T) {

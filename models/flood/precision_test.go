@@ -17,7 +17,7 @@ import (
 )
 
 func TestStudyRunsAsManyYearsAsItsPrecisionTakes(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	const precision = 0.002
 	site := brook.New().Replace("study.toml", "years = 2000", "precision = 0.002").Append("study.toml", scenarios)
@@ -37,7 +37,7 @@ func TestStudyRunsAsManyYearsAsItsPrecisionTakes(t *testing.T) {
 }
 
 func TestPrecisionGoesOnPastFloodsThatNoYearHasMet(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	dir := t.TempDir()
 	truth := run(t, load(t, seldomTopped(), study.WithYears(200_000)), dir, nil).Scenarios[0].AverageAnnualLoss
@@ -65,7 +65,7 @@ func TestEachRoundOfAPrecisionIsWholeShards(t *testing.T) {
 }
 
 func TestPrecisionEndsWhereNoYearHasALoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	s := load(t, oneHouse(425, 1.5, "precision = 0.01"), nil)
 	results, err := Run(t.Context(), s, t.TempDir(), oneRound{Local{}, s.Years})

@@ -38,7 +38,7 @@ breach_width = %v
 const meadow = "[[reach]]\nname = 'meadow'\nends = [[425, 175], [425, 75]]\nfragility = [[9, 0], [9.5, 0.9]]\nbreach_width = 20\n"
 
 func TestAReachThatSettlesDoesNotHideOneThatHasNot(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	_, err := Run(t.Context(), load(t, townAndMeadow(20, 0.05, 5).Append("study.toml", meadow), nil), t.TempDir(), Local{})
 	if err == nil || !strings.Contains(err.Error(), "floods in which a reach fails have not settled") {
@@ -47,7 +47,7 @@ func TestAReachThatSettlesDoesNotHideOneThatHasNot(t *testing.T) {
 }
 
 func TestAWeakReachDoesNotHideAStrongOne(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	alone := run(t, load(t, townAndMeadow(4, 0.0005, 40), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
 	if both := run(t, load(t, townAndMeadow(4, 0.0005, 40).Append("study.toml", meadow), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss; !(math.Abs(both/alone-1) < 0.02) {
@@ -56,7 +56,7 @@ func TestAWeakReachDoesNotHideAStrongOne(t *testing.T) {
 }
 
 func TestAnInnerDikeCountsEvenIfNoYearBreaksIt(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	loss := func(chance float64) float64 {
 		site := madeUp(8, 3, 100, func(x, _ float64) float64 { return []float64{0, 0, 5, -1, -1, 6, -4, -4}[int(x/100)] },
@@ -110,7 +110,7 @@ breach_width = 200
 }
 
 func TestAFloodGoesOnUntilItsBreachHasOpened(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(duration string, breachHours int) (*Results, error) {
 		site := townAndMeadow(4, 0.5, 40).Replace("study.toml", "duration_hours = 6", duration).Append("study.toml", fmt.Sprintln("breach_hours =", breachHours))
@@ -130,7 +130,7 @@ func TestAFloodGoesOnUntilItsBreachHasOpened(t *testing.T) {
 }
 
 func TestAReachIsNotBlamedForLandThatItsWaterNeverReaches(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	got := run(t, load(t, townAndMeadow(4, 0.3, 40).Append("study.toml", meadow), nil), t.TempDir(), nil).Scenarios[0]
 	if town, meadow := got.Reaches[0], got.Reaches[1]; meadow.Chance == 0 || meadow.Loss != 0 || math.Abs(town.Loss/got.AverageAnnualLoss-1) > 1e-6 {

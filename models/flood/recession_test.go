@@ -35,7 +35,7 @@ reach = [{ name = "town", ends = [[450, 250], [450, 450]], fragility = [[7.5, 0]
 }
 
 func TestAFlowThatIsStillFallingAtItsLastRowFillsNoPolder(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	want := run(t, load(t, lowPolder(2, 20), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss
 	if got := run(t, load(t, lowPolder(2, 8), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss; !(math.Abs(got/want-1) < 0.02) {
@@ -51,7 +51,7 @@ func TestAFlowThatIsStillFallingAtItsLastRowFillsNoPolder(t *testing.T) {
 }
 
 func TestASurgeThatIsStillFallingAtItsLastRowFillsNoPolder(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	loss := func(hours int) float64 {
 		series := "hours,tide_m,storm_m\n0,0,0\n"

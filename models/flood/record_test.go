@@ -66,7 +66,7 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 }
 
 func TestOnlyAScenarioWhoseYearsDoDamageHasARange(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	with := func(floor float64, scenario string) []Scenario {
 		site := oneHouse(275, floor, "years = 50").Replace("study.toml", "sizes = 12", "sizes = 12, record_years = 20")
@@ -80,7 +80,7 @@ func TestOnlyAScenarioWhoseYearsDoDamageHasARange(t *testing.T) {
 }
 
 func TestYearsWithoutDamageStateNoRange(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := oneHouse(275, 20, "years = 16\nmode = 'full'").Replace("study.toml", "sizes = 12", "record_years = 20")
 	for _, s := range run(t, load(t, site.Append("study.toml", "[[scenario]]\nname = 'stilts'\nraise_floors = 1"), nil), t.TempDir(), nil).Scenarios {

@@ -45,7 +45,7 @@ func yearsOf(t *testing.T, s *study.Study) func(seed [32]byte, years int) ([]flo
 }
 
 func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	s, years := load(t, brook.New(), nil), 10_000
 	if *muncieYears > 0 {

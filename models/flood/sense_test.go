@@ -15,7 +15,7 @@ import (
 )
 
 func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	early := brook.New().Replace("study.toml", "duration_hours = 3", "duration_hours = 1")
 	for _, c := range []struct {
@@ -56,7 +56,7 @@ func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
 }
 
 func TestHigherSeaRaisesEveryYearsLoss(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	results := run(t, load(t, brook.Coast().Append("study.toml", "[[scenario]]\nname = 'rise'\nsea_rise = 0.3"), nil), t.TempDir(), nil)
 	baseline, rise := results.Scenarios[0], results.Scenarios[1]
@@ -73,7 +73,7 @@ func TestHigherSeaRaisesEveryYearsLoss(t *testing.T) {
 }
 
 func TestBuildingLosesTheSameAloneAsInAStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := brook.New()
 	among := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].BuildingLoss[4]
@@ -105,7 +105,7 @@ hydraulics = { duration_hours = 12 }
 }
 
 func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := slowPolder()
 	for _, mode := range []string{"fast", "full"} {
@@ -117,7 +117,7 @@ func TestATownThatIsStillFillingOverItsLeveeStopsTheStudy(t *testing.T) {
 }
 
 func TestAPolderThatHasYetToReachItsFloorsStopsTheStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := madeUp(12, 16, 100, func(x, y float64) float64 {
 		switch {
@@ -145,7 +145,7 @@ hydraulics = { duration_hours = 4 }
 }
 
 func TestAPolderThatHasYetToReachItsHouseStopsTheStudy(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for _, c := range []struct{ gap, hours float64 }{{10, 4}, {10.3, 12}} {
 		site := madeUp(12, 16, 100, func(x, y float64) float64 {
@@ -189,7 +189,7 @@ func TestOneYearThatHasJustToppedALeveeStopsNoStudy(t *testing.T) {
 }
 
 func TestBuildingsThatNeverFloodHideNoUnsettledFlood(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	site := slowPolder().Append("buildings.csv", "city,150,350,RES,0.3,20000000000,0\n")
 	results, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
@@ -225,7 +225,7 @@ breach_hours = 0.5
 }
 
 func TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	loss := func(hours *float64) float64 {
 		s := load(t, longPolder(), func(f *study.File) { f.Hydraulics.DurationHours = hours })
@@ -238,7 +238,7 @@ func TestAFloodGoesOnAfterItsSeriesUntilItsPolderHasFilled(t *testing.T) {
 }
 
 func TestAHydrographThatIsCutOffIsNotHeld(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for _, rows := range []string{"0,85\n1.5,100\n3,86\n", "0,0\n3,100\n", "0,100\n3,90\n"} {
 		site := longPolder().Replace("series.csv", "0,10\n1.5,100\n3,12\n", rows)
@@ -273,7 +273,7 @@ culvert = [{ ends = [[1050, 450], [850, 450]], diameter = 2, barrels = 3, length
 }
 
 func TestASeriesThatEndsAtHighTideLosesWhatOneWithMoreTidesDoes(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	loss := func(hours int) float64 {
 		return run(t, load(t, houseByALagoon(hours), nil), t.TempDir(), nil).Scenarios[0].AverageAnnualLoss

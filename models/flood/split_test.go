@@ -111,7 +111,7 @@ func TestTheErrorOfTheCellsIsMeasuredOnAWindingRiver(t *testing.T) {
 }
 
 func TestAnErrorThatWasNotMeasuredIsNotGiven(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	s := load(t, brook.Fine(2), func(f *study.File) { f.Hydraulics.Subgrid, f.Years = new(2), 1000 })
 	if stated := run(t, s, t.TempDir(), nil).Cells.SplitError; stated != nil {

@@ -132,7 +132,7 @@ func TestTheFirstMapsPeriodHasItsLoss(t *testing.T) {
 
 func TestARarerFloodNeverCostsLess(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	level := formula(func(score, draw float64) float64 { return min(max(score-2, 0), 0.1) * (1 + draw) })
 	for seed := range 40 {
 		if losses := level.simulate(seed, 4000).Losses; !slices.IsSortedFunc(losses, func(a, b PeriodLoss) int { return cmp.Compare(a.Loss, b.Loss) }) {

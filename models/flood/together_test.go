@@ -12,7 +12,7 @@ import (
 
 func TestAPierThatTheSeaSeldomDamagesIsPricedBesideARiver(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	site := brook.Estuary().Replace("study.toml", "river_sea = 0.5", "river_sea = -0.5").Append("buildings.csv", "pier,1450,450,,HOME,2.3,200000,0\n")
 	r := run(t, load(t, site, func(f *study.File) { f.Years = 32 }), t.TempDir(), nil)
 	if chance := r.Scenarios[0].BuildingChance[12]; r.LeftOut != nil || chance < 0.1 || chance > 0.7 {
@@ -23,7 +23,7 @@ func TestAPierThatTheSeaSeldomDamagesIsPricedBesideARiver(t *testing.T) {
 // The sea fills this land like a bath, so the cells' size cannot matter.
 func TestTheCellsErrorFollowsTheSeaWhereTheRiverDoesNoDamage(t *testing.T) {
 	t.Parallel()
-	tier.Long(t)
+	tier.Numerical(t)
 	site := brook.Estuary().Replace("study.toml", "river_sea = 0.5", "river_sea = 0").Replace("study.toml", "log_mean = 2", "log_mean = -0.5")
 	r := run(t, load(t, site, func(f *study.File) { f.Years = 32 }), t.TempDir(), nil)
 	if stated := *r.Cells.SplitError; stated > 0.1 || r.Scenarios[0].AverageAnnualLoss == 0 {

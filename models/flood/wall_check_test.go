@@ -80,7 +80,7 @@ levee = [{ line = [[290, 239], [290, 170], [300, 170]], crest = 15 }, { line = [
 }
 
 func TestNoBenefitIsStatedForAWallWhoseGapTheCellsClose(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	for gap, holds := range map[float64]bool{0: true, 3: false} {
 		results := run(t, load(t, hamlet(gap, "[[scenario]]\nname = 'stilts'\nraise_floors = 1").Replace("study.toml", "years = 1000", "precision = 0.2"), nil), t.TempDir(), nil)
@@ -102,7 +102,7 @@ func TestNoBenefitIsStatedForAWallWhoseGapTheCellsClose(t *testing.T) {
 
 // The dike is too high for any flood, so the wall matters only once that has failed.
 func TestAWallBehindADikeIsCheckedWithThatBreached(t *testing.T) {
-	tier.Long(t)
+	tier.Numerical(t)
 	t.Parallel()
 	polder := func(x, y float64) float64 {
 		if y > 120 && y < 150 {

@@ -204,6 +204,7 @@ func checkCoverage(t *testing.T, what string, truth []estimate, studies [][]esti
 }
 
 func TestTheErrorsOfWeightedYearsHold(t *testing.T) {
+	t.Parallel()
 	tier.Numerical(t)
 	for _, name := range slices.Sorted(maps.Keys(standIns)) {
 		t.Run(name, func(t *testing.T) {

@@ -81,10 +81,14 @@ func TestFrozenExportsVerify(t *testing.T) {
 	}
 	for method := 1; method <= releasedMethods(); method++ {
 		t.Run(fmt.Sprint("method ", method), func(t *testing.T) {
+			t.Parallel()
 			for _, export := range frozenExports(t, method) {
-				if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
-					t.Errorf("%s: %v\nRegulators hold files like this one, so a change needs a new method.", export.Name, err)
-				}
+				t.Run(export.Name, func(t *testing.T) {
+					t.Parallel()
+					if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
+						t.Errorf("%v\nRegulators hold files like this one, so a change needs a new method.", err)
+					}
+				})
 			}
 		})
 	}
