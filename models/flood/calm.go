@@ -79,7 +79,7 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 		return err
 	}
 	losses := roughAverages(ladder, &p.study.Scenarios[0].Portfolio)
-	if plan.inDoubt = slices.Concat(found.unsure, found.likelyDry); len(found.wet) > 0 {
+	if plan.inDoubt = found.unsure; len(found.wet) > 0 {
 		plan.LeftOut = p.describeBuildings(found.wet, losses)
 	}
 	for _, row := range found.wet {
@@ -95,8 +95,8 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 
 // calmRows are those of the buildings that the yearly flood damages, and that a calm day may wet. See journal/calm-day.md.
 type calmRows struct {
-	wet, unsure, likelyDry []int
-	keys                   []string // that would settle the unsure ones
+	wet, unsure []int
+	keys        []string // that would settle the unsure ones
 }
 
 func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved) (found calmRows, err error) {
@@ -107,30 +107,26 @@ func (p planner) sortByCalmDays(ctx context.Context, plan *Plan, ladder []solved
 		}
 		return wet, dry
 	}
-	byDepth := func(rows []int) (deep, shallow []int) {
-		return partRows(rows, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
-	}
 	calm, dry := &p.study.Calm, []int(nil)
-	found.keys = slices.Clone(calm.Keys)
+	found.keys = calm.Keys
 	found.wet, dry = part("calm", calm.Low, calm.Low.Flows, damaged, len(calm.Keys) == 0)
 	if len(calm.Keys) > 0 {
 		found.unsure, dry = part("calm_high", calm.High, calm.High.Flows, dry, true)
 	}
 	if !slices.Equal(calm.Dry, calm.Low.Flows) {
-		deep, shallow := byDepth(found.wet)
+		deep, shallow := partRows(found.wet, func(row int) bool { return yearly.depths[1+row] > deepestLivedWith })
 		stillWet, onlyByGuess := part("calm_dry", calm.Low, calm.Dry, shallow, false)
 		found.wet, found.unsure = slices.Sorted(slices.Values(append(deep, stillWet...))), append(found.unsure, onlyByGuess...)
 	}
 	if calm.FarEbb != nil {
 		stillWet, onlyByGuess := part("calm_ebb", *calm.FarEbb, calm.Low.Flows, found.wet, len(calm.Keys) == 0)
 		if found.wet, found.unsure = stillWet, append(found.unsure, onlyByGuess...); len(onlyByGuess) > 0 {
-			found.keys = append(found.keys, "a sea.level that shows an ordinary tide's ebb between two high waters")
+			found.keys = calm.KeysWithTide()
 		}
 	}
 	if !slices.Equal(calm.Steady, calm.High.Flows) {
 		covered, _ := part("calm_steady", calm.High, calm.Steady, dry, false)
-		deep, shallow := byDepth(covered)
-		found.unsure, found.likelyDry = append(found.unsure, deep...), shallow
+		found.unsure = append(found.unsure, covered...)
 	}
 	return found, err
 }

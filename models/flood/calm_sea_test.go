@@ -72,11 +72,36 @@ sea = { edge = "west", level = "storm_m", cut_off = "wet", location = 2.6, scale
 func TestATableOfSurgesIsNotTakenToShowLowWater(t *testing.T) {
 	t.Parallel()
 	tier.Numerical(t)
-	if got := whoIsLeftOut(t, surgeOver(0), "fast"); !strings.HasSuffix(got, "between two high waters") {
-		t.Errorf("over the mean sea: %s", got)
+	const unsure, river = "as sea.tide", `
+inflow = { edge = "east", from = 100, to = 200, calm_flow = 0 }
+flows = { unit = "m3/s", log_mean = -1, log_sd = 0.1, log_skew = 0, sizes = 2, extra_sizes = 0 }`
+	withTide := func(metres float64) brook.Site {
+		site := surgeOver(1).Replace("study.toml", "calm_level = 1", "tide = 'tide_m'")
+		site["s.csv"] = hourly("hours,tide_m,storm_m", 75, func(h float64) string {
+			tide := 1 - metres*(1+math.Sin(h*math.Pi/6))/2
+			return fmt.Sprintf("%.3f,%.3f", tide, tide+2*math.Exp(-(h-33)*(h-33)/144))
+		})
+		return site
 	}
-	if got := whoIsLeftOut(t, surgeOver(1), "fast"); got != "[low]" {
-		t.Errorf("over a sea with no tide: %s", got)
+	underARiver := func(site brook.Site) brook.Site {
+		return site.Replace("study.toml", "location = 2.6, scale = 0.15, shape = 0, sizes = 2, extra_sizes = 0, ", "").Append("study.toml", river)
+	}
+	for name, c := range map[string]struct {
+		site brook.Site
+		want string
+	}{
+		"over the mean sea":             {surgeOver(0), unsure},
+		"over high tide":                {surgeOver(1), unsure},
+		"with no calm_level":            {surgeOver(1).Replace("study.toml", ", calm_level = 1", ""), unsure},
+		"under a river's floods":        {underARiver(surgeOver(1)), unsure},
+		"deep in the lagoon":            {surgeOver(1).Replace("buildings.csv", "650,450", "650,250"), "[low]"},
+		"with a tide":                   {withTide(2), "nobody"},
+		"with no tide":                  {withTide(0), "[low]"},
+		"with no tide, under a river's": {underARiver(withTide(0)), "[low]"},
+	} {
+		if got := whoIsLeftOut(t, c.site, "fast"); !strings.HasSuffix(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
 	}
 }
 

@@ -104,10 +104,11 @@ func TestEveryKindOfInflowHasACalmDay(t *testing.T) {
 	const sea = "flows = { unit = 'm3/s' }\nsea = { edge = 'west', below = -2, level = 'storm_m', calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }\n"
 	const series = "hours,storm_m,from_nothing_m3s,from_base_m3s,top_m3s\n0,-3.5,0,2,1000\n2,-2,1200,5000,1200\n3,-2,1200,5000,1200\n5,-3.5,0,2,1000\n"
 	for flow, want := range map[string]string{
-		"1200":                   "[channel]",
+		"300":                    "[channel]",
+		"1200":                   "as its calm_flow", // all of it covers the flat
 		"'from_nothing_m3s'":     "[channel]",
 		"'from_base_m3s'":        "[channel]",
-		"'top_m3s'":              "[channel]",
+		"'top_m3s'":              "as its calm_flow",
 		"5000":                   "give each inflow's usual flow as its calm_flow", // a quarter of it covers the flat
 		"5000, calm_flow = 20":   "[channel]",
 		"5000, calm_flow = 1250": "[channel flat]",
@@ -218,13 +219,15 @@ func TestABuildingThatASteadyFlowCoversIsRefusedOrIsPartOfTheError(t *testing.T)
 sea = { edge = "west", below = -2, level = "storm_m", calm_level = -3.5, location = -2, scale = 0.1, shape = 0, sizes = 3, extra_sizes = 0 }
 inflow = { edge = "east", from = 100, to = 200, flow = `+flow+" }", "hours,storm_m\n0,-3.5\n2,-2\n5,-3.5\n")
 	}
-	if got := whoIsLeftOut(t, with("2400"), "fast"); !strings.HasSuffix(got, "as its calm_flow") {
-		t.Errorf("in deep water: %s", got)
-	}
-	for flow, inDoubt := range map[string]float64{"1200": 1, "1200, calm_flow = 20": 0} {
-		if got := run(t, load(t, with(flow), nil), t.TempDir(), nil).Scenarios[0]; got.AverageAnnualLoss == 0 || got.Errors.Calm != inDoubt*got.BuildingLoss[0] {
-			t.Errorf("with flow = %s, the loss is %v, with the errors %+v", flow, got.AverageAnnualLoss, got.Errors)
+	for flow, want := range map[string]string{"2400": "as its calm_flow", "1200": "as its calm_flow", "1200, calm_flow = 20": "nobody", "1200, calm_flow = 1200": "[flat]"} {
+		if got := whoIsLeftOut(t, with(flow), "fast"); !strings.HasSuffix(got, want) {
+			t.Errorf("with flow = %s: got %s, want %s", flow, got, want)
 		}
+	}
+	// Beside a far larger loss, which only rarer seas bring, the doubt does not matter.
+	site := with("1200").Replace("study.toml", "scale = 0.1", "scale = 1").Append("buildings.csv", "plant,450,350,RES,0,9e9,0\n")
+	if got := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]; got.Errors.Calm == 0 || got.Errors.Calm != got.BuildingLoss[0] {
+		t.Errorf("the building loses %v, and the errors are %+v", got.BuildingLoss[0], got.Errors)
 	}
 }
 

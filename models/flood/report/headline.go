@@ -42,7 +42,7 @@ func describeInTheWater(results *flood.Results) (facts []Fact) {
 	}
 	if errors := results.Scenarios[0].Errors; errors != nil && errors.Calm > 0 {
 		facts = append(facts, Fact{"Calm day", fmt.Sprintf("Buildings that may stand in the water on a calm day are priced, and make %s of the average annual loss. "+
-			"To settle that, give each inflow's usual flow as its calm_flow, and any sea's tide or calm_level. A fixed flow is otherwise taken for a flood.", Money(results.Currency).Short(errors.Calm))})
+			"To settle that, give each inflow's usual flow as its calm_flow, and any sea's tide or calm_level.", Money(results.Currency).Short(errors.Calm))})
 	}
 	for _, s := range results.Scenarios {
 		if s.NewlyInTheSea > 0 {

@@ -11,6 +11,9 @@ import (
 // A river's usual flow lies between these shares of its peak in a yearly flood. The first suits a flashy creek, and the second a large river.
 const leastCalmShare, mostCalmShare = 0.02, 0.25
 
+// largeTide is a range, in metres, that the tides of most coasts stay within.
+const largeTide = 4
+
 // A CalmDay is the baseline's water when there is no flood.
 type CalmDay struct {
 	Flows []hydro.Point // one for each inflow, where the size is that of the yearly flood
@@ -27,8 +30,16 @@ type Calm struct {
 	Keys []string
 	// Beyond those lie two less likely readings of the inflows: that they are usually Dry, and that one which never falls is not in flood at all.
 	Dry, Steady []hydro.Point
-	// FarEbb is the low day with a lower low water, if the table shows no tide. Its lowest row may then be the mean sea.
+	// FarEbb is the low day with a lower low water, if the table shows no tide. Its lowest row may then be the mean sea, or a high tide.
 	FarEbb *CalmDay
+}
+
+const calmLevelKey = "the level of an ordinary high tide as sea.calm_level"
+
+// KeysWithTide returns those that would also settle how far the sea ebbs.
+func (c *Calm) KeysWithTide() []string {
+	others := slices.DeleteFunc(slices.Clone(c.Keys), func(key string) bool { return key == calmLevelKey })
+	return append(others, "a column of the ordinary tide, or of one level if the coast has none, as sea.tide")
 }
 
 func (l *loader) calm(river *hydro.River) error {
@@ -81,7 +92,10 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	case f.Tide != "" && f.CalmLevel != nil:
 		return errors.New("sea.tide is the sea of a calm day already; delete sea.calm_level")
 	case f.Tide != "":
-		levels, high = river.Sea.Level, highestOf(river.Sea.Level)
+		var tide []float64
+		if tide, err = l.levels("sea.tide", f.Tide); err == nil {
+			levels, high = l.fixed(tide), slices.Max(tide)
+		}
 	case f.CalmLevel != nil:
 		high, err = l.elevation.toSI(*f.CalmLevel), checkBounds(l.elevation.aboveDatum("sea.calm_level", *f.CalmLevel))
 	case l.file.seaDrives(): // its column holds a storm, whose lull could pass for an ebb
@@ -94,14 +108,16 @@ func (l *loader) calmSea(river *hydro.River) (err error) {
 	}
 	until, lowest := hydro.SettlingEnd(max(river.Seconds, river.MostSeconds)), extremesOf(levels).least
 	c.Low.Sea = ordinaryTide(levels, high, until)
-	if f.CalmLevel != nil && len(storm) > 1 && deepestEbb(storm) < leastTide && high-lowest >= leastTide {
-		tide := hydro.Series{{Base: lowest - (high - lowest)}, {Seconds: TideSeconds / 2, Base: high}}
-		c.FarEbb = &CalmDay{Sea: ordinaryTide(tide, high, until), HighestPool: &lowest}
+	showsOnlyASurge := highestOf(storm)-lowest >= leastTide && deepestEbb(storm) < leastTide
+	if f.Tide == "" && showsOnlyASurge {
+		mean := min(lowest, high-largeTide/2)
+		tide := hydro.Series{{Base: mean}, {Seconds: TideSeconds / 4, Base: high}, {Seconds: TideSeconds * 3 / 4, Base: mean - (high - mean)}}
+		c.FarEbb = &CalmDay{Sea: ordinaryTide(tide, high, until), HighestPool: &mean}
 	}
 	if c.High.Sea = c.Low.Sea; known {
 		return nil
 	}
-	c.High.Sea, c.Keys = ebbing(storm), append(c.Keys, "the level of an ordinary high tide as sea.calm_level")
+	c.High.Sea, c.Keys = ebbing(storm), append(c.Keys, calmLevelKey)
 	if l.file.seaDrives() { // its tide may make nearly all of the yearly level
 		c.High.Sea, c.High.Surge = ebbing(river.Sea.Level), river.Sea.Surge
 	}

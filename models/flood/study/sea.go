@@ -72,8 +72,6 @@ func highestOf(fixed hydro.Series) float64 {
 func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 	name, isColumn := f.Level.(string)
 	switch value, isNumber := number(f.Level); {
-	case f.Tide != "" && !l.file.seaDrives():
-		return errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
 	case isNumber && !l.file.seaDrives():
 		sea.Level = hydro.Series{{Base: l.elevation.toSI(value)}}
 		return checkBounds(l.elevation.aboveDatum("sea.level", value))
