@@ -69,7 +69,6 @@ func forEachTown(t *testing.T, check func(t *testing.T, with func(buildings stri
 }
 
 func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
-	t.Parallel()
 	tier.Numerical(t)
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
 		alone, among := with(house), with(house+shed+"barn,350,150,HOME,0,9000000,0\n")
@@ -91,7 +90,6 @@ func TestOtherBuildingsChangeNeitherTheWaterNorABuildingsLoss(t *testing.T) {
 }
 
 func TestMapsHaveTheDepthsOfTheYears(t *testing.T) {
-	t.Parallel()
 	tier.Numerical(t)
 	const gauges, apart = 300, 0.02
 	forEachTown(t, func(t *testing.T, with func(string) Scenario) {
