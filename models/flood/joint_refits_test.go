@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -103,7 +104,10 @@ func TestCorrelatedPeaksKeepTheirRange(t *testing.T) {
 			if correlation < 0 && name == "both peaks" { // which never come
 				continue
 			}
-			checkRanges(t, name, correlation, loss)
+			t.Run(fmt.Sprint(name, " ", correlation), func(t *testing.T) {
+				t.Parallel()
+				checkRanges(t, name, correlation, loss)
+			})
 		}
 	}
 }

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -37,8 +40,8 @@ func onBothCells(t *testing.T, town town) (coarse, fine *Results, err error) {
 func TestAWallsBenefitHoldsOnCellsAFifthOfTheSizeOrIsNotStated(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
-	unsure := 0
-	for seed := range uint64(*towns) {
+	var unsure atomic.Int64
+	try := func(seed uint64) {
 		town := randomTown(seed)
 		results, fine, err := onBothCells(t, town)
 		if err != nil && strings.Contains(err.Error(), "settled") {
@@ -48,19 +51,25 @@ func TestAWallsBenefitHoldsOnCellsAFifthOfTheSizeOrIsNotStated(t *testing.T) {
 		}
 		if err != nil {
 			t.Errorf("town %d: %v", seed, err)
-			continue
+			return
 		}
 		saved, loss := benefits(results)
 		want, fineLoss := benefits(fine)
 		got, want, stated := saved/loss, want/fineLoss, results.Scenarios[1].Difference
 		t.Logf("town %d: the wall saves %.3f of the loss, and %.3f on small cells; %+v", seed, got, want, results.Scenarios[1].Walls)
 		if stated == nil {
-			unsure++
+			unsure.Add(1)
 		} else if math.Abs(got-want) > 0.25*max(math.Abs(got), math.Abs(want))+0.05 {
 			t.Errorf("town %d: %s is said to save %.3f of the loss, and saves %.3f on small cells", seed, town.levee, got, want)
 		}
 	}
-	if 10*unsure > *towns && !*wallsAnywhere {
+	var group errgroup.Group
+	group.SetLimit(4)
+	for seed := range uint64(*towns) {
+		group.Go(func() error { try(seed); return nil })
+	}
+	_ = group.Wait() // none fails
+	if unsure := int(unsure.Load()); 10*unsure > *towns && !*wallsAnywhere {
 		t.Errorf("the study cannot tell for %d walls of %d", unsure, *towns)
 	}
 }
