@@ -34,7 +34,7 @@ const (
 type LeftOut struct {
 	IDs   []string `json:"ids"`
 	Value float64  `json:"value"`
-	// Loss is about what they would add to the baseline's average, with central curves and levees that hold.
+	// Loss is about what they would add to the baseline's average, with levees that hold.
 	Loss float64 `json:"average_annual_loss"`
 	Rows []int   `json:"-"` // among the study's buildings, in order
 }
@@ -82,6 +82,33 @@ func (p planner) findInTheWater(ctx context.Context, plan *Plan) error {
 	if plan.inDoubt = found.unsure; len(found.wet) > 0 {
 		plan.LeftOut = p.describeBuildings(found.wet, losses)
 	}
+	// A ladder's levees all hold, and a draft's has one flood. So in full mode only years show the whole loss.
+	if p.study.Mode == sim.Full && p.checkDoubt(found, losses) != nil {
+		if losses, err = p.lossesOfFewYears(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return p.checkDoubt(found, losses)
+}
+
+// lossesOfFewYears returns each building's average in the baseline.
+func (p planner) lossesOfFewYears(ctx context.Context, plan *Plan) ([]float64, error) {
+	brief := *p.study
+	brief.Years, brief.YearsPerShard = 2*fewestYears, 1
+	job, err := yearsJob(&brief, &p.study.Scenarios[0], p.dir, "-calm", new(ScenarioJobs))
+	if err != nil {
+		return nil, err
+	}
+	job.ofBaseline = false // it prices the buildings in the water, so it is no loss so far
+	if err := p.run(ctx, job); err != nil {
+		return nil, err
+	}
+	plan.Trials = append(plan.Trials, job)
+	return readYears(&brief, yearsJobs{job}).BuildingLoss, nil
+}
+
+// checkDoubt takes every building's average loss, and refuses if the unsure ones have too much of it.
+func (p planner) checkDoubt(found calmRows, losses []float64) error {
 	for _, row := range found.wet {
 		losses[row] = 0
 	}
@@ -147,7 +174,7 @@ func partRows(rows []int, test func(row int) bool) (passed, failed []int) {
 func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved) (rows []int, yearly solved, err error) {
 	baseline := &p.study.Scenarios[0]
 	larger := slices.IndexFunc(ladder, func(flood solved) bool { return flood.chance <= yearlyChance })
-	harmless := larger >= 0 && roughLoss(ladder[larger].depths[1:], &baseline.Portfolio) == 0
+	harmless := larger >= 0 && damagedBy(ladder[larger], &baseline.Portfolio) == nil
 	if river := &baseline.Site.River; harmless || len(river.Inflows)+len(river.Sea.Cells) == 0 {
 		return nil, yearly, nil
 	}
@@ -158,13 +185,18 @@ func (p planner) damagedYearly(ctx context.Context, plan *Plan, ladder []solved)
 		return nil, yearly, err
 	}
 	plan.Trials = append(plan.Trials, job)
-	depths := job.Result.Outputs[sim.DepthsOutput].Floats(0)
-	for row, depth := range depths[1:] {
-		if roughBuildingLoss(depth, row, &baseline.Portfolio) > 0 {
+	yearly.depths = job.Result.Outputs[sim.DepthsOutput].Floats(0)
+	return damagedBy(yearly, &baseline.Portfolio), yearly, nil
+}
+
+// damagedBy returns the rows of the buildings that a flood damages with their floors as given.
+func damagedBy(flood solved, portfolio *damage.Portfolio) (rows []int) {
+	for row := range portfolio.Buildings {
+		if lossWithFloors(givenFloor, flood.depths[1+row], row, portfolio) > 0 {
 			rows = append(rows, row)
 		}
 	}
-	return rows, solved{depths: depths}, nil
+	return rows
 }
 
 // partByWater solves a calm day, to find which of some buildings it wets. What the last such day leaves dry is priced,

@@ -310,3 +310,22 @@ sea = { edge = "east", level = "storm_m", tide = "tide_m", location = 1.5, scale
 		t.Error(got)
 	}
 }
+
+// The shed may stand in the river. All of the town's loss comes through a breach.
+func TestABuildingInDoubtIsSetAgainstTheLossBehindALeveeToo(t *testing.T) {
+	t.Parallel()
+	tier.Long(t)
+	for value, want := range map[string]string{"50": "<nil>", "50000": "as its calm_flow"} {
+		site := madeUp(10, 7, 50, func(x, y float64) float64 { return x/1000 + []float64{0.8, 0.8, 4.5, 0, 0.25, 2, 5}[int(y/50)] },
+			"town,275,75,RES,0.3,3000000,0\nshed,225,225,RES,0,"+value+",0\n", `years = 32
+flows = { unit = "m3/s", log_mean = 1.9, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "east", from = 150, to = 200 }
+outflow = [{ edge = "west", from = 150, to = 350, slope = 0.001 }]
+reach = [{ name = "dike", ends = [[226, 176], [226, 76]], fragility = [[1.3, 0], [3, 0.9]], breach_width = 40 }]`)
+		_, err := Run(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+		_, draftErr := RunDraft(t.Context(), load(t, site, nil), t.TempDir(), Local{})
+		if !strings.HasSuffix(fmt.Sprint(err), want) || !strings.HasSuffix(fmt.Sprint(draftErr), want) {
+			t.Errorf("with a shed of %s, the study gives %v, and its draft %v", value, err, draftErr)
+		}
+	}
+}

@@ -67,7 +67,7 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 	ofPeriod, floods := func(int) Errors { return Errors{} }, floodsOf(jobs.Maps)
 	if rungs, isFast := s.passed.(wetRungs); isFast {
 		ladder := ladderErrors{rungs, portfolio}
-		b.ladder, b.cut = ladder.ofAverage(s.AverageAnnualLoss)
+		b.ladder, b.cut = ladder.ofAverage()
 		ofPeriod, floods = ladder.ofPeriod, slices.Clone(rungs.floods)
 	} else if s.weighted != nil {
 		unrest, perYear := sim.ReadUnrest(jobs.allYears().sums(sim.UnrestOutput)), cents*float64(plan.Study.Years)

@@ -20,12 +20,9 @@ const negligibleRise = 1e-6
 const fewestToBend = 8
 
 // ofAverage returns how far the first may move each building's average loss, and what the second adds to the whole.
-func (l ladderErrors) ofAverage(average float64) (between []float64, later float64) {
+func (l ladderErrors) ofAverage() (between []float64, later float64) {
 	between = make([]float64, len(l.portfolio.Buildings))
-	perCent := 1.0 / cents
-	if rough := total(roughAverages(l.floods, l.portfolio)); rough > 0 { // drawn floors can lose far more than central ones
-		perCent *= max(average/rough, 1)
-	}
+	const perCent = 1.0 / cents
 	for rung, share := range l.shares {
 		later += float64(share * perCent * l.laterLoss(rung))
 	}

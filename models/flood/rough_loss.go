@@ -1,10 +1,6 @@
 package flood
 
-import (
-	"slices"
-
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
-)
+import "github.com/tidepool-compute/tidepool/models/flood/damage"
 
 // The host prices a ladder roughly, to judge its floods before any year has run.
 
@@ -21,7 +17,7 @@ func sharesOfYears(floods []solved, chanceOf func(flood solved) float64) []float
 	return shares
 }
 
-// roughLoss returns the cents that some depths at the buildings cost if nothing is drawn.
+// roughLoss returns the cents that some depths at the buildings cost, on average over the floors and curves that a year can draw.
 func roughLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
 	for i := range portfolio.Buildings {
 		cents += roughBuildingLoss(depths[i], i, portfolio)
@@ -40,12 +36,38 @@ func roughAverages(floods []solved, portfolio *damage.Portfolio) []float64 {
 	return divided(losses, cents)
 }
 
-func roughBuildingLoss(overGround float64, building int, portfolio *damage.Portfolio) (cents float64) {
-	b := &portfolio.Buildings[building]
-	if depth, kind := overGround-b.Floor, &portfolio.Occupancies[b.Occupancy]; overGround > damage.WetDepth && depth >= b.Onset {
-		return float64(b.Structure*centralShare(kind.Structure.Points, depth)) + float64(b.Contents*centralShare(kind.Contents.Points, depth))
+// A floorDraw is a first floor that lies so many deviations too low, and the chance that it stands for.
+type floorDraw struct{ lower, chance float64 }
+
+var (
+	givenFloor = []floorDraw{{0, 1}}
+	// drawnFloors reach as far as the years' draws do, since all of a loss may come from the lowest.
+	drawnFloors = []floorDraw{
+		{-2.4, 0.01993}, {-1.6, 0.08874}, {-0.8, 0.23175}, {0, 0.31915}, {0.8, 0.23175}, {1.6, 0.08874}, {2.4, 0.01792}, {3.2, 0.00191}, {4, 0.00011},
 	}
-	return 0
+)
+
+func roughBuildingLoss(overGround float64, building int, portfolio *damage.Portfolio) (cents float64) {
+	if portfolio.Occupancies[portfolio.Buildings[building].Occupancy].FloorSD == 0 {
+		return lossWithFloors(givenFloor, overGround, building, portfolio)
+	}
+	return lossWithFloors(drawnFloors, overGround, building, portfolio)
+}
+
+// lossWithFloors takes them from the highest down.
+func lossWithFloors(floors []floorDraw, overGround float64, building int, portfolio *damage.Portfolio) (cents float64) {
+	if overGround <= damage.WetDepth {
+		return 0
+	}
+	b := &portfolio.Buildings[building]
+	kind := &portfolio.Occupancies[b.Occupancy]
+	structure, contents := curveWalk{points: kind.Structure.Points}, curveWalk{points: kind.Contents.Points}
+	for _, floor := range floors {
+		if depth := overGround - b.Floor + float64(floor.lower*kind.FloorSD); depth >= b.Onset {
+			cents += float64(floor.chance * (float64(b.Structure*structure.shareAt(depth)) + float64(b.Contents*contents.shareAt(depth))))
+		}
+	}
+	return cents
 }
 
 // laterLossIsNegligible reports whether the floods, by going on, would cost no building more than losing it once in a million years.
@@ -65,14 +87,29 @@ func laterLossIsNegligible(floods []solved, shares []float64, portfolio *damage.
 	return true
 }
 
-func centralShare(curve []damage.Point, depth float64) float64 {
-	next := slices.IndexFunc(curve, func(p damage.Point) bool { return p.Depth > depth })
-	switch {
-	case next == 0 || len(curve) == 0:
-		return 0
-	case next < 0:
-		return curve[len(curve)-1].Share.Mode
+// A curveWalk reads a curve at ever greater depths.
+type curveWalk struct {
+	points []damage.Point
+	next   int
+}
+
+func (w *curveWalk) shareAt(depth float64) float64 {
+	for w.next < len(w.points) && w.points[w.next].Depth <= depth {
+		w.next++
 	}
-	from, to := &curve[next-1], &curve[next]
-	return from.Share.Mode + (to.Share.Mode-from.Share.Mode)*(depth-from.Depth)/(to.Depth-from.Depth)
+	if w.next == 0 {
+		return 0
+	}
+	from := &w.points[w.next-1]
+	if w.next == len(w.points) {
+		return roughShare(from)
+	}
+	to := &w.points[w.next]
+	return roughShare(from) + (roughShare(to)-roughShare(from))*(depth-from.Depth)/(to.Depth-from.Depth)
+}
+
+// roughShare is about the mean of a point's draws. None is below zero, so one around zero still loses something.
+func roughShare(p *damage.Point) float64 {
+	const meanAboveZero = 0.4 // in deviations
+	return max((p.Share.Min+p.Share.Mode+p.Share.Max)/3, meanAboveZero*p.SD)
 }

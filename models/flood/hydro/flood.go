@@ -14,6 +14,8 @@ const (
 	// A polder may be filling with a far smaller share of a large river. So no part of the
 	// land may be rising by more than this either, in metres an hour.
 	settledRise = 0.005
+	// A steady flood feeds even so slow a rise for days, so it goes on until all of its hours would add under 2 cm.
+	creepingRise = 0.0002
 	// SettlingHours is how long a flood is given to settle, unless its study says.
 	SettlingHours = 96
 	// leastRunOn is the seconds that a flood is given beyond its end, however late that is.
@@ -150,10 +152,12 @@ func SettlingEnd(seconds float64) float64 { return max(SettlingHours*3600, secon
 // settle goes on with no more rain.
 func (f *Flood) settle(most float64) {
 	f.river.Rain = nil
-	for !f.Settled() && f.Seconds < most {
+	for (!f.Settled() || f.creeps()) && f.Seconds < most {
 		f.runUntil(min(f.Seconds+settlingSeconds, most))
 	}
 }
+
+func (f *Flood) creeps() bool { return f.river.Steady && f.Rising > creepingRise }
 
 func (f *Flood) volume() (cubicMetres float64) {
 	for _, block := range f.solver.reached.list() {

@@ -1,0 +1,76 @@
+package flood
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+)
+
+// behindARoad has a house there, and a culvert that lets the river in.
+func behindARoad(floor, floorSD float64, culvert, keys string) brook.Site {
+	return madeUp(10, 9, 50, func(x, y float64) float64 {
+		if y > 150 {
+			return 1.5
+		}
+		return x/2000 + []float64{5, 0, 6}[int(y/50)]
+	}, fmt.Sprintf("house,275,325,RES,%v,1000000,0\n", floor), `years = 20000
+flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.1, log_skew = -0.5, sizes = 12, extra_sizes = 4 }
+inflow = { edge = "east", from = 50, to = 100 }
+outflow = [{ edge = "west", from = 50, to = 100, slope = 0.0005 }]
+culvert = [{ ends = [[226, 76], [226, 176]], `+culvert+" }]\n"+keys).Replace("study.toml", "curves =", "occupancy = 'o.csv', curves =").
+		Append("o.csv", fmt.Sprintf("occtype,first_floor_sd_m,value_minus_pct,value_plus_pct\nRES,%v,0,0\n", floorSD))
+}
+
+func TestASteadyFloodGoesOnWhileAMeadowFillsByMillimetres(t *testing.T) {
+	t.Parallel()
+	depthAfter := func(keys string) float64 {
+		return load(t, behindARoad(0, 0, "diameter = 0.9", keys), nil).Scenarios[0].Site.Solve(85).Depths()[1]
+	}
+	if got, want := depthAfter(""), depthAfter("hydraulics = { duration_hours = 96 }"); want < 0.2 || math.Abs(got-want) > 0.02 {
+		t.Errorf("the house has %.3f m of water, and %.3f m after 96 hours", got, want)
+	}
+}
+
+func TestWaterThatOnlyDrawnFloorsMeetCountsInTheChecksAndErrors(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	cut := behindARoad(0.6, 0.3, "diameter = 1.5, barrels = 6", "hydraulics = { duration_hours = 6 }")
+	if _, err := Run(t.Context(), load(t, cut, nil), t.TempDir(), Local{}); !strings.Contains(fmt.Sprint(err), "have not settled") {
+		t.Errorf("floods that miss half of the loss give %v", err)
+	}
+	for _, floor := range []float64{0.4, 0.5, 0.6, 0.9} {
+		got := run(t, load(t, behindARoad(floor, 0.3, "diameter = 1.5, barrels = 6", ""), nil), t.TempDir(), nil).Scenarios[0]
+		if got.Errors.Ladder == 0 || got.Errors.Ladder > got.AverageAnnualLoss {
+			t.Errorf("with floors at %v m, a loss of %v has the errors %+v", floor, got.AverageAnnualLoss, got.Errors)
+		}
+	}
+}
+
+func TestARoughLossIsNearTheMeanOfTheYearsDraws(t *testing.T) {
+	t.Parallel()
+	portfolio := &load(t, behindARoad(1, 0.3, "diameter = 1", ""), nil).Scenarios[0].Portfolio
+	years, pricer := make([]uint64, 1<<17), damage.NewPricer(portfolio, chance.NewSource([32]byte{1}))
+	for i := range years {
+		years[i] = uint64(i)
+	}
+	pricer.SetYears(years)
+	for depth := 0.2; depth < 2; depth += 0.1 {
+		water, want := make([]float32, len(years)), 0.0
+		for i := range water {
+			water[i] = float32(depth)
+		}
+		pricer.Price(0, water)
+		for _, cents := range water {
+			want += float64(cents) / float64(len(years))
+		}
+		if got := roughBuildingLoss(depth, 0, portfolio); !(math.Abs(got/want-1) < 0.3) {
+			t.Errorf("%.1f m of water costs %.0f cents, and roughly %.0f", depth, want, got)
+		}
+	}
+}
