@@ -1,6 +1,6 @@
 # Subgrid misses narrow openings
 
-This bug is partly open: the loss states its error, but the flow is not mended.
+This bug is partly open: the losses and [the maps](bug-subgrid-error-misses-breaches.md) state their errors, but the flow is not mended.
 
 **Found by** a reviewer, a model, in reading [an earlier record](bug-thin-water-on-large-cells.md).
 

@@ -1,10 +1,8 @@
 package flood
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -131,41 +129,26 @@ func (p planner) solvePilots(ctx context.Context, label string, site *sim.Site, 
 	return p.writeAndRun(ctx, label, file, inputs)
 }
 
-// measureSubgrid solves the same few floods on a scenario's sub-grid and on the finest cells, if it has had pilots. Those look at
-// the flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
-func (p planner) measureSubgrid(ctx context.Context, plan *Plan, index int, prepare func() error) error {
-	scenario, asRead, jobs, finest := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Scenarios[index], plan.Cells.Subgrid.Against
-	if finest == 0 {
-		return nil
-	}
-	fine := subgrid.New(&asRead.River, finest).Site(asRead)
-	fine.River.Settings.Tuning = subgrid.Untuned(finest).Tuning
+// solveFinest solves a comparison on the finest cells, and on a scenario's sub-grid. Pilots look at the
+// flooded land as a whole, and so can miss a narrow opening, or thin water, that decides the buildings' loss.
+func (p planner) solveFinest(ctx context.Context, plan *Plan, index int, c comparison) (jobs []*Job, err error) {
+	scenario, asRead, fitted := &p.study.Scenarios[index], plan.asRead.Scenarios[index].Site, &plan.Cells.Subgrid
+	probed := c.site(*withPlots(asRead, subgrid.Probes(&asRead.River.Terrain, splitProbes)))
 	for _, side := range []struct {
-		suffix string
-		site   *sim.Site
-	}{{"-finest", holding(fine)}, {"-coarse", holding(scenario.Site)}} {
-		var pilots sim.Pilots
-		for _, period := range sim.SplitPeriods {
-			pilots = append(pilots, sim.Pilot{Reference: sim.Reference{Period: period}, Tuning: side.site.River.Settings.Tuning})
-		}
-		job, err := p.solvePilots(ctx, scenario.Name+side.suffix, side.site, &scenario.Peaks, pilots)
+		label  string
+		layout *subgrid.Layout
+		tuning hydro.Tuning
+	}{
+		{"finest", subgrid.New(&asRead.River, fitted.Against), subgrid.Untuned(fitted.Against).Tuning},
+		{"coarse", plan.Scenarios[index].layout, fitted.Tuning},
+	} {
+		site := side.layout.Site(*probed)
+		site.River.Settings.Tuning = side.tuning
+		job, err := p.solvePilots(ctx, c.prefix(scenario)+side.label, &site, &scenario.Peaks, c.floods(&site))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		jobs.subgridTrials = append(jobs.subgridTrials, job)
+		jobs = append(jobs, job)
 	}
-	if err := prepare(); err != nil {
-		return err
-	}
-	onFine, onCoarse := jobs.subgridTrials[0].Result.Outputs[sim.DepthsOutput], jobs.subgridTrials[1].Result.Outputs[sim.DepthsOutput]
-	byPilots := cmp.Or(jobs.subgrid, &plan.Cells.Subgrid).Error
-	for row, near := range priceLadder(floodsOf(jobs.ladder()), &scenario.Portfolio).nearEach(sim.SplitPeriods) {
-		const unseen = 2 // the floods near it may differ by more
-		moved := float64(unseen * near.share * near.moved(onCoarse.Floats(row), onFine.Floats(row), &scenario.Portfolio))
-		jobs.subgridMoves, byPilots = append(jobs.subgridMoves, moved), byPilots-math.Abs(moved)
-		change := roughLoss(onFine.Floats(row)[1:], &scenario.Portfolio) - roughLoss(onCoarse.Floats(row)[1:], &scenario.Portfolio)
-		jobs.subgridFloods = append(jobs.subgridFloods, unseen*math.Abs(change)/cents)
-	}
-	jobs.subgridMoves = append(jobs.subgridMoves, max(byPilots, 0))
-	return nil
+	return jobs, nil
 }

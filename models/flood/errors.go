@@ -36,8 +36,7 @@ func (e Errors) addedUp() *Errors {
 type biases struct {
 	losses, ladder []float64 // of each building
 	cut, cutMargin float64
-	subgrid        []float64 // as in ScenarioJobs.subgridMoves
-	cells          cellErrors
+	cells, subgrid cellErrors
 }
 
 // addErrors gives them to every average, difference and return period.
@@ -49,7 +48,7 @@ func (r *Results) addErrors(plan *Plan) {
 		s, own := &r.Scenarios[i], &all[i]
 		own.read(plan, i, s)
 		s.Errors = own.against(&none, plan, Errors{Sampling: float64(z95 * s.StandardError)})
-		if i == 0 && plan.Scenarios[0].split != nil {
+		if i == 0 && own.cells.byDamage != nil {
 			plan.Cells.SplitError = new(s.Errors.Cells / cmp.Or(s.AverageAnnualLoss, 1))
 		}
 		if d := s.Difference; d != nil {
@@ -73,29 +72,25 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 		unrest, perYear := sim.ReadUnrest(jobs.allYears().sums(sim.UnrestOutput)), cents*float64(plan.Study.Years)
 		b.cut, b.cutMargin = (unrest.Losses.Later-unrest.Losses.AtEnd)/perYear, z95*math.Sqrt(unrest.Scatter)/perYear
 	}
-	if jobs.split != nil {
-		b.cells = findCellErrors(readSplit(jobs.split), priceLadder(floods, portfolio), portfolio, s.AverageAnnualLoss)
-		s.MapErrors[0].Cells = b.cells.wetChance
-		var water growing
-		for i, m := range s.DepthMaps {
-			metres := 0.0
-			for _, depth := range m.Depths {
-				metres += float64(depth)
-			}
-			s.MapErrors[1+i].Cells = water.errorAt(b.cells.metres, m.ReturnPeriod, metres)
+	if jobs.compared != nil {
+		ladder := priceLadder(floods, portfolio)
+		if plan.Cells.Subgrid.Against > 0 {
+			b.subgrid = findSubgridErrors(jobs, ladder, s.AverageAnnualLoss, cmp.Or(jobs.subgrid, &plan.Cells.Subgrid).Error)
+		} else {
+			b.cells = findCellErrors(jobs, ladder, s.AverageAnnualLoss)
+		}
+		cells, subgrid := b.cells.ofMaps(s.DepthMaps), b.subgrid.ofMaps(s.DepthMaps)
+		for i := range s.MapErrors {
+			s.MapErrors[i].Cells, s.MapErrors[i].Subgrid = cells[i], subgrid[i]
 		}
 	}
-	var losses growing
+	cells, subgrid := b.cells.ofLosses(s.Losses), b.subgrid.ofLosses(s.Losses)
 	for i, loss := range s.Losses {
 		found := ofPeriod(loss.ReturnPeriod)
-		found.Sampling = float64(z95 * loss.StandardError)
-		found.Cells, found.Subgrid = losses.errorAt(b.cells.losses, loss.ReturnPeriod, loss.Loss), losses.errorAt(jobs.subgridFloods, loss.ReturnPeriod, loss.Loss)
+		found.Sampling, found.Cells, found.Subgrid = float64(z95*loss.StandardError), cells[i], subgrid[i]
 		s.Losses[i].Errors = found.addedUp()
 	}
 	b.losses = s.BuildingLoss
-	for _, share := range jobs.subgridMoves {
-		b.subgrid = append(b.subgrid, share*s.AverageAnnualLoss)
-	}
 }
 
 // against completes the errors of an average less another.
@@ -107,7 +102,7 @@ func (b *biases) against(other *biases, plan *Plan, e Errors) *Errors {
 	for _, building := range plan.inDoubt {
 		e.Calm += change(building)
 	}
-	e.Subgrid = distance(b.subgrid, other.subgrid)
+	e.Subgrid = b.subgrid.less(&other.subgrid)
 	e.Cut = math.Abs(b.cut-other.cut) + math.Abs(b.cutMargin-other.cutMargin)
 	// Two errors may cancel by chance, so a difference is no surer than its two losses are. The walls' check has measured a part already.
 	loss, otherLoss := total(b.losses), total(other.losses)

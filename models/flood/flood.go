@@ -57,22 +57,21 @@ type ScenarioJobs struct {
 
 	layout  *subgrid.Layout
 	subgrid *subgrid.Choice
-	// subgridMoves is the shares by which the finest cells move the average loss, by the flood of each of
-	// the sim.SplitPeriods in subgridTrials, and then by whatever more its pilots found.
-	subgridMoves  []float64
-	subgridTrials []*Job
-	// subgridFloods is the error of each of those floods' own loss.
-	subgridFloods []float64
-	// split is what solveSplit returns, or nothing if the cells cannot be split.
-	split []*Job
+	// compared is the two jobs of a [comparison], or nothing if there are no finer cells. alone has those of the costliest reaches.
+	compared []*Job
+	alone    []comparedReach
 	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
 }
 
-// Solved returns the jobs that come before the years.
+// Solved returns the jobs that simulate no years.
 func (s *ScenarioJobs) Solved() []*Job {
-	return slices.Concat(s.Trials, s.subgridTrials, s.split, s.Flows, s.Maps, s.Worst)
+	jobs := slices.Concat(s.Trials, s.compared, s.Flows, s.Maps, s.Worst)
+	for _, reach := range s.alone {
+		jobs = append(jobs, reach.jobs...)
+	}
+	return jobs
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
@@ -141,18 +140,16 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 		group.Go(mapped[i])
 	}
 	p.leavingOut(ctx, plan, prepare)
+	compare := make([]comparer, len(scenarios))
 	if plan.Cells != nil && runYears {
 		p.tryingYears(ctx, plan, prepare)
-		splits := shared{} // they take longest of all, so they wait for nothing
-		for i := 0; i < len(scenarios) && canSplit(&scenarios[0].Site.River); i++ {
-			_, _, inputs := floodKeys(&scenarios[i])
-			solve := splits.once(inputs, func() ([]*Job, error) { return p.solveSplit(ctx, plan, i) })
-			group.Go(func() (err error) { plan.Scenarios[i].split, err = solve(); return err })
+		compare = p.comparers(ctx, plan, prepare)
+		for i := range scenarios {
+			if solve := compare[i][everyReach]; solve != nil {
+				group.Go(func() (err error) { plan.Scenarios[i].compared, err = solve(); return err })
+			}
 		}
 		group.Go(func() error { return p.checkWalls(ctx, plan, prepare) })
-		for i := range scenarios {
-			group.Go(func() error { return p.measureSubgrid(ctx, plan, i, prepare[i]) })
-		}
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare) })
 	for i := range scenarios {
@@ -164,7 +161,10 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			if err = findYears(); err != nil {
 				return err
 			}
-			return planner{plan.Study, p.dir, p.runner}.planYears(ctx, &scenarios[i], jobs, runYears)
+			if err = (planner{plan.Study, p.dir, p.runner}).planYears(ctx, &scenarios[i], jobs, runYears); err != nil {
+				return err
+			}
+			return compare[i].costliestReaches(jobs)
 		})
 	}
 	return group.Wait()

@@ -23,6 +23,8 @@ type MapError struct {
 	High    float64 `json:"high"`
 	// Cells is how much further far smaller cells may move it, in nine of ten. It is zero if that was not measured.
 	Cells float64 `json:"cells,omitempty"`
+	// Subgrid is the same for the terrain's own cells, if the solver's are larger.
+	Subgrid float64 `json:"subgrid,omitempty"`
 }
 
 func mapErrorOf(name string, margins []float64) MapError {

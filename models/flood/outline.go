@@ -157,7 +157,7 @@ func floodsBeforeYears(s *study.Study) uint64 {
 			counts[flows] = s.Ladder.Rungs + s.ExtraSizes
 		}
 		if canSplit(&s.Scenarios[0].Site.River) && s.Subgrid == 1 {
-			counts[worst] += (splitCost + 1) * len(splitFloods(&bare.Site))
+			counts[worst] += (splitCost + 1) * len(comparison{alone: everyReach}.floods(&bare.Site))
 		}
 		for inputs, count := range counts {
 			if !counted[job{terrain, inputs}] {

@@ -12,12 +12,13 @@ const leastChance = 1e-6
 
 // A pricedLadder is a site's floods, smallest first, and their rough losses.
 type pricedLadder struct {
-	floods []solved
-	losses []float64
+	floods    []solved
+	portfolio *damage.Portfolio
+	losses    []float64
 }
 
 func priceLadder(floods []solved, portfolio *damage.Portfolio) pricedLadder {
-	l := pricedLadder{floods: floods}
+	l := pricedLadder{floods: floods, portfolio: portfolio}
 	for i, flood := range floods {
 		floods[i].chance = max(flood.chance, leastChance)
 		l.losses = append(l.losses, roughLoss(flood.depths[1:], portfolio))
@@ -37,6 +38,7 @@ func (l pricedLadder) parts(factor float64) []float64 {
 // nearFloods is the floods of a ladder that one return period stands for.
 type nearFloods struct {
 	share    float64 // of the average loss
+	rungs    []int   // that do damage
 	meanLoss float64 // in the years in which they do any damage
 }
 
@@ -64,6 +66,7 @@ func (l pricedLadder) nearEach(periods []float64) []nearFloods {
 		}
 		if part > 0 {
 			near[nearest].share += part / whole
+			near[nearest].rungs = append(near[nearest].rungs, rung)
 			years[nearest] += part / l.losses[rung]
 			near[nearest].meanLoss = near[nearest].share * whole / years[nearest]
 		}

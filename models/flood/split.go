@@ -21,23 +21,13 @@ func canSplit(r *hydro.River) bool {
 	return r.Terrain.Subgrid.Size == 0 && 4*subgrid.Bytes(r, 1) <= subgrid.PilotBytes
 }
 
-// splitFloods returns one for each of the sim.SplitPeriods, and the same again with the weakest levees if any can fail.
-func splitFloods(site *sim.Site) (floods sim.Pilots) {
-	for _, kind := range []sim.ReferenceKind{sim.Likeliest, sim.Breached}[:1+min(len(site.Draws.Reaches), 1)] {
-		for _, period := range sim.SplitPeriods {
-			floods = append(floods, sim.Pilot{Reference: sim.Reference{Period: period, Kind: kind}, Tuning: site.River.Settings.Tuning})
-		}
-	}
-	return floods
-}
-
-// solveSplit runs two jobs, which solve those floods of a scenario on cells of half the size and on its own. See [cellErrors].
-func (p planner) solveSplit(ctx context.Context, plan *Plan, index int) (jobs []*Job, err error) {
+// solveSplit solves a comparison on cells of half the size, and on a scenario's own.
+func (p planner) solveSplit(ctx context.Context, plan *Plan, index int, c comparison) (jobs []*Job, err error) {
 	scenario, prefix := &p.study.Scenarios[index], ""
-	if index > 0 {
-		prefix = scenario.Name + "-"
+	if index > 0 || c.alone != everyReach {
+		prefix = c.prefix(scenario)
 	}
-	terrain, floods := &scenario.Site.River.Terrain, splitFloods(&scenario.Site)
+	terrain, floods := &scenario.Site.River.Terrain, c.floods(&scenario.Site)
 	probes := subgrid.Probes(terrain, splitProbes)
 	whole := withPlots(scenario.Site, probes)
 	for i := range probes {
@@ -55,7 +45,7 @@ func (p planner) solveSplit(ctx context.Context, plan *Plan, index int) (jobs []
 		label, how string
 		site       *sim.Site
 	}{{"split", how, split}, {"unsplit", sim.Unsplit, whole}} {
-		file := jobFile{Args: []string{side.how}, Seed: "none", Shards: uint64(len(floods)), site: side.site, Outputs: outputs}
+		file := jobFile{Args: []string{side.how}, Seed: "none", Shards: uint64(len(floods)), site: c.site(*side.site), Outputs: outputs}
 		job, err := p.writeAndRun(ctx, prefix+side.label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.PilotsInput: sim.Encode(&floods)})
 		if err != nil {
 			return nil, err

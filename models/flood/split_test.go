@@ -178,7 +178,7 @@ func TestATownThatIsDryFor500YearsHasAnErrorOfTheCells(t *testing.T) {
 
 func TestAnErrorBeyondTheRarestSplitFloodGrowsNoLargerThanItsFigure(t *testing.T) {
 	var losses growing
-	measured := []float64{0, 0, 0, 0, 3000}
+	const measured = 3000
 	losses.errorAt(measured, 5000, 100)
 	if got := losses.errorAt(measured, 10_000, 200_000); got > 200_000 {
 		t.Errorf("its error is %v", got)

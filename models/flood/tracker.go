@@ -134,7 +134,7 @@ func (t *Tracker) shardWork(job *Job) float64 {
 	case sim.Split:
 		return splitCost
 	case sim.Unsplit:
-		if strings.HasSuffix(job.Label, "-split") { // the host has split its cells
+		if !strings.HasSuffix(job.Label, "unsplit") { // the host has split its cells
 			return splitCost
 		}
 	case sim.Fast:

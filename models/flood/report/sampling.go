@@ -67,13 +67,17 @@ func describeMapErrors(results *flood.Results, s *flood.Scenario) []Fact {
 	return []Fact{{topic, text + " All that is with 95% confidence." + describeMapCells(s.MapErrors)}}
 }
 
+// A study measures the error of its cells or that of its sub-grid, but never both.
 func describeMapCells(maps []flood.MapError) string {
-	metres := 0.0
+	metres, finer := 0.0, "far smaller cells"
 	for _, m := range maps[1:] {
-		metres = max(metres, m.Cells)
+		if metres = max(metres, m.Cells, m.Subgrid); m.Subgrid > 0 {
+			finer = "solving with no sub-grid"
+		}
 	}
 	if metres == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" In nine cells of ten, far smaller cells could move a chance by another %.1f%% of itself, and a depth by %.0f cm.", 100*maps[0].Cells, math.Ceil(100*metres))
+	return fmt.Sprintf(" In nine cells of ten, %s could move a chance by another %.1f%% of itself, and a depth by %.0f cm.",
+		finer, 100*max(maps[0].Cells, maps[0].Subgrid), math.Ceil(100*metres))
 }

@@ -1,0 +1,120 @@
+package flood
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/tier"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// The loss comes through a weak reach, and then along a creek that slants. The strong reach would fill the polder at once.
+func TestAStrongReachDoesNotHideAWeakOnesErrorOfTheCells(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	site := madeUp(10, 8, 100, func(x, y float64) float64 {
+		switch {
+		case x > 900 || y > 700:
+			return -4
+		case x < 400 && y < 600:
+			return 0.5
+		case x == 750 && y < 600 || x < 700 && (y == x-300 || y == x-200):
+			return 0.9
+		}
+		return 6
+	}, "house,150,350,RES,0,1000000,0\n", oneSeries+`years = 64
+scenario = [{ name = "stilts", raise_floors = 0.001 }]
+sea = { edge = "east", level = "storm_m", cut_off = "dry", location = 1.5, scale = 0.25, shape = 0 }
+reach = [
+  { name = "strong", ends = [[150, 750], [150, 550]], fragility = [[1.5, 0], [5, 0.01]], breach_width = 100, breach_hours = 0.1 },
+  { name = "weak", ends = [[950, 450], [750, 450]], fragility = [[1.6, 0], [2.2, 1]], breach_width = 100, breach_hours = 0.1 },
+]`).Append("s.csv", "hours,storm_m\n0,0.3\n0.3,1.5\n0.7,1.5\n1,0.3\n")
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios, unchecked(t, onSmallerCells(site, 3))
+	for i, s := range got {
+		s.Errors.Sampling = 0 // both have the same years
+		checkError(t, s.Name, s.AverageAnnualLoss, want[i].AverageAnnualLoss, s.Errors, s.Errors.Cells)
+	}
+}
+
+// steepValley has houses so many metres from the upstream edges of their cells. They first flood about once in three years.
+func steepValley(metres ...int) brook.Site {
+	var houses string
+	for x := 200; x <= 600; x += 200 {
+		for _, further := range metres {
+			houses += fmt.Sprintf("%d,%[1]d,250,RES,0,500000,0\n", x+further)
+		}
+	}
+	return madeUp(9, 6, 100, func(x, y float64) float64 { return 10 - x/250 + []float64{6, 0, 1.3, 3, 6, 6}[int(y/100)] }, houses, `years = 20000
+flows = { unit = "m3/s", log_mean = 2.4, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "west", from = 100, to = 200 }
+outflow = [{ edge = "east", slope = 0.004 }]
+hydraulics = { duration_hours = 3 }
+`)
+}
+
+func TestTheErrorOfTheCellsTakesInHousesThatFirstFloodBetweenTwoComparedFloods(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	for _, metres := range [][]int{{10, 20}, {10, 90}, {80, 90}} {
+		site := steepValley(metres...)
+		got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 4))[0]
+		checkError(t, fmt.Sprint(metres), got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
+	}
+}
+
+func TestAReturnPeriodsErrorOfTheCellsIsNotFarTooWide(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	for name, site := range coveredSites {
+		if site.fast == nil {
+			continue
+		}
+		long := onSmallerCells(site.Site, 1).Replace("study.toml", "years = 100\n", "years = 100_000\n")
+		got, want := run(t, load(t, long, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(long, 4))[0]
+		for i, loss := range got.Losses {
+			off := math.Abs(loss.Loss - want.Losses[i].Loss)
+			if off > loss.Errors.Total || loss.Errors.Cells > 5*off+0.15*loss.Loss {
+				t.Errorf("%s: the %d-year loss of %.0f moves by %.0f, and has the errors %+v", name, loss.ReturnPeriod, loss.Loss, off, loss.Errors)
+			}
+		}
+	}
+}
+
+// The town lies behind a levee that can fail, and beyond an underpass of one cell.
+func TestTheErrorOfASubgridIsInTheLossesAndMapsBehindABreach(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(20, 14, 20, func(x, y float64) float64 {
+		switch {
+		case y > 200 && y < 240:
+			return x / 1000
+		case y > 180 || y == 90 && x != 210:
+			return 5
+		}
+		return 1 + x/1000
+	}, "town,210,50,RES,0.1,3000000,0\n", `years = 128
+flows = { unit = "m3/s", log_mean = 1.95, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "east", from = 200, to = 240, hydrograph = "q_m3s" }
+outflow = [{ edge = "west", from = 200, to = 240, slope = 0.001 }, { edge = "west", from = 0, to = 180, slope = 0.001 }]
+reach = [{ name = "dike", ends = [[310, 210], [310, 150]], fragility = [[1.6, 0], [3, 0.9]], breach_width = 20 }]
+`+oneSeries).Append("s.csv", "hours,q_m3s\n0,0\n1,10\n2,2\n3,0\n")
+	got, want := run(t, load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) }), t.TempDir(), nil).Scenarios[0], unchecked(t, site)[0]
+	for i, loss := range got.Losses {
+		if off := math.Abs(loss.Loss - want.Losses[i].Loss); loss.ReturnPeriod >= 50 && (off > loss.Errors.Subgrid || loss.Errors.Subgrid > 5*off) {
+			t.Errorf("the %d-year loss of %.0f is off by %.0f, with the errors %+v", loss.ReturnPeriod, loss.Loss, off, loss.Errors)
+		}
+	}
+	for i, m := range want.DepthMaps {
+		var offs []float64
+		for cell, depth := range m.Depths {
+			if depth > 0 {
+				offs = append(offs, math.Abs(float64(depth)-got.layout.Depth(cell, func(at int) float64 { return float64(got.DepthMaps[i].Depths[at]) }, 0)))
+			}
+		}
+		if off, stated := mapErrorOf("", offs).High, got.MapErrors[1+i].Subgrid; off > stated || stated > 10*off {
+			t.Errorf("the %d-year map is off by %.3f m, with an error of %.3f m", m.ReturnPeriod, off, stated)
+		}
+	}
+}
