@@ -64,6 +64,15 @@ func (p planner) leavingOut(ctx context.Context, plan *Plan, prepare []func() er
 	}
 }
 
+// pricedIn returns a scenario's portfolio, less what is left out.
+func (p *Plan) pricedIn(scenario int) *damage.Portfolio {
+	portfolio := new(p.Study.Scenarios[scenario].Portfolio)
+	if p.LeftOut != nil {
+		leaveOut(portfolio, p.LeftOut.Rows)
+	}
+	return portfolio
+}
+
 func leaveOut(portfolio *damage.Portfolio, rows []int) {
 	portfolio.Buildings = slices.Clone(portfolio.Buildings)
 	for _, row := range rows {

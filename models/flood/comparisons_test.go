@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -116,5 +117,19 @@ reach = [{ name = "dike", ends = [[310, 210], [310, 150]], fragility = [[1.6, 0]
 		if off, stated := mapErrorOf("", offs).High, got.MapErrors[1+i].Subgrid; off > stated || stated > 10*off {
 			t.Errorf("the %d-year map is off by %.3f m, with an error of %.3f m", m.ReturnPeriod, off, stated)
 		}
+	}
+}
+
+func TestSplitCellsHoldTheSeaWhereAFinerTerrainDoes(t *testing.T) {
+	t.Parallel()
+	site := madeUp(8, 4, 80, func(_, y float64) float64 { return []float64{5, -2, 0.3, 5}[int(y/80)] }, "house,350,180,RES,0,100000,0\n", `years = 100
+flows = { unit = "m3/s", log_mean = 2.4, log_sd = 0.2, log_skew = 0 }
+inflow = { edge = "east", from = 80, to = 160 }
+sea = { edge = "west", below = -1, level = 0.5 }`)
+	whole, finer := load(t, site, nil).Scenarios[0].Site, load(t, onSmallerCells(site, 2), nil).Scenarios[0].Site
+	whole.Plots[0].South = 0.25
+	split, _ := sim.SolveSplit(whole, whole.Draws.Likeliest(500))
+	if own, want := whole.Solve(500).Depths()[1], finer.Solve(500).Depths()[1]; !(math.Abs(split[1]-want) < math.Abs(own-want)/3) {
+		t.Errorf("the house has %.3f m of water, %.3f m on split cells, and %.3f m on a finer terrain", own, split[1], want)
 	}
 }

@@ -59,10 +59,7 @@ func (r *Results) addErrors(plan *Plan) {
 
 // read finds those of a scenario, and gives its return periods their errors.
 func (b *biases) read(plan *Plan, index int, s *Scenario) {
-	jobs, portfolio := &plan.Scenarios[index], new(plan.Study.Scenarios[index].Portfolio)
-	if plan.LeftOut != nil {
-		leaveOut(portfolio, plan.LeftOut.Rows)
-	}
+	jobs, portfolio := &plan.Scenarios[index], plan.pricedIn(index)
 	ofPeriod, floods := func(int) Errors { return Errors{} }, floodsOf(jobs.Maps)
 	if rungs, isFast := s.passed.(wetRungs); isFast {
 		ladder := ladderErrors{rungs, portfolio}

@@ -60,6 +60,7 @@ type ScenarioJobs struct {
 	// compared is the two jobs of a [comparison], or nothing if there are no finer cells. alone has those of the costliest reaches.
 	compared []*Job
 	alone    []comparedReach
+	pastFit  []pastFit
 	// superseded is the years jobs that were only a trial, or fell short of a precision, or whose marks were too low. deeper has the references that those asked for.
 	superseded []*Job
 	deeper     []sim.Map
@@ -70,6 +71,9 @@ func (s *ScenarioJobs) Solved() []*Job {
 	jobs := slices.Concat(s.Trials, s.compared, s.Flows, s.Maps, s.Worst)
 	for _, reach := range s.alone {
 		jobs = append(jobs, reach.jobs...)
+	}
+	for _, past := range s.pastFit {
+		jobs = append(jobs, past.floods)
 	}
 	return jobs
 }
@@ -130,8 +134,10 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 	scenarios := p.study.Scenarios
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		plan.Records, err = p.doubtRecords(ctx)
-		return err
+		if plan.Records, err = p.doubtRecords(ctx); err != nil || !runYears {
+			return err
+		}
+		return p.solvePastFits(ctx, plan)
 	})
 	floods := sharedFloods{shared{}, shared{}, shared{}}
 	prepare, mapped := make([]func() error, len(scenarios)), make([]func() error, len(scenarios))

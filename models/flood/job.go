@@ -296,7 +296,7 @@ func (j *Job) rowsOf(output string) uint64 {
 		return sim.FastRareYears
 	case sim.LimitsOutput:
 		return uint64(len(sim.LimitPeriods))
-	case sim.RefitsOutput:
+	case sim.RefitsOutput, sim.BeyondOutput:
 		return 1 + sim.Refits
 	}
 	return c.Shards

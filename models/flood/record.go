@@ -121,6 +121,7 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 		file := jobFile{Args: []string{sim.Record}, Seed: seed, Shards: 1, Outputs: map[string]output{
 			sim.LimitsOutput: {Type: contract.F64, Length: sim.LimitsLength, Reduce: contract.Concat},
 			sim.RefitsOutput: {Type: contract.F64, Length: sim.RecordMarks, Reduce: contract.Concat},
+			sim.BeyondOutput: {Type: contract.F64, Length: sim.BeyondMarks, Reduce: contract.Concat},
 		}}
 		group.Go(func() (err error) {
 			jobs[i], err = p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: gauge})})
@@ -131,7 +132,8 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 }
 
 // addRanges gives the results the doubt that comes from the length of the gauges' records.
-func (r *Results) addRanges(records []*Job) {
+func (r *Results) addRanges(plan *Plan) {
+	records := plan.Records
 	r.RecordYears = r.Study.Ladder.Gauge.RecordYears()
 	r.Peaks = peakLimits(records[0].Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
 	var gauges []refits
@@ -143,6 +145,11 @@ func (r *Results) addRanges(records []*Job) {
 		reweigh = newJointRefits(gauges, r.Study.Scenarios[0].Site.Draws.Companions, weighted.years).reweigh
 	}
 	all := reweigh(r.Scenarios)
+	for i := range all {
+		for _, past := range plan.Scenarios[i].pastFit {
+			past.addTo(&all[i], plan.pricedIn(i), r.Scenarios[i].Losses)
+		}
+	}
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
 		averages, periodLosses := slices.Clone(all[i].averages), all[i].periodLosses // a range sorts them

@@ -216,7 +216,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		r.RarestPeriod = math.Round(periodPassedBy(1, years, len(s.Origins)))
 	}
 	if len(plan.Records) > 0 {
-		r.addRanges(plan.Records)
+		r.addRanges(plan)
 	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r

@@ -8,7 +8,7 @@ func (r River) Split() River {
 	whole := r.Terrain
 	r.Terrain = Terrain{Columns: 2 * whole.Columns, Rows: 2 * whole.Rows, CellSize: whole.CellSize / 2, Bed: whole.SplitValues(whole.Bed)}
 	r.Settings.Roughness = whole.SplitValues(r.Settings.Roughness)
-	r.Sea.Cells, r.Sea.Pools = whole.splitCells(r.Sea.Cells), whole.splitCells(r.Sea.Pools)
+	r.Sea.Cells, r.Sea.Pools = whole.splitShore(r.Sea.Cells), whole.splitCells(r.Sea.Pools)
 	r.Inflows, r.Breaches, r.Culverts = slices.Clone(r.Inflows), slices.Clone(r.Breaches), slices.Clone(r.Culverts)
 	for i := range r.Inflows {
 		r.Inflows[i].Cells = whole.splitCells(r.Inflows[i].Cells)
@@ -44,6 +44,22 @@ func (t *Terrain) splitCells(cells []int) (split []int) {
 	for _, cell := range cells {
 		quarters := t.Quarters(cell)
 		split = append(split, quarters[:]...)
+	}
+	return split
+}
+
+// splitShore takes the quarters that lie on the terrain's edge, where a finer terrain would hold the sea's level. A cell that is on no edge keeps all four.
+func (t *Terrain) splitShore(cells []int) (split []int) {
+	for _, cell := range cells {
+		row, column, before := cell/t.Columns, cell%t.Columns, len(split)
+		for i, quarter := range t.Quarters(cell) {
+			if south, east := i/2*2-1, i%2*2-1; max(t.BedAt(row+south, column), t.BedAt(row, column+east)) >= Wall {
+				split = append(split, quarter)
+			}
+		}
+		if len(split) == before {
+			split = append(split, t.splitCells([]int{cell})...)
+		}
 	}
 	return split
 }

@@ -27,6 +27,8 @@ func main() {
 		kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 	case len(args) == 1 && args[0] == sim.Observed:
 		solveObserved()
+	case len(args) == 2 && args[0] == sim.Beyond:
+		solveBeyond(int(number(args[1])))
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -38,7 +40,7 @@ func main() {
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, beyond GAUGE, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 
@@ -77,6 +79,11 @@ func solveObserved() {
 	kernel.WriteF64(sim.NearestOutput, flood.NearestLevels()...)
 }
 
+func solveBeyond(gauge int) {
+	hazard, peak := sim.NewHazard(read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput)), read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard()))
+	kernel.WriteF64(sim.DepthsOutput, hazard.SolveWithPeak(gauge, peak).Depths()...)
+}
+
 func solveEvent() {
 	flood := read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput))
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
@@ -96,7 +103,9 @@ func solveReference(mode string, first uint64) {
 }
 
 func doubtRecord() {
-	limits, refits := read[sim.Peaks](sim.PeaksInput).Gauge.Doubt(chance.NewSource(kernel.JobSeed()))
+	gauge, source := &read[sim.Peaks](sim.PeaksInput).Gauge, chance.NewSource(kernel.JobSeed())
+	limits, refits := gauge.Doubt(source)
+	kernel.WriteF64(sim.BeyondOutput, gauge.DoubtBeyond(source)...)
 	kernel.WriteF64(sim.LimitsOutput, limits...)
 	kernel.WriteF64(sim.RefitsOutput, refits...)
 }

@@ -33,12 +33,13 @@ const (
 	Full    = "full"
 
 	Observed = "observed" // solves an Event for a row of DepthsOutput and of NearestOutput
+	Beyond   = "beyond"   // solves one peak of BeyondOutput for a row of DepthsOutput
 )
 
 // The kernel's inputs.
 const (
 	SiteInput       = "site"       // Site, for all but Record and Fast
-	LadderInput     = "ladder"     // Ladder, for Flows
+	LadderInput     = "ladder"     // Ladder, for Flows and Beyond
 	PilotsInput     = "pilots"     // Pilots, for Probe
 	EventInput      = "event"      // Event, for Grid
 	PeaksInput      = "peaks"      // Peaks, for all but Flows and Grid
@@ -70,6 +71,7 @@ const (
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
+	BeyondOutput = "beyond" // Record: BeyondMarks peaks from the last of those upward, and then each refit's chances of passing them
 
 	BuildingLossOutput = "building_loss" // cents, whose sum over the number of years is the average
 	SquaresOutput      = "loss_squares"  // likewise, of each year's cents squared

@@ -9,6 +9,8 @@ const (
 	// RecordMarks is how many peaks it follows through them: one at each fifth of a normal
 	// deviation, from 3 below the median to 5 above.
 	RecordMarks, marksPerScore, lowestMark = 41, 5, -3
+	// BeyondMarks is how many it follows from there on, where the fit itself has no years.
+	BeyondMarks = 8
 
 	// LimitsLength is the length of a row of LimitsOutput.
 	LimitsLength = 5
@@ -43,4 +45,40 @@ func (g *Gauge) Doubt(source chance.Source) (limits, chances []float64) {
 		}
 	}
 	return limits, chances
+}
+
+// DoubtBeyond returns BeyondOutput. Its peaks end three times as far from the median as the 1,000-year one lies, since
+// larger floods could hardly be solved. If the last of RecordMarks is past that already, they all equal it.
+func (g *Gauge) DoubtBeyond(source chance.Source) (rows []float64) {
+	fitted := g.Fitted()
+	last := fitted.Quantile(1 - chance.NormalAbove(float64(RecordMarks-1)/marksPerScore+lowestMark))
+	room := max(3*fitted.Flow(1000)-2*fitted.Flow(2)-last, 0)
+	var peaks [BeyondMarks]float64
+	for i := range peaks {
+		along := float64(i) / (BeyondMarks - 1)
+		peaks[i] = last + room*along*along
+		rows = append(rows, g.Unit*peaks[i])
+	}
+	for _, refit := range fitted.Refits(source, Refits, g.RecordYears()) {
+		for _, peak := range peaks {
+			rows = append(rows, refit.Exceedance(peak))
+		}
+	}
+	return rows
+}
+
+// SolveWithPeak floods the site with a peak at one of its gauges, of which the leading one is 0. All else is at its median.
+func (h *Hazard) SolveWithPeak(gauge int, peak float64) Flood {
+	d := &h.site.Draws
+	e := d.Likeliest(h.peaks.Gauge.Unit * h.fitted.Flow(2))
+	if gauge == 0 {
+		e.Size = peak
+	} else {
+		e.Companions[gauge-1] = peak
+	}
+	e.Size *= h.peaks.Factor.Quantile(0.5)
+	for _, fragility := range d.Reaches {
+		e.Strengths = append(e.Strengths, fragility.Strength(0.5))
+	}
+	return h.site.SolveEvent(e)
 }
