@@ -162,7 +162,7 @@ func unsettled(s *study.Study, scenario *study.Scenario, which string, flood siz
 		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach or a wide polder set a longer hydraulics.duration_hours"
 	}
 	column, row := flood.RisingAt%river.Terrain.Columns*s.Subgrid, flood.RisingAt/river.Terrain.Columns*s.Subgrid
-	where := fmt.Sprintf("is rising by %.1f cm an hour near %s", 100*flood.Rising, s.Place(row*s.Frame.Columns+column))
+	where := fmt.Sprintf("is rising by %.2f cm an hour near %s", 100*flood.Rising, s.Place(row*s.Frame.Columns+column))
 	if deepest != "" {
 		where = deepest + " and " + where
 	}
