@@ -209,11 +209,15 @@ func FuzzOnlyAKeyThatCountsCanSignRevocations(f *testing.F) {
 	f.Add(list.sign(testKey).Signed)
 	f.Add(list.sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{9}, ed25519.SeedSize))).Signed[1:])
 	keys := Options{SigningKey: testKey}.signingKeys()
+	if _, signer := openRevocations(list.sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{9}, ed25519.SeedSize))).Signed, keys); maySignRevocations(signer) {
+		f.Error("a stranger's key counts")
+	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if got, ok := parseRevocations(text, keys); ok != reflect.DeepEqual(got, list) || !ok && text == list.sign(testKey).Signed {
+		got, signer := openRevocations(text, keys)
+		if ok := maySignRevocations(signer); ok && !reflect.DeepEqual(got, list) || !ok && text == list.sign(testKey).Signed {
 			t.Errorf("it reads %+v, %v", got, ok)
 		}
-		if _, ok := parseRevocations(text, pki.History{{Key: keys[0].Key, Until: time.Now()}}); ok {
+		if _, signer := openRevocations(text, pki.History{{Key: keys[0].Key, Until: time.Now()}}); maySignRevocations(signer) {
 			t.Error("a retired key counts")
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -44,20 +45,23 @@ func (r revocationList) sign(key ed25519.PrivateKey) peer.Revocations {
 	return peer.Revocations{Digest: contract.HashOf(undated).String(), Signed: base64.RawURLEncoding.EncodeToString(append(signature, text...))}
 }
 
-// parseRevocations takes no retired key's word, since a list can give an account another token.
-func parseRevocations(signed string, keys pki.History) (list revocationList, ok bool) {
+// openRevocations returns a list, and the period of the key that has signed it. That has no key if none of these has.
+func openRevocations(signed string, keys pki.History) (list revocationList, signer pki.Period) {
 	raw, err := base64.RawURLEncoding.DecodeString(signed)
-	if err != nil || len(raw) < ed25519.SignatureSize {
-		return list, false
+	if err != nil || len(raw) < ed25519.SignatureSize || json.Unmarshal(raw[ed25519.SignatureSize:], &list) != nil {
+		return revocationList{}, pki.Period{}
 	}
-	signature, text := raw[:ed25519.SignatureSize], raw[ed25519.SignatureSize:]
-	hasSigned := func(period pki.Period) bool {
-		key, _ := hex.DecodeString(period.Key)
-		return period.Until.IsZero() && len(key) == ed25519.PublicKeySize && ed25519.Verify(key, append([]byte(revocationsContext), text...), signature)
+	signature, message := raw[:ed25519.SignatureSize], append([]byte(revocationsContext), raw[ed25519.SignatureSize:]...)
+	for _, period := range keys {
+		if key, _ := hex.DecodeString(period.Key); len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature) {
+			return list, period
+		}
 	}
-	ok = slices.ContainsFunc(keys, hasSigned) && json.Unmarshal(text, &list) == nil
-	return list, ok
+	return list, pki.Period{}
 }
+
+// maySignRevocations takes no retired key's word, since a list can give an account another token.
+func maySignRevocations(signer pki.Period) bool { return signer.Key != "" && signer.Until.IsZero() }
 
 // signedList spares a busy leader from making the same list for each change.
 type signedList struct {
@@ -162,7 +166,12 @@ func (s *server) storeStamps(ctx context.Context) error {
 
 // compareRevocations is for [peer.RevocationsPath].
 func (s *server) compareRevocations(r *http.Request, theirs peer.Revocations) (peer.Revocations, error) {
-	if list, ok := parseRevocations(theirs.Signed, s.signingKeys()); ok {
+	switch list, signer := openRevocations(theirs.Signed, s.signingKeys()); {
+	case signer.Key == "" && list.Change.Index != 0:
+		if err := s.checkHasChange(r.Context(), list.Change); err != nil {
+			return peer.Revocations{}, err
+		}
+	case maySignRevocations(signer):
 		if covered, err := s.heedRevocations(r.Context(), list); err != nil || !covered {
 			return peer.Revocations{}, err
 		}
@@ -172,6 +181,20 @@ func (s *server) compareRevocations(r *http.Request, theirs peer.Revocations) (p
 		own.Signed = ""
 	}
 	return own, err
+}
+
+// checkHasChange is for a list under a newer key than this coordinator's. It cannot be believed, but may have what a restore
+// has lost. The error keeps its holder from following this leader, so a forger shuts out nobody else.
+func (s *server) checkHasChange(ctx context.Context, change ledger.AuditMark) error {
+	if err := s.node.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil }); err != nil {
+		return err
+	}
+	lacks, err := s.lacksAuditEntry(change)
+	if lacks {
+		return errors.New("the pool may have lost revocations, which are signed with a key that this coordinator lacks: give it the pool's newest keys, and restart it. " +
+			"If those are gone, delete revoked.v1 in the gateway's settings and data, and restart that")
+	}
+	return err
 }
 
 // heedRevocations repeats what the pool's history lacks, whatever the list's epoch, and in a halt too.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 const (
@@ -46,9 +48,21 @@ func (b *bell) ring() {
 
 func (s *server) witnessRoutes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(peer.WitnessPath, http.MaxBytesHandler(peer.Handler(s.hearWitness), maxTestimonyBytes))
-	mux.Handle(peer.RevocationsPath, http.MaxBytesHandler(peer.Handler(s.compareRevocations), maxRevocationsBytes))
+	mux.Handle(peer.WitnessPath, http.MaxBytesHandler(witnessHandler(s.hearWitness), maxTestimonyBytes))
+	mux.Handle(peer.RevocationsPath, http.MaxBytesHandler(witnessHandler(s.compareRevocations), maxRevocationsBytes))
 	return mux
+}
+
+// witnessHandler gives an empty answer after an error that no later try would escape. The witness then keeps what it has.
+// A gateway follows no leader that refuses it, so no operator could otherwise reach the pool to mend or save it.
+func witnessHandler[Question, Answer any](answerTo func(*http.Request, Question) (Answer, error)) http.Handler {
+	return peer.Handler(func(r *http.Request, question Question) (empty Answer, _ error) {
+		answer, err := answerTo(r, question)
+		if _, refused := errors.AsType[ledger.Refusal](err); refused || errors.Is(err, replica.ErrDamaged) {
+			return empty, nil
+		}
+		return answer, err
+	})
 }
 
 // storedAudit is the end of the audit log as a leader found it, for as long as its ledger has added nothing.

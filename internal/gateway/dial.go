@@ -60,6 +60,8 @@ func (g *Gateway) whyNoLeader() string {
 	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
 		if refusal := g.pool.Check(l.timeline); l.leading && refusal != nil {
 			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
+		} else if reason := g.pool.WhyUnshown(l.address); reason != "" {
+			return fmt.Sprintf("the gateway has no leader until %s has looked at its receipts and revocations: %s", l.name, reason)
 		} else if l.why != "" {
 			why = append(why, l.name+" says: "+l.why)
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
@@ -239,4 +240,40 @@ func TestARevocationInAHaltUndoesNoPardon(t *testing.T) {
 	if log := fmt.Sprint(must(p.operator(0).AuditLog(ctx, 100))); strings.Count(log, "banned the key") != 1 {
 		t.Error(log)
 	}
+}
+
+func TestARestoreWithTheKeysFromBeforeAReplacementRevivesNoToken(t *testing.T) {
+	p, ctx := newPool(t, 1, "c1", "g1"), t.Context()
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	ended := must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "bob"})).Token
+	backup := p.backUp()
+	p.stop("c1")
+	must(node.ChangeKeys(p.dir, (*pki.Authority).Replace))
+	oldKeys, newKeys := p.authority, must(pki.LoadAuthority(p.dir))
+	install := func(keys *pki.Authority) {
+		p.check(os.RemoveAll(filepath.Join(p.Folder("c1"), "chain.pem")))
+		p.check(os.RemoveAll(filepath.Join(p.Folder("c1"), pki.HistoryFile)))
+		p.check(keys.Save(p.Folder("c1")))
+	}
+	startWith := func(keys *pki.Authority) {
+		install(keys)
+		if p.start("c1"); p.accepts(ended, 0) {
+			t.Fatal("the revoked token works")
+		}
+	}
+	p.start("c1")
+	p.awaitReady("c1", "g1")
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeToken(ctx, "bob")) })
+
+	install(oldKeys)
+	p.loseAndRestore(backup)
+	p.gatewaySays("a key that this coordinator lacks")
+	p.stop("c1")
+	startWith(newKeys)
+
+	// A leader that has lost nothing needs no new keys, as when a follower that has yet to get them takes over.
+	p.witnessed("g1", func(operator *client.Client) { must(operator.RevokeGateway(ctx, "g9")) })
+	p.stop("c1")
+	startWith(oldKeys)
 }

@@ -31,6 +31,8 @@ type Directory struct {
 	// saving is held while files are written, which mu never is.
 	saving sync.Mutex
 	saved  map[string]attempt // by path
+	// refusals has the last reason of each leader that is being shown the receipts, by address.
+	refusals sync.Map
 
 	mu     sync.Mutex
 	learnt []string

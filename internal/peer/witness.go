@@ -3,8 +3,8 @@ package peer
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -33,20 +33,31 @@ type Testimony struct {
 }
 
 // Show returns once a new leader has halted, if it has lost a change that was seen here, or has repeated the revocations
-// that a restore has lost. It waits for an answer until ctx ends. After a refusal, [Directory.Witness] tries again.
+// that a restore has lost. It tries until ctx ends.
 func (d *Directory) Show(ctx context.Context, client Client, leader string) {
 	d.mu.Lock()
 	hasSeen := len(d.receipts)+len(d.revocations) > 0
 	d.mu.Unlock()
+	defer d.refusals.Delete(leader)
 	for unanswered := hasSeen; unanswered && ctx.Err() == nil; {
 		err := ask(ctx, client, leader+WitnessPath, Testimony{Receipts: d.seen()}, new(string))
 		if err == nil {
 			_, err = d.compareRevocations(ctx, client, leader)
 		}
-		_, refused := errors.AsType[Refusal](err)
-		hasStopped := errors.Is(err, syscall.ECONNREFUSED) // so its link is about to end
-		unanswered = err != nil && !refused && !hasStopped && wait.For(ctx, WitnessHold/5)
+		refusal, refused := errors.AsType[Refusal](err)
+		if refused {
+			d.refusals.Store(leader, refusal.Reason)
+		}
+		predatesWitnesses := refusal.Status == http.StatusNotFound
+		unanswered = err != nil && !predatesWitnesses && wait.For(ctx, WitnessHold/5)
 	}
+}
+
+// WhyUnshown returns the reason with which a leader is holding [Directory.Show] up, if any.
+func (d *Directory) WhyUnshown(leader string) string {
+	reason, _ := d.refusals.Load(leader)
+	why, _ := reason.(string)
+	return why
 }
 
 // Witness keeps the newest receipt and the revocations of the leader that is followed, until ctx ends. The next
