@@ -149,7 +149,7 @@ func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
 		OneClassShards: j.OneClassShards(), OneMakerShards: j.OneMakerShards(), Vouched: j.Order().Vouched,
 		ContractHash: contract.HashOf(j.Order().Contract),
-		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: j.Order().Group,
+		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: shownGroup(l, j),
 		Labels: slices.Clone(j.Settings().Labels), SharedWith: slices.Clone(j.Settings().SharedWith),
 		Priority: j.Settings().Priority, HasReport: len(j.Settings().Report) > 0,
 		Submitted: timeOf(j.Submitted()), Ended: timeOf(j.Ended()),

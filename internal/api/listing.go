@@ -115,15 +115,16 @@ func (c candidate) id() uint64 {
 	return c.Set
 }
 
-// rowOf returns what makes a candidate's row, or nil if it has none.
-func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c candidate) func() client.Job {
+// rowOf returns what makes a candidate's row, or nil if it has none in a list that began at a log index.
+func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c candidate, asOf uint64) func() client.Job {
+	hasRow := func(set *ledger.Set) bool { return mayReadWhole(f.reader, set) && set.WasListed(f.reader, asOf) }
 	if c.job == nil {
-		if v := newSetView(l.Set(c.Set), f.reader); f.takesSet(v) {
+		if v := newSetView(l.Set(c.Set), f.reader); hasRow(v.set) && f.takesSet(v) {
 			return func() client.Job { return s.viewSet(l, d, v) }
 		}
 		return nil
 	}
-	isFolded := f.foldsSets && f.search != ledger.JobName(c.job.ID()) && mayReadWhole(f.reader, l.SetOf(c.job))
+	isFolded := f.foldsSets && f.search != ledger.JobName(c.job.ID()) && hasRow(l.SetOf(c.job))
 	if isFolded || !mayRead(f.reader, c.job) || !f.takesJob(l, c.job) {
 		return nil
 	}
@@ -161,7 +162,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		}
 		return outrun == nil && coordinator.VisitSome(merged(filter.candidates(l, place.JobsBefore), sets), func(c candidate) bool {
 			place.pass(c)
-			switch view := s.rowOf(l, d, filter, c); {
+			switch view := s.rowOf(l, d, filter, c, place.AsOf); {
 			case view == nil:
 			case len(list.Jobs) == size:
 				list.Next = next

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -212,5 +213,33 @@ func TestAJobThatIsNewerThanTheFirstPageBringsNoSetBack(t *testing.T) {
 	c.openStudy(101)
 	if rows := c.listAll(1, func() { c.addTo(0) }); len(rows) != 2 || rows[0] == rows[1] {
 		t.Errorf("the pages of two sets have %v", rows)
+	}
+}
+
+func TestAJobIsFoldedOnlyIntoASetThatHasARowInItsList(t *testing.T) {
+	t.Parallel()
+	const study, old = 100, 101
+	c, kernel := newCrowd(t, 0, 0, 1), contract.HashOf([]byte("analyst"))
+	open := func(set uint64, analyst string, jobs ...uint64) {
+		wanted := &schema.Set{Id: set, Analyst: analyst, Key: "river"}
+		c.do(&schema.Command{Op: &schema.Command_OpenSet{OpenSet: &schema.OpenSet{Set: wanted, Jobs: jobs}}})
+	}
+	newer := ledger.JobName(c.addTo(0))
+	if rows := c.listAll(1, sync.OnceFunc(func() { open(99, "analyst", 1) })); !slices.Equal(rows, []string{newer, ledger.JobName(1)}) {
+		t.Errorf("the older of two jobs has joined a new set, and the pages have %v", rows)
+	}
+
+	terms := contract.Contract{Kernel: kernel, Shards: 2, MemoryBytes: 1 << 30, Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
+	order := &schema.Order{Id: old, Analyst: "colleague", Contract: terms.Encode(), SubmittedKernel: kernel[:]}
+	c.do(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "colleague", TokenHash: make([]byte, len(kernel))}}},
+		&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: &schema.Settings{SharedWith: []string{"analyst"}}}}})
+	c.addTo(0)
+	open(study, "colleague", old)
+	share := &schema.Configure{Job: study, Fields: []string{"shared_with"}, Settings: &schema.Settings{SharedWith: []string{"analyst"}}, Share: []string{"analyst"}}
+	shareOnce := sync.OnceFunc(func() { c.do(&schema.Command{Op: &schema.Command_Configure{Configure: share}}) })
+	for _, stands := range []uint64{old, study} {
+		if rows := c.listAll(1, shareOnce); len(rows) != 4 || !slices.Contains(rows, ledger.JobName(stands)) {
+			t.Errorf("the study of a shared job was shared too, and the pages have %v, not %s and three others", rows, ledger.JobName(stands))
+		}
 	}
 }

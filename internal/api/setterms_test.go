@@ -111,3 +111,19 @@ func TestAnEarlierRunsFailedReaderOfUnsharedFilesHoldsNoStudyUp(t *testing.T) {
 	other.run("job", "pause", study)
 	other.run("job", "resume", study)
 }
+
+func TestAJobAndItsReaderShowTheGroupThatTheirStudyHasSinceBeenGiven(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
+	u := p.analyst
+	set := must(u.OpenSet(t.Context(), client.NewSet{Kind: client.Study, Key: "river", Places: 1})).ID
+	source := must(u.Submit(t.Context(), must(jobfile.Load(writeRelay(t, 2, 1))), client.SubmitOptions{Set: set, Place: "flows"}))
+	reader := u.job("submit", writeRelay(t, 3, 1, filesOf(u.job("wait", source.ID))), "--wait")
+	must(u.Change(t.Context(), set, client.Change{Group: "insurer"}))
+	for _, id := range []string{source.ID, reader.ID} {
+		if job := must(u.Status(t.Context(), id)); job.Group != "insurer" { // which `replay --pool` gives its own job
+			t.Errorf("job %s shows the group %q", id, job.Group)
+		}
+	}
+}

@@ -49,6 +49,9 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	r.Settings, r.MoreToCome = settings, r.MoreToCome && !names("complete")
 	r.EarlierReport = r.EarlierReport && !names("report")
 	l.replaceReports(r.Analyst, former, settings, change.Fields)
+	if l.RulesVersion() >= termsRules {
+		s.noteAddedReaders(former, l.index)
+	}
 	if change.Group != "" {
 		l.keepToGroup(s, change.Group)
 	}

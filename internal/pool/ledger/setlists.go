@@ -173,6 +173,24 @@ func (s *Set) hadJobsAt(index uint64) bool {
 	})
 }
 
+// WasListed reports whether the set had a row for one of its readers at a log index.
+func (s *Set) WasListed(reader string, index uint64) bool {
+	r := s.record
+	cameLater := func(added *schema.AddedReader) bool { return added.Analyst == reader && added.LogIndex > index }
+	return (r.Began <= index || len(r.EarlierRuns) > 0 && r.EarlierRuns[0] <= index) && !slices.ContainsFunc(r.AddedReaders, cameLater)
+}
+
+// noteAddedReaders comes after a change of the set's settings.
+func (s *Set) noteAddedReaders(former *schema.Settings, index uint64) {
+	r := s.record
+	r.AddedReaders = slices.DeleteFunc(r.AddedReaders, func(added *schema.AddedReader) bool { return !slices.Contains(r.Settings.SharedWith, added.Analyst) })
+	for _, reader := range r.Settings.SharedWith {
+		if reader != r.Analyst && !slices.Contains(former.SharedWith, reader) {
+			r.AddedReaders = append(r.AddedReaders, &schema.AddedReader{Analyst: reader, LogIndex: index})
+		}
+	}
+}
+
 // noteRun comes before a set's next run begins.
 func (s *Set) noteRun() {
 	if r := s.record; r.Began != 0 {

@@ -3022,7 +3022,9 @@ type Set struct {
 	// From version 6 on: the log indexes at which its last few earlier runs began, oldest first.
 	EarlierRuns []uint64 `protobuf:"varint,18,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
 	// From version 6 on: if it has had new work since its run ended, the jobs by which its progress goes, in order of their ids.
-	NewWork       []uint64 `protobuf:"fixed64,19,rep,packed,name=new_work,json=newWork,proto3" json:"new_work,omitempty"`
+	NewWork []uint64 `protobuf:"fixed64,19,rep,packed,name=new_work,json=newWork,proto3" json:"new_work,omitempty"`
+	// From version 6 on: the readers who have been added since it was made.
+	AddedReaders  []*AddedReader `protobuf:"bytes,20,rep,name=added_readers,json=addedReaders,proto3" json:"added_readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3190,6 +3192,65 @@ func (x *Set) GetNewWork() []uint64 {
 	return nil
 }
 
+func (x *Set) GetAddedReaders() []*AddedReader {
+	if x != nil {
+		return x.AddedReaders
+	}
+	return nil
+}
+
+type AddedReader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Analyst       string                 `protobuf:"bytes,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedReader) Reset() {
+	*x = AddedReader{}
+	mi := &file_record_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedReader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedReader) ProtoMessage() {}
+
+func (x *AddedReader) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedReader.ProtoReflect.Descriptor instead.
+func (*AddedReader) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AddedReader) GetAnalyst() string {
+	if x != nil {
+		return x.Analyst
+	}
+	return ""
+}
+
+func (x *AddedReader) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type ReadersProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Analyst       string                 `protobuf:"bytes,1,opt,name=analyst,proto3" json:"analyst,omitempty"`
@@ -3200,7 +3261,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3273,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3286,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3262,7 +3323,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3335,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3348,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Settings) GetName() string {
@@ -3357,7 +3418,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3430,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3443,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3529,7 +3590,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3602,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3615,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -4045,7 +4106,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4118,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4131,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -4115,7 +4176,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4188,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4201,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4200,7 +4261,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4273,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4286,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4267,7 +4328,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4340,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4353,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4322,7 +4383,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4395,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4408,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4377,7 +4438,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4450,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4463,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4452,7 +4513,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4525,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4538,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4558,7 +4619,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4631,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4644,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4627,7 +4688,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4700,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4713,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4687,7 +4748,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4760,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4773,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4745,7 +4806,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4818,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4831,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4830,7 +4891,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +4903,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +4916,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -4992,7 +5053,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5065,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5078,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -5091,7 +5152,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5164,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5177,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -5174,7 +5235,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5247,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5260,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5246,7 +5307,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5319,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5332,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5333,7 +5394,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5406,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5419,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5461,7 +5522,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5534,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5486,7 +5547,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{49}
+	return file_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5633,7 +5694,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5645,7 +5706,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5658,7 +5719,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{50}
+	return file_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5946,7 +6007,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x88\x05\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xcb\x05\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -5969,7 +6030,11 @@ const file_record_proto_rawDesc = "" +
 	"\x06shards\x18\x10 \x01(\x04R\x06shards\x12K\n" +
 	"\x10readers_progress\x18\x11 \x03(\v2 .tidepool.schema.ReadersProgressR\x0freadersProgress\x12!\n" +
 	"\fearlier_runs\x18\x12 \x03(\x04R\vearlierRuns\x12\x19\n" +
-	"\bnew_work\x18\x13 \x03(\x06R\anewWork\"J\n" +
+	"\bnew_work\x18\x13 \x03(\x06R\anewWork\x12A\n" +
+	"\radded_readers\x18\x14 \x03(\v2\x1c.tidepool.schema.AddedReaderR\faddedReaders\"D\n" +
+	"\vAddedReader\x12\x18\n" +
+	"\aanalyst\x18\x01 \x01(\tR\aanalyst\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"J\n" +
 	"\x0fReadersProgress\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\tR\aanalyst\x12\x1d\n" +
 	"\n" +
@@ -6249,7 +6314,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6284,29 +6349,30 @@ var file_record_proto_goTypes = []any{
 	(*Order)(nil),           // 30: tidepool.schema.Order
 	(*Reading)(nil),         // 31: tidepool.schema.Reading
 	(*Set)(nil),             // 32: tidepool.schema.Set
-	(*ReadersProgress)(nil), // 33: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 34: tidepool.schema.Settings
-	(*Columns)(nil),         // 35: tidepool.schema.Columns
-	(*Job)(nil),             // 36: tidepool.schema.Job
-	(*EngineSample)(nil),    // 37: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 38: tidepool.schema.Recount
-	(*Checks)(nil),          // 39: tidepool.schema.Checks
-	(*Lapse)(nil),           // 40: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 41: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 42: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 43: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 44: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 45: tidepool.schema.Result
-	(*Failure)(nil),         // 46: tidepool.schema.Failure
-	(*Page)(nil),            // 47: tidepool.schema.Page
-	(*PageBlock)(nil),       // 48: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 49: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 50: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 51: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 52: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 53: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 54: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 55: tidepool.schema.AuditEntry
+	(*AddedReader)(nil),     // 33: tidepool.schema.AddedReader
+	(*ReadersProgress)(nil), // 34: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 35: tidepool.schema.Settings
+	(*Columns)(nil),         // 36: tidepool.schema.Columns
+	(*Job)(nil),             // 37: tidepool.schema.Job
+	(*EngineSample)(nil),    // 38: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 39: tidepool.schema.Recount
+	(*Checks)(nil),          // 40: tidepool.schema.Checks
+	(*Lapse)(nil),           // 41: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 42: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 43: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 44: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 45: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 46: tidepool.schema.Result
+	(*Failure)(nil),         // 47: tidepool.schema.Failure
+	(*Page)(nil),            // 48: tidepool.schema.Page
+	(*PageBlock)(nil),       // 49: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 50: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 51: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 52: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 53: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 54: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 55: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 56: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
@@ -6330,40 +6396,41 @@ var file_record_proto_depIdxs = []int32{
 	1,  // 18: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
 	31, // 19: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
 	3,  // 20: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	34, // 21: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	35, // 21: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
 	1,  // 22: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	33, // 23: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	35, // 24: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	30, // 25: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	34, // 26: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 27: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	45, // 28: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	46, // 29: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	20, // 30: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	38, // 31: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	37, // 32: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	42, // 33: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	21, // 34: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	39, // 35: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 36: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	40, // 37: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	20, // 38: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	48, // 39: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	53, // 40: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	54, // 41: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	52, // 42: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	44, // 43: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	49, // 44: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	50, // 45: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	51, // 46: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	41, // 47: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	46, // 48: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	25, // 49: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	34, // 23: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	33, // 24: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
+	36, // 25: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	30, // 26: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	35, // 27: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 28: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	46, // 29: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	47, // 30: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	20, // 31: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	39, // 32: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	38, // 33: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	43, // 34: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	21, // 35: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	40, // 36: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 37: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	41, // 38: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	20, // 39: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	49, // 40: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	54, // 41: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	55, // 42: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	53, // 43: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	45, // 44: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	50, // 45: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	51, // 46: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	52, // 47: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	42, // 48: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	47, // 49: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	25, // 50: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6371,15 +6438,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[31].OneofWrappers = []any{}
-	file_record_proto_msgTypes[41].OneofWrappers = []any{}
+	file_record_proto_msgTypes[32].OneofWrappers = []any{}
+	file_record_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
