@@ -71,6 +71,8 @@ type Capacity struct {
 	MemoryBytes uint64
 	// DiskBytes bounds kernels, inputs, files that are to be kept, and compiled code. The pool hears only what the code leaves.
 	DiskBytes uint64
+	// TrafficUsed has it give a block back when asked for its value or files, which another voter has too.
+	TrafficUsed bool
 }
 
 func (c Capacity) frame() *wire.Capacity {

@@ -124,3 +124,19 @@ func TestABlockThatThePoolCannotCutKeepsItsFilesInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestFilesAreSentInAPauseButNotPastTheCapOnTraffic(t *testing.T) {
+	for _, used := range []bool{false, true} {
+		inBubble(t, func(w *world) {
+			p, answered := w.startKeeping(w.TempDir(), 1<<30), leaseOf(4, 0)
+			p.lease(answered)
+			w.pass(2 * shardTime)
+			w.agent.SetCapacity(Capacity{DiskBytes: 1 << 30, TrafficUsed: used})
+			p.ack(answered, wire.Ack_OUTCOME_SEND_VALUE)
+			w.pass(time.Second)
+			if heard := p.heard(); used != (len(heard.Pieces) == 0) || used != (len(heard.Released) == 1) {
+				w.Errorf("traffic used %v: it sent %d pieces, and gave back %v", used, len(heard.Pieces), heard.Released)
+			}
+		})
+	}
+}

@@ -33,6 +33,12 @@ func (a *Agent) nextValue(s *session) *wire.FromAgent {
 
 // readValue returns up to length bytes of a lease's cargo or packed value, and the size of the whole. It lets go of the lock as unshelve does.
 func (a *Agent) readValue(l *lease, offset, length uint64) (data []byte, size uint64, ok bool) {
+	if a.capacity.TrafficUsed {
+		if a.holds(l) {
+			a.release(l)
+		}
+		return nil, 0, false
+	}
 	if l.cargo != nil {
 		a.mu.Unlock()
 		data, size, err := l.cargo.read(offset, length)

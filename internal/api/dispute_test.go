@@ -78,6 +78,38 @@ func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
 	contains(t, p.operator.run("doctor"), extension.ID+" of analyst was disputed, and is deleted")
 }
 
+func TestAStudysReportIsDisputedByTheJobsThatItWasWrittenOn(t *testing.T) {
+	tier.Long(t)
+	p, ctx := startPool(t, smallPool(0)), t.Context()
+	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
+	u, river := p.analyst, client.NewSet{Kind: client.Study, Key: "river"}
+	study := must(u.OpenSet(ctx, river)).ID
+	submit := func(place, seed string) (job string) {
+		file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Seed: seed})))
+		return must(u.Submit(ctx, file, client.SubmitOptions{Set: study, Place: place})).ID
+	}
+	page := func() string { return u.send(http.MethodGet, "/jobs/"+study+"/report", "").body }
+	wrong := u.job("wait", submit("years", "wrong")).ID
+	must(u.AttachReport(ctx, study, []byte("<p>A wrong loss")))
+	for _, liar := range []string{"1", "2", "3"} {
+		p.operator.run("worker", "ban", liar)
+	}
+	p.join(fleet.Profile{Agents: 3, Seed: 1}, "")
+	u.await(wrong, func(job client.Job) bool { return job.Dispute != nil })
+
+	must(u.OpenSet(ctx, river))
+	submit("maps", "other") // or the study would go with its only job
+	u.run("job", "cancel", study)
+	contains(t, page(), "Disputed")
+	u.run("job", "delete", wrong)
+	contains(t, page(), "Disputed")
+
+	must(u.OpenSet(ctx, river))
+	u.job("wait", submit("years", "right"))
+	must(u.AttachReport(ctx, study, []byte("<p>The right loss")))
+	contains(t, page(), "The right loss")
+}
+
 func TestTheCheckOfASealNeedsItsHashAndTrustsOnlyItsKey(t *testing.T) {
 	p := startPool(t, smallPool(3))
 	export := must(bundle.Open(p.analyst.export(p.analyst.finish(kernels.Job{Shards: 2}).ID), nil))

@@ -6,6 +6,7 @@ import (
 	"html"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -119,8 +120,8 @@ func (w attributeWriter) Write(text []byte) (int, error) {
 	return len(text), err
 }
 
-// disputeNotice looks for a disputed job that a report rests on: one of the analyst's that
-// has the same report, or that the report names, as a study's names all its jobs.
+// disputeNotice looks for a disputed job that a report rests on: one of the analyst's that has the same
+// report, that its set had when the report was attached, or that the report names, as a study's names all its jobs.
 func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (string, error) {
 	if dispute := job.view.Dispute; job.view.Members != nil && dispute != nil {
 		return fmt.Sprintf(disputedPage, dispute.Source, client.Dispute{FirstShard: dispute.FirstShard, Shards: dispute.Shards}), nil
@@ -128,14 +129,14 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 	type suspect struct {
 		name, shownName string
 		dispute         *client.Dispute
-		sameReport      bool
+		isReported      bool
 	}
 	suspects, err := read(s, func(l *ledger.Ledger) (suspects []suspect, _ error) {
+		set := l.Set(job.id)
 		for _, j := range l.DisputedJobs() {
 			if name := ledger.JobName(j.ID()); j.Order().Analyst == job.view.Analyst {
-				suspects = append(suspects, suspect{
-					name, l.SourceName(c.account.Name, j.ID()), viewDispute(l, j, c.account.Name), bytes.Equal(j.Report(), job.record.Settings.Report),
-				})
+				isReported := bytes.Equal(j.Report(), job.record.Settings.Report) || set != nil && slices.Contains(set.Record().ReportedJobs, j.ID())
+				suspects = append(suspects, suspect{name, l.SourceName(c.account.Name, j.ID()), viewDispute(l, j, c.account.Name), isReported})
 			}
 		}
 		return suspects, nil
@@ -151,7 +152,7 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 	for _, suspect := range suspects {
 		if bytes.Contains(text, []byte(suspect.name)) {
 			return fmt.Sprintf(disputedPage, suspect.name, suspect.dispute), err
-		} else if suspect.sameReport {
+		} else if suspect.isReported {
 			return fmt.Sprintf(disputedPage, suspect.shownName, suspect.dispute), err
 		}
 	}

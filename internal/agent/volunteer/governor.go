@@ -77,13 +77,14 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 	d := decision{trafficBytes: s.trafficBytes(), capacity: agent.Capacity{
 		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes),
 		DiskBytes:   min(cmp.Or(s.Disk.bytes, defaultDiskBytes), g.machine.disk.room()),
+		TrafficUsed: g.traffic.reaches(s.trafficBytes()),
 	}}
 	switch {
 	case s.Paused:
 		d.resting = "paused until you run tidepool agent resume"
 	case !s.Hours.Include(now):
 		d.resting = "outside the hours " + s.Hours.String()
-	case g.traffic.reaches(d.trafficBytes):
+	case d.capacity.TrafficUsed:
 		d.resting = fmt.Sprintf("it has used today's %s of traffic; to go on before midnight, raise it with tidepool agent set --traffic", humanize.IBytes(d.trafficBytes))
 	case d.capacity.DiskBytes == 0:
 		d.resting = "the disk is nearly full"

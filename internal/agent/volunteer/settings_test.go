@@ -144,7 +144,7 @@ func TestTrafficRestsTheAgentUntilMidnightEvenThroughARestart(t *testing.T) {
 			g.traffic = trafficMeter{Traffic: g.traffic.Traffic}
 		}
 		g.traffic.update(step.movedMiB<<20+1000, evening.Add(step.after))
-		if d := g.decide(terms, evening); step.works != (d.capacity.Slots > 0) {
+		if d := g.decide(terms, evening); step.works != (d.capacity.Slots > 0) || step.works == d.capacity.TrafficUsed {
 			t.Errorf("after %+v it decides %+v", step, d)
 		}
 	}

@@ -51,6 +51,9 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 	l.replaceReports(r.Analyst, former, settings, change.Fields)
 	if l.RulesVersion() >= termsRules {
 		s.noteAddedReaders(former, l.index)
+		if names("report") {
+			s.noteReportedJobs()
+		}
 	}
 	if change.Group != "" {
 		l.keepToGroup(s, change.Group)
@@ -76,6 +79,14 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 		}
 	}
 	return nil
+}
+
+// noteReportedJobs lets a dispute reach the report, even once its jobs are replaced or deleted.
+func (s *Set) noteReportedJobs() {
+	s.record.ReportedJobs = nil
+	for _, j := range s.Current() {
+		s.record.ReportedJobs = append(s.record.ReportedJobs, j.ID())
+	}
 }
 
 func (l *Ledger) cancelSet(s *Set) error {

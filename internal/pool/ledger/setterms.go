@@ -163,6 +163,9 @@ func (l *Ledger) migrateSets() {
 			continue
 		}
 		s.holdEarlierProgress()
+		if len(s.record.Settings.GetReport()) > 0 {
+			s.noteReportedJobs()
+		}
 		switch r := s.record; {
 		case r.MoreToCome || r.CutShort:
 		case r.Kind == schema.SetKind_SET_KIND_STUDY:

@@ -3024,7 +3024,9 @@ type Set struct {
 	// From version 6 on: if it has had new work since its run ended, the jobs by which its progress goes, in order of their ids.
 	NewWork []uint64 `protobuf:"fixed64,19,rep,packed,name=new_work,json=newWork,proto3" json:"new_work,omitempty"`
 	// From version 6 on: the readers who have been added since it was made.
-	AddedReaders  []*AddedReader `protobuf:"bytes,20,rep,name=added_readers,json=addedReaders,proto3" json:"added_readers,omitempty"`
+	AddedReaders []*AddedReader `protobuf:"bytes,20,rep,name=added_readers,json=addedReaders,proto3" json:"added_readers,omitempty"`
+	// From version 6 on: the jobs that were current when its report was attached.
+	ReportedJobs  []uint64 `protobuf:"fixed64,21,rep,packed,name=reported_jobs,json=reportedJobs,proto3" json:"reported_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3195,6 +3197,13 @@ func (x *Set) GetNewWork() []uint64 {
 func (x *Set) GetAddedReaders() []*AddedReader {
 	if x != nil {
 		return x.AddedReaders
+	}
+	return nil
+}
+
+func (x *Set) GetReportedJobs() []uint64 {
+	if x != nil {
+		return x.ReportedJobs
 	}
 	return nil
 }
@@ -6007,7 +6016,7 @@ const file_record_proto_rawDesc = "" +
 	"\rshard_seconds\x18\xb6\x02 \x01(\x01R\fshardSeconds\"/\n" +
 	"\aReading\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xcb\x05\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xf0\x05\n" +
 	"\x03Set\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12,\n" +
@@ -6031,7 +6040,8 @@ const file_record_proto_rawDesc = "" +
 	"\x10readers_progress\x18\x11 \x03(\v2 .tidepool.schema.ReadersProgressR\x0freadersProgress\x12!\n" +
 	"\fearlier_runs\x18\x12 \x03(\x04R\vearlierRuns\x12\x19\n" +
 	"\bnew_work\x18\x13 \x03(\x06R\anewWork\x12A\n" +
-	"\radded_readers\x18\x14 \x03(\v2\x1c.tidepool.schema.AddedReaderR\faddedReaders\"D\n" +
+	"\radded_readers\x18\x14 \x03(\v2\x1c.tidepool.schema.AddedReaderR\faddedReaders\x12#\n" +
+	"\rreported_jobs\x18\x15 \x03(\x06R\freportedJobs\"D\n" +
 	"\vAddedReader\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\tR\aanalyst\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"J\n" +
