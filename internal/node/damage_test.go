@@ -45,13 +45,18 @@ func TestARestoreSavesAllThatIsSoundAndNamesTheRest(t *testing.T) {
 
 	outcomes := map[string]int{}
 	for seed := *damageSeed; seed < *damageSeed+*damageCases; seed++ {
-		c := damageCase{stockedPool: p, damagedStock: restored, random: rand.New(rand.NewPCG(seed, 0)), scratch: t.TempDir(), story: fmt.Sprint("seed ", seed)}
-		c.lacksSpares = seed%3 != 0
-		if seed%4 == 0 {
-			c.damagedStock = founded
+		for _, hasSpares := range []bool{false, true} {
+			c := damageCase{stockedPool: p, damagedStock: restored, random: rand.New(rand.NewPCG(seed, 0)), scratch: t.TempDir(), hasSpares: hasSpares}
+			c.story = fmt.Sprintf("seed %d, spares %v", seed, hasSpares)
+			if seed%4 == 0 {
+				c.damagedStock = founded
+			}
+			outcomes[c.run()]++
+			p.check(os.RemoveAll(c.scratch))
+			if !c.spoiltAStore {
+				break
+			}
 		}
-		outcomes[c.run()]++
-		p.check(os.RemoveAll(c.scratch))
 	}
 	t.Log(outcomes)
 }
@@ -74,8 +79,8 @@ type damageCase struct {
 	scratch, story string
 	sources        []string
 	// hasLedger says that the sources are certain to have the stock's whole ledger between them.
-	hasLedger   bool
-	lacksSpares bool
+	hasLedger               bool
+	hasSpares, spoiltAStore bool
 }
 
 func (c *damageCase) chance(percent int) bool { return c.random.IntN(100) < percent }
@@ -117,7 +122,7 @@ func (c *damageCase) addBackup(kind, original string) (hasLedger bool) {
 func (c *damageCase) addFolder(hasBase bool) (hasLedger bool) {
 	path := c.newSource("folder")
 	c.check(os.CopyFS(path, os.DirFS(c.folder)))
-	if c.lacksSpares {
+	if !c.hasSpares {
 		c.removeSpares(path)
 	}
 	for range c.random.IntN(3) {
@@ -127,10 +132,12 @@ func (c *damageCase) addFolder(hasBase bool) (hasLedger bool) {
 	if spoilsLog {
 		c.spoil(filepath.Join(path, "log", "*.log"))
 	}
+	hasStore := !spoilsStore
 	if spoilsStore {
-		c.spoil(filepath.Join(path, "store-*", []string{"*", "*.sst", "*.blob", "*.blob"}[c.random.IntN(4)]))
+		uncut := c.spoil(filepath.Join(path, "store-*", []string{"*", "*.sst", "*.blob", "*.blob"}[c.random.IntN(4)]))
+		hasStore, c.spoiltAStore = uncut && c.hasSpares, true
 	}
-	return !spoilsLog && (!spoilsStore || hasBase)
+	return !spoilsLog && (hasStore || hasBase)
 }
 
 func (c *damageCase) run() (outcome string) {
