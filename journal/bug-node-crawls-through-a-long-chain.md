@@ -10,4 +10,4 @@
 
 **Cost.** Each thread may hold that many nodes. A chain with more is still laid out again for each shard, which is slow but ends.
 
-**Test.** `replayer/test/store.test.js`.
+**Test.** `replayer/test/infolder.test.js`.

@@ -4,7 +4,6 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { keepLayouts } from "../remake.js";
 
 const writer = `
   import("node:worker_threads").then(async ({ parentPort, workerData }) => {
@@ -27,14 +26,4 @@ test("a replay that is stopped while its threads write ends by that signal, and 
   const ended = spawnSync(process.execPath, ["--input-type=module"], { input: replay, env: { ...process.env, TMPDIR: folder } });
   rmSync(folder, { recursive: true });
   assert.equal(ended.signal, "SIGTERM", String(ended.stderr));
-});
-
-test("each step of a chain is laid out once, as far as their files fit", () => {
-  for (const [files, wanted] of [[20_000, 24], [500_000, 72]]) {
-    let layouts = 0;
-    const steps = new Map(Array.from({ length: 24 }, (_, step) => [String(step), { inputs: [{ files: Array(files) }] }]));
-    const sourceOf = keepLayouts(steps, () => ++layouts);
-    for (let shard = 0; shard < 3; shard++) steps.forEach((_, hash) => sourceOf(hash));
-    assert.equal(layouts, wanted);
-  }
 });
