@@ -43,6 +43,9 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if job.Dispute != nil {
+				cmd.PrintErrln("warning:", faultOf(job))
+			}
 			return printSaved(cmd, job, path, size)
 		})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
@@ -60,7 +63,6 @@ func saveJob(cmd *cobra.Command, job client.Job, path string, write func(io.Writ
 }
 
 func printSaved(cmd *cobra.Command, job client.Job, path string, size int64) error {
-	warnOfDispute(cmd, job)
 	job.Outputs = nil
 	return cli.Print(cmd, savedJob{job, path, size}, func(w io.Writer) {
 		fmt.Fprintf(w, "wrote %s (%s)\n", path, humanize.IBytes(uint64(size)))

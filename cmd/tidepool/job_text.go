@@ -42,12 +42,6 @@ func faultOf(job client.Job) error {
 	return job.Err()
 }
 
-func warnOfDispute(cmd *cobra.Command, job client.Job) {
-	if job.Dispute != nil {
-		cmd.PrintErrln("warning:", faultOf(job))
-	}
-}
-
 func writeJob(w io.Writer, job client.Job) {
 	if job.ID != client.LocalID {
 		writeField(w, job.Noun(), job.ID)

@@ -55,7 +55,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	case err != nil:
 		return err
 	case o.files != "":
-		return saveKeptFiles(cmd, job, o.files)
+		return cmp.Or(saveKeptFiles(cmd, job, o.files), cli.AfterResult(faultOf(job)))
 	case o.path == "" && o.folder == "":
 		return printJob(cmd, job)
 	case job.Outputs == nil:
@@ -79,7 +79,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	default:
 		err = saveJob(cmd, job, o.path, job.WriteJSON)
 	}
-	return cmp.Or(err, cli.AfterResult(job.Err())) // so that no script goes on with a failed job's part
+	return cmp.Or(err, cli.AfterResult(faultOf(job))) // so that no script goes on with a failed job's part, or a disputed result
 }
 
 func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, error) {

@@ -42,7 +42,6 @@ func saveKeptFiles(cmd *cobra.Command, job client.Job, folder string) error {
 	if job.State == client.Screened {
 		cmd.PrintErrln("warning: these files are screened, not sealed")
 	}
-	warnOfDispute(cmd, job)
 	job.Outputs = nil
 	return cli.Print(cmd, savedJob{job, folder, int64(size)}, func(w io.Writer) {
 		fmt.Fprintf(w, "wrote %s files into %s (%s), each checked against its hash\n", count(job.Shards*uint64(len(names))), folder, humanize.IBytes(size))

@@ -60,7 +60,6 @@ func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []f
 			return err
 		}
 	}
-	warnOfDispute(cmd, job)
 	job.Outputs = nil
 	saved := struct {
 		client.Job

@@ -225,6 +225,13 @@ func TestADisputedJobTellsItsAnalystEverywhere(t *testing.T) {
 	if result := pooltest.Run(t, p.analyst.path, "wait", job.ID); result.Code == 0 {
 		t.Error("waiting for a disputed job succeeded")
 	}
+	for flag, name := range map[string]string{"--tables": "tables", "-o": "sums.csv"} {
+		path := filepath.Join(t.TempDir(), name)
+		if result := pooltest.Run(t, p.analyst.path, "outputs", job.ID, flag, path); result.Code == 0 || !strings.Contains(result.Stderr, "DISPUTED") {
+			t.Errorf("outputs %s exited with %d, and said %q", flag, result.Code, result.Stderr)
+		}
+		must(os.Stat(path))
+	}
 	p.analyst.refused("--disputed", export...)
 	p.analyst.run(append(export, "--disputed")...)
 	p.analyst.refused("not disputed", "job", "extend", job.ID, "--shards", "8")

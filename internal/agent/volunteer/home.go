@@ -43,6 +43,8 @@ const (
 	oldLogFile     = "agent.old.log"
 	// stopFile stops an agent that no service manager can.
 	stopFile = "stop"
+	// settingsLockFile is apart from the settings, since each change replaces their file.
+	settingsLockFile = "settings.lock"
 
 	// formatVersion is that of every file in a home.
 	formatVersion = 1
@@ -52,7 +54,7 @@ const (
 type Home string
 
 // homeFiles are all that an agent makes in its home.
-var homeFiles = []string{membershipFile, settingsFile, statusFile, spoolDir, cacheDir, updatesDir, logFile, oldLogFile, stopFile, lockFile}
+var homeFiles = []string{membershipFile, settingsFile, statusFile, spoolDir, cacheDir, updatesDir, logFile, oldLogFile, stopFile, settingsLockFile, lockFile}
 
 // draft matches what a crash leaves of a file that was being saved.
 var draft = regexp.MustCompile(`^\.(membership\.json|settings\.toml|status\.json)-[A-Z2-7]{10}$`)
@@ -118,7 +120,7 @@ func (h Home) isForeign(name string) bool {
 	case spoolDir, cacheDir, updatesDir:
 		files, err := os.ReadDir(h.path(name))
 		return err != nil || len(files) > 0
-	case lockFile:
+	case lockFile, settingsLockFile:
 		return !info.Mode().IsRegular() || info.Size() > 0
 	case logFile, oldLogFile:
 		if !info.Mode().IsRegular() || info.Size() > maxLogBytes {

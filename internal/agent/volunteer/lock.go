@@ -52,6 +52,18 @@ func (l *homeLock) renew() error {
 	return errors.New("another agent has taken its lock")
 }
 
+// lockSettings has commands take turns. One that cannot get the lock goes on, since neither a full disk nor a hung command may refuse a pause.
+func (h Home) lockSettings() (release func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	lock := flock.New(h.path(settingsLockFile))
+	_ = h.asAccount(func() error {
+		_, err := lock.TryLockContext(ctx, lockRetry)
+		return err
+	})
+	return func() { _ = lock.Close() }
+}
+
 func (h Home) running() bool {
 	lock := flock.New(h.path(lockFile), flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()

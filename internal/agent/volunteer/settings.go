@@ -150,6 +150,7 @@ func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
 	if err := h.checkJoined(); err != nil {
 		return Settings{}, err
 	}
+	defer h.lockSettings()()
 	settings, err := h.settings()
 	if err == nil || errors.Is(err, errNoSettings) {
 		err = change(&settings)

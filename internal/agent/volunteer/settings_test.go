@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -189,4 +190,20 @@ func TestInterruptsCountOnce(t *testing.T) {
 	if linux, windows := busySeconds(times, "linux"), busySeconds(times, "windows"); linux != 7 || windows != 6 {
 		t.Errorf("got %v on Linux, and %v on Windows", linux, windows)
 	}
+}
+
+func TestAChangeOfTermsUndoesNoPauseThatCameMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home, paused := Home(t.TempDir()), make(chan error, 1)
+		must(0, errors.Join(home.save(membershipFile, nil), home.saveSettings(Settings{})))
+		must(home.ChangeSettings(func(s *Settings) error {
+			go func() { _, err := home.SetPaused(true); paused <- err }()
+			synctest.Wait()
+			s.Cores = 1
+			return nil
+		}))
+		if err, terms := <-paused, must(home.settings()); err != nil || !terms.Paused || terms.Cores != 1 {
+			t.Errorf("the pause gave %v, and left paused %v with %d cores", err, terms.Paused, terms.Cores)
+		}
+	})
 }

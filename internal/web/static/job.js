@@ -72,7 +72,8 @@ function notices(job, previews) {
     dispute && element("p.notice.problem",
       `Disputed: shards ${count(dispute.first_shard)} to ${count(dispute.first_shard + dispute.shards - 1)} ` +
       (dispute.source ? `of job ${dispute.source}, on which it rests, ` : "") +
-      "gave another answer when run again, so this result may be wrong. Export it as evidence and replay that, or submit it again."),
+      "gave another answer when run again, so this result may be wrong. " +
+      `Export ${job.members ? "that job" : "it"} as evidence and replay that, or submit it again.`),
     job.kept_shards && element("p.notice.warning", `Its first ${count(job.kept_shards)} shards are kept. The command tidepool stop makes a job of them.`),
     job.stopped_as && element("p.notice.warning", "This job was stopped early. Its work is kept in ", jobLink(job.stopped_as), "."),
     job.state === "failed" && element("p.notice.problem", `The ${noun(job)} failed: `, foreign(job.failure)),
