@@ -15,6 +15,6 @@
 | An unsigned list | The thief of a gateway could ban every machine. |
 | **A signed list of what has ended, shown to each leader** | Chosen. An ended token never returns, so lists can come in any order. |
 
-**Cost.** A revocation or ban takes a few hundredths of a second longer, or 1.5 s if a gateway has just stopped. A gateway that returns late can repeat a lost ban that the operator has lifted since the restore. A list under a retired key does not count. [Stamps](token-stamps.md) have since replaced the ended tokens and the test of the epoch.
+**Cost.** A revocation or ban takes a few hundredths of a second longer, or 1.5 s if a gateway has just stopped. A gateway that returned late [could repeat a ban that had been lifted](bug-late-gateway-undoes-an-unban.md). A list under a retired key does not count. [Stamps](token-stamps.md) have since replaced the ended tokens and the test of the epoch.
 
 **Tests.** `TestARestoreBringsBackNothingThatAGatewayKnowsToBeRevoked` and `TestAGatewayThatWasOffUndoesNoLaterPardon` in `internal/node`, and `FuzzOnlyAKeyThatCountsCanSignRevocations` in `internal/api`.

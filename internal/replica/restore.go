@@ -37,7 +37,7 @@ func RestoreIn(env Env, cfg Config, from Salvage, first ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	return cfg.restore(env, from.Store, from.checkpoint(), former, append(entries, first...))
+	return cfg.restore(env, from.Store, from.checkpoint(), former, entries, first)
 }
 
 // BeginRestore marks an empty folder, so that no coordinator starts on it until a restore has succeeded.
@@ -85,7 +85,7 @@ func (c Config) hasRest() bool {
 	return c.RestFolder != "" && len(files) > 0
 }
 
-func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]string, entries [][]byte) error {
+func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]string, salvaged, added [][]byte) error {
 	lock, err := c.beginRestore()
 	if err != nil {
 		return err
@@ -107,10 +107,10 @@ func (c Config) restore(env Env, from *Source, at checkpoint, former map[string]
 	if err := c.markRestoring(s.Store); err != nil {
 		return err
 	}
-	if err := c.restoreStore(env, s, at, from, entries); err != nil {
+	if err := c.restoreStore(env, s, at, from, slices.Concat(salvaged, added)); err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the pool: %w", err), c.clearUnfinishedRestore())
 	}
-	if err := restoreLog(log, s, at.Applied, entries); err != nil {
+	if err := restoreLog(log, s, at.Applied, salvaged, added); err != nil {
 		return err
 	}
 	return c.unmarkRestoring()
@@ -177,13 +177,17 @@ func (c Config) errNotEmpty() error {
 	return fmt.Errorf("%s holds a coordinator's data: move it away first", c.Dir)
 }
 
-func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
+// restoreLog gives the added entries a term of their own, or they would pass for more of the source's last [Reign].
+func restoreLog(log *wal.Log, s state, base wal.Position, salvaged, added [][]byte) error {
 	if err := log.Reset(base, encodeState(s, nil)); err != nil {
 		return err
 	}
-	entries := make([]*pb.Entry, len(data))
-	for i := range data {
-		entries[i] = &pb.Entry{Index: new(base.Index + 1 + uint64(i)), Term: &base.Term, Data: data[i]}
+	var entries []*pb.Entry
+	for i, data := range slices.Concat(salvaged, added) {
+		if i == len(salvaged) {
+			s.Term++
+		}
+		entries = append(entries, &pb.Entry{Index: new(base.Index + 1 + uint64(i)), Term: new(s.Term), Data: data})
 	}
 	return log.Append(entries, encodeState(s, nil))
 }

@@ -144,3 +144,26 @@ func TestARestoreKnowsTheMembersThatItsLogHasAddedAndRemoved(t *testing.T) {
 		t.Errorf("it takes the members for %v", former)
 	}
 }
+
+func TestAnEntryThatARestoreAddsHidesNoFork(t *testing.T) {
+	g := startGroup(t, 1)
+	m := g.members[0]
+	g.write(1, 8)
+	var backup bytes.Buffer
+	g.backUp(&backup)
+	g.write(1, 8)
+	g.stop(m)
+	restored := m.cfg
+	restored.Dir = t.TempDir()
+	must(t, restoreFrom(restored, &backup, numbered(1000, 16)))
+	var sources []*Source
+	for _, dir := range []string{m.cfg.Dir, restored.Dir} {
+		source, err := OpenSurvivor(m.cfg, dir)
+		must(t, err)
+		defer source.Close()
+		sources = append(sources, source)
+	}
+	if newest, err := Newest(sources...); err != nil || len(newest.Parted) != 1 {
+		t.Errorf("each has an entry that the other lacks, but: %+v, %v", newest, err)
+	}
+}

@@ -21,6 +21,8 @@ type Revocations struct {
 	// Keys were banned before they joined.
 	Keys     [][]byte `json:"keys,omitempty"`
 	Gateways []string `json:"gateways,omitempty"`
+	// BanStamps are for Machines and Keys, and for those that were let in again.
+	BanStamps []*schema.BanStamp `json:"ban_stamps,omitempty"`
 }
 
 // carry keeps what another history knows and this one has no record for, so that the pool's list never gets shorter.
@@ -65,7 +67,7 @@ func (c *clerk) RevokedInHalt() bool { return c.revokedInHalt }
 func (l *Ledger) Revocations(stamped []*schema.Account) Revocations {
 	r := Revocations{
 		Tokens: latestTokens(l.Accounts(), stamped, l.pool.Carried.GetTokens()), Invitations: slices.Clone(l.pool.Carried.GetInvitations()),
-		Keys: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways),
+		Keys: slices.Clone(l.pool.BannedKeys), Gateways: slices.Clone(l.pool.RevokedGateways), BanStamps: slices.Clone(l.pool.BanStamps),
 	}
 	for _, invitation := range l.Invitations() {
 		if invitation.Revoked {
@@ -102,12 +104,14 @@ func (l *Ledger) CommandsToRepeat(later Revocations, stamped []*schema.Account) 
 			commands = append(commands, &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
 		}
 	}
+	own, theirs := stampsByKey(l.pool.BanStamps), stampsByKey(later.BanStamps)
 	for _, key := range slices.Concat(later.Machines, later.Keys) {
-		switch w := l.WorkerByKey(key); {
+		switch w, stamp := l.WorkerByKey(key), theirs[string(key)]; {
+		case stamp < own[string(key)]:
 		case w == nil && !l.KeyBanned(key):
-			commands = append(commands, &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: true}}})
+			commands = append(commands, &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: true, Stamp: stamp}}})
 		case w != nil && !w.Banned():
-			commands = append(commands, &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.id), Banned: true}}})
+			commands = append(commands, &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.id), Banned: true, Stamp: stamp}}})
 		}
 	}
 	for _, name := range later.Gateways {

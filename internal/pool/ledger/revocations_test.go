@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -156,5 +157,40 @@ func TestAListFromThePastBansOnlyAMachineWhoseRecordIsLost(t *testing.T) {
 	r.heed(r.WithoutPardons(Revocations{Machines: [][]byte{keyOf("pardoned"), keyOf("lost")}, Keys: [][]byte{keyOf("stranger")}}), 2)
 	if !r.KeyBanned(keyOf("lost")) || r.KeyBanned(keyOf("stranger")) || r.WorkerByKey(keyOf("pardoned")).Banned() {
 		t.Error(r.Revocations(nil))
+	}
+}
+
+func TestAListUndoesNoLaterPardonAndRepeatsALaterBan(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		r, key := newPackRig(t), keyOf("machine")
+		if joined {
+			r.join("machine", 1)
+		}
+		setBan := func(banned bool) Revocations { // all in one second
+			command := &schema.Command{Time: 2, Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: banned}}}
+			if joined {
+				command.Op = &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(r.WorkerByKey(key).ID()), Banned: banned}}
+			}
+			r.must("operator", command)
+			return r.Revocations(nil)
+		}
+		isBannedAfter := func(list Revocations) bool {
+			own := r.heed(list, 1)
+			return len(own.Keys)+len(own.Machines) > 0
+		}
+		backup, first := maps.Clone(r.records), setBan(true)
+		if r.goBackTo(backup); !isBannedAfter(first) {
+			t.Fatal("the ban is not repeated")
+		}
+		if setBan(false); isBannedAfter(first) {
+			t.Fatal("a late list undoes the pardon")
+		}
+		backup, second := maps.Clone(r.records), setBan(true)
+		if reflect.DeepEqual(first, second) {
+			t.Error("a witness would keep its list of the first ban")
+		}
+		if r.goBackTo(backup); !isBannedAfter(second) {
+			t.Error("the second ban is not repeated")
+		}
 	}
 }

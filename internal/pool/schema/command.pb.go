@@ -3464,9 +3464,11 @@ func (x *Enrol) GetName() string {
 }
 
 type Ban struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Banned        bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Banned bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
+	// From version 6 on, a ban that is repeated after a restore keeps its BanStamp.
+	Stamp         int64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3515,11 +3517,20 @@ func (x *Ban) GetBanned() bool {
 	return false
 }
 
+func (x *Ban) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // Bans a machine that has not joined, or lifts that ban.
 type KeyBan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Banned        bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Banned    bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
+	// As in Ban.
+	Stamp         int64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3566,6 +3577,13 @@ func (x *KeyBan) GetBanned() bool {
 		return x.Banned
 	}
 	return false
+}
+
+func (x *KeyBan) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // A worker has signed that its machine has left the pool.
@@ -4632,14 +4650,16 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
 	"\x0finvitation_hash\x18\x02 \x01(\fR\x0einvitationHash\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"5\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"K\n" +
 	"\x03Ban\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06banned\x18\x02 \x01(\bR\x06banned\"?\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\"U\n" +
 	"\x06KeyBan\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06banned\x18\x02 \x01(\bR\x06banned\">\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\">\n" +
 	"\x05Leave\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1d\n" +
 	"\n" +

@@ -327,6 +327,8 @@ type Pool struct {
 	ForgotWorkers bool `protobuf:"varint,110,opt,name=forgot_workers,json=forgotWorkers,proto3" json:"forgot_workers,omitempty"`
 	// The public keys of machines that were banned before they joined.
 	BannedKeys [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
+	// From version 6 on, one for each machine that has been banned or let in again.
+	BanStamps []*BanStamp `protobuf:"bytes,183,rep,name=ban_stamps,json=banStamps,proto3" json:"ban_stamps,omitempty"`
 	// The packs that have lost a user and are still listed, in order. They may hold chunks that nothing needs.
 	LoosePacks []uint64 `protobuf:"varint,120,rep,packed,name=loose_packs,json=loosePacks,proto3" json:"loose_packs,omitempty"`
 	// Every gateway that a leader has heard, by name.
@@ -541,6 +543,13 @@ func (x *Pool) GetForgotWorkers() bool {
 func (x *Pool) GetBannedKeys() [][]byte {
 	if x != nil {
 		return x.BannedKeys
+	}
+	return nil
+}
+
+func (x *Pool) GetBanStamps() []*BanStamp {
+	if x != nil {
+		return x.BanStamps
 	}
 	return nil
 }
@@ -1254,6 +1263,59 @@ func (x *Carried) GetInvitations() [][]byte {
 	return nil
 }
 
+// Orders the changes of one machine's ban between states of the pool.
+type BanStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanStamp) Reset() {
+	*x = BanStamp{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanStamp) ProtoMessage() {}
+
+func (x *BanStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanStamp.ProtoReflect.Descriptor instead.
+func (*BanStamp) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BanStamp) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *BanStamp) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // A request that has had its answer.
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1269,7 +1331,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1343,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1356,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetKey() []byte {
@@ -1355,7 +1417,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1429,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1442,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -1473,7 +1535,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1547,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1560,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Owner) GetName() string {
@@ -1574,7 +1636,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1648,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1661,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Census) GetJobs() uint64 {
@@ -1687,7 +1749,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1761,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1774,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -1902,7 +1964,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1976,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1989,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1964,7 +2026,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2038,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2051,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -2059,7 +2121,7 @@ type Slip struct {
 
 func (x *Slip) Reset() {
 	*x = Slip{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2133,7 @@ func (x *Slip) String() string {
 func (*Slip) ProtoMessage() {}
 
 func (x *Slip) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2146,7 @@ func (x *Slip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slip.ProtoReflect.Descriptor instead.
 func (*Slip) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Slip) GetWorker() uint32 {
@@ -2124,7 +2186,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2198,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2211,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -2227,7 +2289,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2301,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2314,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -2309,7 +2371,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2383,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2396,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -2372,7 +2434,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2446,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2459,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Object) GetHash() []byte {
@@ -2440,7 +2502,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2514,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2527,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -2500,7 +2562,7 @@ type Crate struct {
 
 func (x *Crate) Reset() {
 	*x = Crate{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2574,7 @@ func (x *Crate) String() string {
 func (*Crate) ProtoMessage() {}
 
 func (x *Crate) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2587,7 @@ func (x *Crate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crate.ProtoReflect.Descriptor instead.
 func (*Crate) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Crate) GetId() uint64 {
@@ -2577,7 +2639,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2651,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2664,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -2644,7 +2706,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2718,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2731,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -2743,7 +2805,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2817,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2830,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2944,7 +3006,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3018,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3031,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reading) GetJob() uint64 {
@@ -3033,7 +3095,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3107,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3120,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Set) GetId() uint64 {
@@ -3218,7 +3280,7 @@ type AddedReader struct {
 
 func (x *AddedReader) Reset() {
 	*x = AddedReader{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3292,7 @@ func (x *AddedReader) String() string {
 func (*AddedReader) ProtoMessage() {}
 
 func (x *AddedReader) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3305,7 @@ func (x *AddedReader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedReader.ProtoReflect.Descriptor instead.
 func (*AddedReader) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddedReader) GetAnalyst() string {
@@ -3270,7 +3332,7 @@ type ReadersProgress struct {
 
 func (x *ReadersProgress) Reset() {
 	*x = ReadersProgress{}
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3344,7 @@ func (x *ReadersProgress) String() string {
 func (*ReadersProgress) ProtoMessage() {}
 
 func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[29]
+	mi := &file_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3357,7 @@ func (x *ReadersProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersProgress.ProtoReflect.Descriptor instead.
 func (*ReadersProgress) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{29}
+	return file_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadersProgress) GetAnalyst() string {
@@ -3332,7 +3394,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3406,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[30]
+	mi := &file_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3419,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{30}
+	return file_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settings) GetName() string {
@@ -3427,7 +3489,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3501,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[31]
+	mi := &file_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3514,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{31}
+	return file_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Columns) GetOutput() string {
@@ -3599,7 +3661,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3673,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[32]
+	mi := &file_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3686,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{32}
+	return file_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -4115,7 +4177,7 @@ type EngineSample struct {
 
 func (x *EngineSample) Reset() {
 	*x = EngineSample{}
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4189,7 @@ func (x *EngineSample) String() string {
 func (*EngineSample) ProtoMessage() {}
 
 func (x *EngineSample) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[33]
+	mi := &file_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4202,7 @@ func (x *EngineSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineSample.ProtoReflect.Descriptor instead.
 func (*EngineSample) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{33}
+	return file_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EngineSample) GetFrom() uint64 {
@@ -4185,7 +4247,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4259,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[34]
+	mi := &file_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4272,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{34}
+	return file_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -4270,7 +4332,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4344,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[35]
+	mi := &file_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4357,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{35}
+	return file_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checks) GetKind() CheckKind {
@@ -4337,7 +4399,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4411,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[36]
+	mi := &file_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4424,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{36}
+	return file_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lapse) GetPage() uint32 {
@@ -4392,7 +4454,7 @@ type Contradiction struct {
 
 func (x *Contradiction) Reset() {
 	*x = Contradiction{}
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4466,7 @@ func (x *Contradiction) String() string {
 func (*Contradiction) ProtoMessage() {}
 
 func (x *Contradiction) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[37]
+	mi := &file_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4479,7 @@ func (x *Contradiction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradiction.ProtoReflect.Descriptor instead.
 func (*Contradiction) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{37}
+	return file_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Contradiction) GetSealed() uint32 {
@@ -4447,7 +4509,7 @@ type Contradictions struct {
 
 func (x *Contradictions) Reset() {
 	*x = Contradictions{}
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4521,7 @@ func (x *Contradictions) String() string {
 func (*Contradictions) ProtoMessage() {}
 
 func (x *Contradictions) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[38]
+	mi := &file_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4534,7 @@ func (x *Contradictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contradictions.ProtoReflect.Descriptor instead.
 func (*Contradictions) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{38}
+	return file_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Contradictions) GetFirst() *Verdict {
@@ -4522,7 +4584,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4596,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[39]
+	mi := &file_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4609,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{39}
+	return file_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ArchivePart) GetSince() uint64 {
@@ -4628,7 +4690,7 @@ type ArchivedVotes struct {
 
 func (x *ArchivedVotes) Reset() {
 	*x = ArchivedVotes{}
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4702,7 @@ func (x *ArchivedVotes) String() string {
 func (*ArchivedVotes) ProtoMessage() {}
 
 func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[40]
+	mi := &file_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4715,7 @@ func (x *ArchivedVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedVotes.ProtoReflect.Descriptor instead.
 func (*ArchivedVotes) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{40}
+	return file_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ArchivedVotes) GetWorkers() []uint32 {
@@ -4697,7 +4759,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4771,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[41]
+	mi := &file_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4784,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{41}
+	return file_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -4757,7 +4819,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4831,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[42]
+	mi := &file_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +4844,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{42}
+	return file_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -4815,7 +4877,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4827,7 +4889,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[43]
+	mi := &file_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4840,7 +4902,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{43}
+	return file_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Page) GetFolded() bool {
@@ -4900,7 +4962,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +4974,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[44]
+	mi := &file_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +4987,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{44}
+	return file_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -5062,7 +5124,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5136,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[45]
+	mi := &file_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5149,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{45}
+	return file_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Trial) GetRuns() []*TrialRun {
@@ -5161,7 +5223,7 @@ type TrialRun struct {
 
 func (x *TrialRun) Reset() {
 	*x = TrialRun{}
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5235,7 @@ func (x *TrialRun) String() string {
 func (*TrialRun) ProtoMessage() {}
 
 func (x *TrialRun) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[46]
+	mi := &file_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5248,7 @@ func (x *TrialRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialRun.ProtoReflect.Descriptor instead.
 func (*TrialRun) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{46}
+	return file_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TrialRun) GetWorker() uint32 {
@@ -5244,7 +5306,7 @@ type TrialClosing struct {
 
 func (x *TrialClosing) Reset() {
 	*x = TrialClosing{}
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5256,7 +5318,7 @@ func (x *TrialClosing) String() string {
 func (*TrialClosing) ProtoMessage() {}
 
 func (x *TrialClosing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[47]
+	mi := &file_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5269,7 +5331,7 @@ func (x *TrialClosing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialClosing.ProtoReflect.Descriptor instead.
 func (*TrialClosing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{47}
+	return file_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TrialClosing) GetEngine() uint32 {
@@ -5316,7 +5378,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5390,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[48]
+	mi := &file_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5403,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{48}
+	return file_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -5403,7 +5465,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5477,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[49]
+	mi := &file_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5490,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{49}
+	return file_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -5531,7 +5593,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5605,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[50]
+	mi := &file_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5618,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{50}
+	return file_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -5703,7 +5765,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[51]
+	mi := &file_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5777,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[51]
+	mi := &file_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5790,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{51}
+	return file_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -5756,7 +5818,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x87\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xc2\n" +
 	"\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
@@ -5786,7 +5848,9 @@ const file_record_proto_rawDesc = "" +
 	"\rkeeper_faults\x182 \x03(\v2\x1c.tidepool.schema.KeeperFaultR\fkeeperFaults\x12%\n" +
 	"\x0eforgot_workers\x18n \x01(\bR\rforgotWorkers\x12\x1f\n" +
 	"\vbanned_keys\x18o \x03(\fR\n" +
-	"bannedKeys\x12\x1f\n" +
+	"bannedKeys\x129\n" +
+	"\n" +
+	"ban_stamps\x18\xb7\x01 \x03(\v2\x19.tidepool.schema.BanStampR\tbanStamps\x12\x1f\n" +
 	"\vloose_packs\x18x \x03(\x04R\n" +
 	"loosePacks\x12\x1a\n" +
 	"\bgateways\x18y \x03(\tR\bgateways\x12\x13\n" +
@@ -5852,7 +5916,11 @@ const file_record_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\tR\x04last\"]\n" +
 	"\aCarried\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.tidepool.schema.AccountR\x06tokens\x12 \n" +
-	"\vinvitations\x18\x02 \x03(\fR\vinvitations\"q\n" +
+	"\vinvitations\x18\x02 \x03(\fR\vinvitations\"?\n" +
+	"\bBanStamp\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"q\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -6324,7 +6392,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_record_proto_goTypes = []any{
 	(Role)(0),               // 0: tidepool.schema.Role
 	(Assurance)(0),          // 1: tidepool.schema.Assurance
@@ -6340,107 +6408,109 @@ var file_record_proto_goTypes = []any{
 	(*Account)(nil),         // 11: tidepool.schema.Account
 	(*SealDates)(nil),       // 12: tidepool.schema.SealDates
 	(*Carried)(nil),         // 13: tidepool.schema.Carried
-	(*Request)(nil),         // 14: tidepool.schema.Request
-	(*Invitation)(nil),      // 15: tidepool.schema.Invitation
-	(*Owner)(nil),           // 16: tidepool.schema.Owner
-	(*Census)(nil),          // 17: tidepool.schema.Census
-	(*Worker)(nil),          // 18: tidepool.schema.Worker
-	(*Doubt)(nil),           // 19: tidepool.schema.Doubt
-	(*Verdict)(nil),         // 20: tidepool.schema.Verdict
-	(*Slip)(nil),            // 21: tidepool.schema.Slip
-	(*Blob)(nil),            // 22: tidepool.schema.Blob
-	(*Pack)(nil),            // 23: tidepool.schema.Pack
-	(*Extent)(nil),          // 24: tidepool.schema.Extent
-	(*Object)(nil),          // 25: tidepool.schema.Object
-	(*Batch)(nil),           // 26: tidepool.schema.Batch
-	(*Crate)(nil),           // 27: tidepool.schema.Crate
-	(*Subtree)(nil),         // 28: tidepool.schema.Subtree
-	(*Upload)(nil),          // 29: tidepool.schema.Upload
-	(*Order)(nil),           // 30: tidepool.schema.Order
-	(*Reading)(nil),         // 31: tidepool.schema.Reading
-	(*Set)(nil),             // 32: tidepool.schema.Set
-	(*AddedReader)(nil),     // 33: tidepool.schema.AddedReader
-	(*ReadersProgress)(nil), // 34: tidepool.schema.ReadersProgress
-	(*Settings)(nil),        // 35: tidepool.schema.Settings
-	(*Columns)(nil),         // 36: tidepool.schema.Columns
-	(*Job)(nil),             // 37: tidepool.schema.Job
-	(*EngineSample)(nil),    // 38: tidepool.schema.EngineSample
-	(*Recount)(nil),         // 39: tidepool.schema.Recount
-	(*Checks)(nil),          // 40: tidepool.schema.Checks
-	(*Lapse)(nil),           // 41: tidepool.schema.Lapse
-	(*Contradiction)(nil),   // 42: tidepool.schema.Contradiction
-	(*Contradictions)(nil),  // 43: tidepool.schema.Contradictions
-	(*ArchivePart)(nil),     // 44: tidepool.schema.ArchivePart
-	(*ArchivedVotes)(nil),   // 45: tidepool.schema.ArchivedVotes
-	(*Result)(nil),          // 46: tidepool.schema.Result
-	(*Failure)(nil),         // 47: tidepool.schema.Failure
-	(*Page)(nil),            // 48: tidepool.schema.Page
-	(*PageBlock)(nil),       // 49: tidepool.schema.PageBlock
-	(*Trial)(nil),           // 50: tidepool.schema.Trial
-	(*TrialRun)(nil),        // 51: tidepool.schema.TrialRun
-	(*TrialClosing)(nil),    // 52: tidepool.schema.TrialClosing
-	(*Closing)(nil),         // 53: tidepool.schema.Closing
-	(*PageAnswer)(nil),      // 54: tidepool.schema.PageAnswer
-	(*PageVote)(nil),        // 55: tidepool.schema.PageVote
-	(*AuditEntry)(nil),      // 56: tidepool.schema.AuditEntry
+	(*BanStamp)(nil),        // 14: tidepool.schema.BanStamp
+	(*Request)(nil),         // 15: tidepool.schema.Request
+	(*Invitation)(nil),      // 16: tidepool.schema.Invitation
+	(*Owner)(nil),           // 17: tidepool.schema.Owner
+	(*Census)(nil),          // 18: tidepool.schema.Census
+	(*Worker)(nil),          // 19: tidepool.schema.Worker
+	(*Doubt)(nil),           // 20: tidepool.schema.Doubt
+	(*Verdict)(nil),         // 21: tidepool.schema.Verdict
+	(*Slip)(nil),            // 22: tidepool.schema.Slip
+	(*Blob)(nil),            // 23: tidepool.schema.Blob
+	(*Pack)(nil),            // 24: tidepool.schema.Pack
+	(*Extent)(nil),          // 25: tidepool.schema.Extent
+	(*Object)(nil),          // 26: tidepool.schema.Object
+	(*Batch)(nil),           // 27: tidepool.schema.Batch
+	(*Crate)(nil),           // 28: tidepool.schema.Crate
+	(*Subtree)(nil),         // 29: tidepool.schema.Subtree
+	(*Upload)(nil),          // 30: tidepool.schema.Upload
+	(*Order)(nil),           // 31: tidepool.schema.Order
+	(*Reading)(nil),         // 32: tidepool.schema.Reading
+	(*Set)(nil),             // 33: tidepool.schema.Set
+	(*AddedReader)(nil),     // 34: tidepool.schema.AddedReader
+	(*ReadersProgress)(nil), // 35: tidepool.schema.ReadersProgress
+	(*Settings)(nil),        // 36: tidepool.schema.Settings
+	(*Columns)(nil),         // 37: tidepool.schema.Columns
+	(*Job)(nil),             // 38: tidepool.schema.Job
+	(*EngineSample)(nil),    // 39: tidepool.schema.EngineSample
+	(*Recount)(nil),         // 40: tidepool.schema.Recount
+	(*Checks)(nil),          // 41: tidepool.schema.Checks
+	(*Lapse)(nil),           // 42: tidepool.schema.Lapse
+	(*Contradiction)(nil),   // 43: tidepool.schema.Contradiction
+	(*Contradictions)(nil),  // 44: tidepool.schema.Contradictions
+	(*ArchivePart)(nil),     // 45: tidepool.schema.ArchivePart
+	(*ArchivedVotes)(nil),   // 46: tidepool.schema.ArchivedVotes
+	(*Result)(nil),          // 47: tidepool.schema.Result
+	(*Failure)(nil),         // 48: tidepool.schema.Failure
+	(*Page)(nil),            // 49: tidepool.schema.Page
+	(*PageBlock)(nil),       // 50: tidepool.schema.PageBlock
+	(*Trial)(nil),           // 51: tidepool.schema.Trial
+	(*TrialRun)(nil),        // 52: tidepool.schema.TrialRun
+	(*TrialClosing)(nil),    // 53: tidepool.schema.TrialClosing
+	(*Closing)(nil),         // 54: tidepool.schema.Closing
+	(*PageAnswer)(nil),      // 55: tidepool.schema.PageAnswer
+	(*PageVote)(nil),        // 56: tidepool.schema.PageVote
+	(*AuditEntry)(nil),      // 57: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	10, // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	8,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	13, // 2: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
-	12, // 3: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
-	9,  // 4: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
-	6,  // 5: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
-	7,  // 6: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
-	0,  // 7: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	11, // 8: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
-	20, // 9: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	19, // 10: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	20, // 11: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
-	20, // 12: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
-	24, // 13: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	25, // 14: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	25, // 15: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	25, // 16: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
-	25, // 17: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 18: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	31, // 19: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
-	3,  // 20: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
-	35, // 21: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
-	1,  // 22: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
-	34, // 23: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
-	33, // 24: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
-	36, // 25: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	30, // 26: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	35, // 27: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 28: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	46, // 29: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	47, // 30: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	20, // 31: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	39, // 32: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	38, // 33: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
-	43, // 34: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
-	21, // 35: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
-	40, // 36: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
-	4,  // 37: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
-	41, // 38: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
-	20, // 39: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
-	49, // 40: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	54, // 41: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	55, // 42: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	53, // 43: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	45, // 44: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
-	50, // 45: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
-	51, // 46: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
-	52, // 47: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
-	42, // 48: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
-	47, // 49: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	25, // 50: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	14, // 2: tidepool.schema.Pool.ban_stamps:type_name -> tidepool.schema.BanStamp
+	13, // 3: tidepool.schema.Pool.carried:type_name -> tidepool.schema.Carried
+	12, // 4: tidepool.schema.Pool.deleted_seals:type_name -> tidepool.schema.SealDates
+	9,  // 5: tidepool.schema.Pool.engine_faults:type_name -> tidepool.schema.EngineFault
+	6,  // 6: tidepool.schema.Pool.cells:type_name -> tidepool.schema.Cells
+	7,  // 7: tidepool.schema.Cells.cells:type_name -> tidepool.schema.Cell
+	0,  // 8: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	11, // 9: tidepool.schema.Carried.tokens:type_name -> tidepool.schema.Account
+	21, // 10: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	20, // 11: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	21, // 12: tidepool.schema.Worker.objections:type_name -> tidepool.schema.Verdict
+	21, // 13: tidepool.schema.Slip.verdict:type_name -> tidepool.schema.Verdict
+	25, // 14: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	26, // 15: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	26, // 16: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	26, // 17: tidepool.schema.Crate.object:type_name -> tidepool.schema.Object
+	26, // 18: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 19: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	32, // 20: tidepool.schema.Order.readings:type_name -> tidepool.schema.Reading
+	3,  // 21: tidepool.schema.Set.kind:type_name -> tidepool.schema.SetKind
+	36, // 22: tidepool.schema.Set.settings:type_name -> tidepool.schema.Settings
+	1,  // 23: tidepool.schema.Set.assurance:type_name -> tidepool.schema.Assurance
+	35, // 24: tidepool.schema.Set.readers_progress:type_name -> tidepool.schema.ReadersProgress
+	34, // 25: tidepool.schema.Set.added_readers:type_name -> tidepool.schema.AddedReader
+	37, // 26: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	31, // 27: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	36, // 28: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 29: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	47, // 30: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	48, // 31: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	21, // 32: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	40, // 33: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	39, // 34: tidepool.schema.Job.engine_sample:type_name -> tidepool.schema.EngineSample
+	44, // 35: tidepool.schema.Job.contradictions:type_name -> tidepool.schema.Contradictions
+	22, // 36: tidepool.schema.Job.slips:type_name -> tidepool.schema.Slip
+	41, // 37: tidepool.schema.Job.checks:type_name -> tidepool.schema.Checks
+	4,  // 38: tidepool.schema.Checks.kind:type_name -> tidepool.schema.CheckKind
+	42, // 39: tidepool.schema.Checks.lapses:type_name -> tidepool.schema.Lapse
+	21, // 40: tidepool.schema.Contradictions.first:type_name -> tidepool.schema.Verdict
+	50, // 41: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	55, // 42: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	56, // 43: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	54, // 44: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	46, // 45: tidepool.schema.PageBlock.archived:type_name -> tidepool.schema.ArchivedVotes
+	51, // 46: tidepool.schema.PageBlock.trial:type_name -> tidepool.schema.Trial
+	52, // 47: tidepool.schema.Trial.runs:type_name -> tidepool.schema.TrialRun
+	53, // 48: tidepool.schema.Trial.closings:type_name -> tidepool.schema.TrialClosing
+	43, // 49: tidepool.schema.Trial.contradiction:type_name -> tidepool.schema.Contradiction
+	48, // 50: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	26, // 51: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -6448,15 +6518,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[32].OneofWrappers = []any{}
-	file_record_proto_msgTypes[42].OneofWrappers = []any{}
+	file_record_proto_msgTypes[33].OneofWrappers = []any{}
+	file_record_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
