@@ -8,6 +8,6 @@
 
 **Fix.** If only one coordinator is to stay, it first reads all its objects, and those that are damaged are copied again. If more stay, a majority of them have each object, and the daily check mends one from another.
 
-**Cost.** That removal is refused, with the cause, until the reading is done, which takes as long as the disk needs. It counts for an hour. A coordinator of an earlier release cannot be asked to do it.
+**Cost.** That removal is refused, with the cause, until the reading is done, which takes as long as the disk needs. It counts for an hour, and [only for that removal](bug-removal-reuses-a-reading.md). A coordinator of an earlier release cannot be asked to do it.
 
 **Test.** `TestTheLastSoundCopyDoesNotLeaveWithTheLastButOneCoordinator`.

@@ -94,11 +94,11 @@ func (c *Coordinator) RemoveMember(ctx context.Context, name string, acceptLoss 
 	defer c.removing.Unlock()
 	members := c.host.Status().Members
 	// The last one, or an unknown one, is refused below for a better reason.
-	if len(members) > 1 && slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name }) {
+	if at := slices.IndexFunc(members, func(m replica.Member) bool { return m.Name == name }); at >= 0 && len(members) > 1 {
 		up := slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name && m.Reachable })
 		err := c.awaitFence(ctx)
 		if err == nil {
-			err = c.objects.CheckLeaving(ctx, objects.Leaver{Name: name, Up: up, AcceptLoss: acceptLoss})
+			err = c.objects.CheckLeaving(ctx, objects.Leaver{Name: name, Disk: members[at].ID, Up: up, AcceptLoss: acceptLoss})
 		}
 		if err != nil && (ctx.Err() != nil || errors.Is(err, replica.ErrNotLeader)) {
 			return cmp.Or(ctx.Err(), err) // no refusal, so another try of this request may succeed

@@ -45,6 +45,8 @@ func Stranded(names []Name, leaver Holding, staying []Holding) []Name {
 // A Leaver is a coordinator that is to be removed.
 type Leaver struct {
 	Name string
+	// Disk tells it from an earlier coordinator of that name.
+	Disk uint64
 	// One that is not Up is not asked what it holds. It may hold anything, unless the operator will AcceptLoss of that.
 	Up, AcceptLoss bool
 }

@@ -127,3 +127,17 @@ func TestTheLastSoundCopyDoesNotLeaveThoughSeveralCoordinatorsStay(t *testing.T)
 		}
 	}
 }
+
+func TestARemovalDoesNotRestOnTheReadingForAnother(t *testing.T) {
+	holders := startHolders(t, 3, nil)
+	name := keepEverywhere(t, holders, []byte("depths"))
+	awaitConsent := func(leaver string) {
+		eventually(t, leaver+" may leave", func() bool { return holders[0].CheckLeaving(t.Context(), Leaver{Name: leaver, Up: true}) == nil })
+	}
+	awaitConsent(holders[1].Name)
+	must(0, os.WriteFile(holders[0].Folder.path(name), []byte("deaths"), 0o600))
+	awaitConsent(holders[2].Name)
+	if kept := must(os.ReadFile(holders[0].Folder.path(name))); string(kept) != "depths" {
+		t.Errorf("%q has counted as a copy", kept)
+	}
+}

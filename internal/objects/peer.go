@@ -54,7 +54,7 @@ func (s *Store) newRoutes() *http.ServeMux {
 		}
 	})
 	routes.HandleFunc("GET "+PathPrefix+provedName, func(w http.ResponseWriter, r *http.Request) {
-		_ = json.NewEncoder(w).Encode(s.proofOf(r.FormValue("objects") == "true").ask()) // the peer asks again
+		_ = json.NewEncoder(w).Encode(s.proofOf(r.FormValue("objects") == "true").ask(r.FormValue("removal"))) // the peer asks again
 	})
 	routes.Handle("POST "+PathPrefix+partsName, peer.Handler(func(r *http.Request, parts []Part) ([][]byte, error) {
 		return s.readOwnParts(r.Context(), parts), nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -19,10 +20,11 @@ const proofLasts = time.Hour
 
 // A proof is a reading of what a coordinator stores, before a removal counts on its copies.
 type proof struct {
-	mu    sync.Mutex
-	asked bool
-	made  time.Time
-	fault string
+	mu sync.Mutex
+	// asked are the removals that wait for a reading, and madeFor those that the last one began after.
+	asked, madeFor []string
+	made           time.Time
+	fault          string
 }
 
 // An outcome is how a proof stands. Fault says why the last try at one failed.
@@ -31,12 +33,15 @@ type outcome struct {
 	Fault string `json:"fault,omitempty"`
 }
 
-// ask reports whether there is a fresh proof, and otherwise has one made.
-func (p *proof) ask() outcome {
+// ask reports whether there is a fresh proof for a removal, and otherwise has one made.
+func (p *proof) ask(removal string) outcome {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.asked = time.Since(p.made) > proofLasts
-	return outcome{!p.asked, p.fault}
+	done := time.Since(p.made) <= proofLasts && slices.Contains(p.madeFor, removal)
+	if !done && !slices.Contains(p.asked, removal) {
+		p.asked = append(p.asked, removal)
+	}
+	return outcome{done, p.fault}
 }
 
 // whenAsked returns a round that makes the proof if that has been asked for.
@@ -45,16 +50,16 @@ func (p *proof) whenAsked(prove func(context.Context) error) func(context.Contex
 		p.mu.Lock()
 		asked := p.asked
 		p.mu.Unlock()
-		if !asked {
+		if len(asked) == 0 {
 			return
 		}
 		err := prove(ctx)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.asked, p.fault = false, ""; err != nil {
+		if p.asked, p.fault = p.asked[len(asked):], ""; err != nil {
 			p.fault = err.Error()
 		} else {
-			p.made = time.Now()
+			p.made, p.madeFor = time.Now(), asked
 		}
 	}
 }
@@ -105,7 +110,7 @@ func (s *Store) awaitStayers(ctx context.Context, leaver Leaver) (err error) {
 	var proved outcome
 	for range rounds {
 		reading = slices.DeleteFunc(reading, func(m Member) bool {
-			proved, err = s.askForProof(ctx, m, several)
+			proved, err = s.askForProof(ctx, m, fmt.Sprintf("%s-%d", leaver.Name, leaver.Disk), several)
 			return proved.Done || err != nil || several && proved.Fault != ""
 		})
 		switch {
@@ -127,13 +132,13 @@ func (s *Store) awaitStayers(ctx context.Context, leaver Leaver) (err error) {
 	}
 }
 
-func (s *Store) askForProof(ctx context.Context, member Member, onlyObjects bool) (proved outcome, err error) {
+func (s *Store) askForProof(ctx context.Context, member Member, removal string, onlyObjects bool) (proved outcome, err error) {
 	if member.Name == s.Name {
-		return s.proofOf(onlyObjects).ask(), nil
+		return s.proofOf(onlyObjects).ask(removal), nil
 	}
 	ctx, stop := context.WithTimeout(ctx, transferPatience)
 	defer stop()
-	path := fmt.Sprintf("%s?objects=%t", provedName, onlyObjects)
+	path := fmt.Sprintf("%s?objects=%t&removal=%s", provedName, onlyObjects, url.QueryEscape(removal))
 	err = s.remote(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&proved) })
 	return proved, err
 }

@@ -65,8 +65,13 @@ func writeParity(fs vfs.FS, path string) error {
 	return errors.Join(err, spare.Close())
 }
 
-// renewParity is for a file that has just been found sound.
+// renewParity is for a file that has just been found sound. It leaves the last of the disk alone: a write
+// that finds no room spends the ballast and then waits, and the coordinator stores nothing meanwhile.
 func renewParity(fs vfs.FS, path string) {
+	const mostLeft, shareLeft = 1 << 30, 8 // as objects leave
+	if disk, err := fs.GetDiskUsage(fs.PathDir(path)); err == nil && disk.AvailBytes < min(mostLeft, disk.TotalBytes/shareLeft) {
+		return
+	}
 	if _, sound := readParity(fs, path); !sound && hasParity(path) {
 		_ = writeParity(fs, path) // or the next check does
 	}
@@ -85,7 +90,7 @@ func (s sparingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		return newFile{file, s.FS, path}, nil
 	case isManifest(s, path):
 		if spare, err := s.FS.Create(sparePath(s, path), category); err == nil {
-			return copiedFile{file, spare}, nil
+			return &copiedFile{File: file, spare: spare}, nil
 		}
 	}
 	return file, err
@@ -132,16 +137,20 @@ func (t newFile) Close() error {
 type copiedFile struct {
 	vfs.File
 	spare vfs.File
+	// failed ends the spare, since the records after a gap would pass for a whole manifest.
+	failed error
 }
 
-func (f copiedFile) Write(data []byte) (int, error) {
+func (f *copiedFile) Write(data []byte) (int, error) {
 	same := bytes.Clone(data) // a file may change the data that it is given
 	written, err := f.File.Write(data)
-	_, _ = f.spare.Write(same[:written])
+	if f.failed == nil {
+		_, f.failed = f.spare.Write(same[:written])
+	}
 	return written, err
 }
 
-func (f copiedFile) Close() error {
+func (f *copiedFile) Close() error {
 	_ = f.spare.Close()
 	return f.File.Close()
 }

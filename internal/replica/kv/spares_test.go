@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidepool-compute/tidepool/internal/keyvalue"
 )
@@ -149,5 +150,38 @@ func TestAStartAfterDamageDeletesNothingThatARestoreNeeds(t *testing.T) {
 		if got, err := recordsOfStopped(dir); err != nil || !maps.Equal(got, want) {
 			t.Errorf("after damage to %s, %d records are left: %v", pattern, len(got), err)
 		}
+	}
+}
+
+type nearlyFullDisk struct{ vfs.FS }
+
+func (nearlyFullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 100 << 20}, nil
+}
+
+func TestACheckWritesNoSpareIntoTheLastOfTheDisk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "000001.sst")
+	if err := os.WriteFile(path, []byte("depths"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	renewParity(nearlyFullDisk{vfs.Default}, path)
+	if _, written := readParity(vfs.Default, path); written {
+		t.Error("it has taken room that the log may need")
+	}
+}
+
+func TestAManifestsSpareEndsAtAWriteThatFailed(t *testing.T) {
+	disk, failing := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	file, _ := disk.Create("manifest", vfs.WriteCategoryUnspecified)
+	spare, _ := errorfs.Wrap(disk, failing).Create("spare", vfs.WriteCategoryUnspecified)
+	both := &copiedFile{File: file, spare: spare}
+	for _, next := range []func(){failing.Off, failing.On, failing.Off} {
+		next()
+		if _, err := both.Write([]byte("record")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if info, _ := disk.Stat("spare"); info.Size() != int64(len("record")) {
+		t.Error("it goes on after a gap, where it can pass for whole")
 	}
 }
