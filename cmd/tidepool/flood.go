@@ -231,11 +231,20 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	return results, nil
 }
 
+func (run studyRun) prepare(cmd *cobra.Command) (*flood.Plan, error) {
+	if run.pool != nil {
+		if plan := run.pool.PrepareFromLastRun(cmd.Context(), run.study, run.dir); plan != nil {
+			return plan, nil
+		}
+	}
+	return flood.Prepare(cmd.Context(), run.study, run.dir, run.runner)
+}
+
 func newFloodJobsCommand() *cobra.Command {
 	return studyCommand("jobs", "Write a study's years as plain job folders, solving only its floods",
 		"tidepool flood jobs muncie/study.toml --local\ntidepool submit muncie/study-results/jobs/baseline-years/job.toml",
 		func(cmd *cobra.Command, run studyRun) error {
-			plan, err := flood.Prepare(cmd.Context(), run.study, run.dir, run.runner)
+			plan, err := run.prepare(cmd)
 			if err != nil {
 				return err
 			}

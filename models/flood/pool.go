@@ -104,17 +104,22 @@ func (p *Pool) open(ctx context.Context, first *Job) error {
 	return worthRepeating(err)
 }
 
-// keepToGroup gives the set of a folder of jobs a group, if it has a set.
-func (p *Pool) keepToGroup(ctx context.Context, dir, group string) error {
+// setOf returns that of a folder of jobs. It has no ID if the folder has never had one.
+func (p *Pool) setOf(ctx context.Context, dir string) (client.Job, error) {
 	if saved, err := readKeyNote(dir); err != nil || saved.Key == "" {
-		return err
+		return client.Job{}, err
 	}
 	own, err := ownNote(ctx, p.Client, dir)
 	if err != nil {
-		return err
+		return client.Job{}, err
 	}
-	set, err := p.Client.FindSet(ctx, client.Study, own.Key)
-	if err == nil && set.Group != group {
+	return p.Client.FindSet(ctx, client.Study, own.Key)
+}
+
+// keepToGroup gives the set of a folder of jobs a group, if it has a set.
+func (p *Pool) keepToGroup(ctx context.Context, dir, group string) error {
+	set, err := p.setOf(ctx, dir)
+	if err == nil && set.ID != "" && set.Group != group {
 		_, err = p.Client.Change(ctx, set.ID, client.Change{Group: group})
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && set.ID != "" && (refusal.Status == http.StatusBadRequest || refusal.Status == http.StatusConflict) {

@@ -1,8 +1,10 @@
 package flood
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -60,6 +62,10 @@ func TestStudyOnAPool(t *testing.T) {
 		t.Fatalf("the study is %+v", set)
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
+	tidepool[any](t, config, "flood", "jobs", path)
+	if set := tidepool[client.Job](t, config, "status", rows[0].ID); !set.HasReport || set.Members.Count != 6 {
+		t.Errorf("once its job folders were written, the study has %d jobs; a report: %v", set.Members.Count, set.HasReport)
+	}
 	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
 	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 6 {
 		t.Fatalf("on the pool: %+v; locally: %+v", sealed, local)
@@ -93,6 +99,14 @@ func TestStudyOnAPool(t *testing.T) {
 	again := tidepool[Results](t, config, "flood", "run", path)
 	if years := again.Scenarios[0].YearsJob(); years.ID == deleted.ID || again.Jobs()[0].ID != sealed.Jobs()[0].ID {
 		t.Errorf("after %s was deleted, the jobs are %+v", deleted.ID, again.Jobs())
+	}
+	text, _ := os.ReadFile(path)
+	if err := os.WriteFile(path, bytes.Replace(text, []byte("[flows]"), []byte("[flows]\nsizes = 4\nextra_sizes = 0"), 1), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	tidepool[any](t, config, "flood", "jobs", path)
+	if set := tidepool[client.Job](t, config, "status", rows[0].ID); set.HasReport || set.Members.Count != 3 {
+		t.Errorf("with other floods, the study has %d jobs; a report: %v", set.Members.Count, set.HasReport)
 	}
 }
 
