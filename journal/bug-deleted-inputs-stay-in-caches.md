@@ -20,6 +20,8 @@ Part of this bug is open.
 
 **Cost.** A cached file takes a second, empty one. The leader looks up at most 24 jobs a second for each gateway. An agent with the files of 1,000 jobs needs 20 minutes on average to come to a given one. A file is fetched again if the last job that used it was deleted.
 
+**What the fix broke.** A tester, a model, ran and deleted one job twice, and its third run stalled. An agent gives up a job whose inputs it has downloaded twice, and counted those that a deletion had dropped. It now takes the dropped bytes off every job's count. `TestAThriftyMachineFetchesAgainWhatDeletionsHaveDropped` shows that.
+
 **What stays.** An office's cache is any HTTP proxy, and HTTP has no way to recall a file. It holds only ciphertext, whose key the group's machines know. Files that earlier releases fetched have no note until a job uses them, so the changelog says to empty those caches.
 
 **Tests.** `TestCachesDropADeletedJobsInputAndNoOther`, in `internal/launch`, and `TestEachFileHasOneOfItsJobsThroughRestarts`. `scenarios/known-bug-deleted-inputs-stay-in-caches.py` needs gateways and agents to drop the input, and is expected to fail on the office's cache.

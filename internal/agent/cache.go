@@ -240,11 +240,11 @@ func (c *cache) discard(hash contract.Hash) {
 	}
 }
 
-// dropFilesOf leaves those that are being downloaded for the next time. It returns the job's files.
-func (c *cache) dropFilesOf(job uint64) []contract.Hash {
+// dropFilesOf leaves those that are being downloaded for the next time. It returns the job's files, and the room that it has freed.
+func (c *cache) dropFilesOf(job uint64) (_ []contract.Hash, freedBytes uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	hashes := c.users.FilesOf(job)
+	hashes, before := c.users.FilesOf(job), c.bytes
 	for _, hash := range hashes {
 		if f := c.files[hash]; f == nil {
 			c.users.Forget(hash)
@@ -252,7 +252,7 @@ func (c *cache) dropFilesOf(job uint64) []contract.Hash {
 			c.remove(f)
 		}
 	}
-	return hashes
+	return hashes, before - c.bytes
 }
 
 // The methods below need c.mu.

@@ -234,6 +234,25 @@ func TestAThriftyMachineStopsJobsThatEvictEachOthersInputs(t *testing.T) {
 	}
 }
 
+func TestAThriftyMachineFetchesAgainWhatDeletionsHaveDropped(t *testing.T) {
+	k := openKernels(t, t.TempDir(), 4<<20)
+	k.SetThrifty(true)
+	job, source := jobWithChunks(noise(3 << 20))
+	shard := shardOf(job, source)
+	files := &jobFiles{cache: k.cache, thrift: &k.thrift, turns: make(chan struct{}, 1)}
+	chunks, _ := inputs.FromBytes(job.Input).Cut()
+	for deletions := range 4 {
+		for _, chunk := range chunks {
+			if err := files.ReadChunk(fetchingFor(t.Context(), shard), 0, chunk, nil, 0); err != nil {
+				t.Fatalf("after %d deletions: %v", deletions, err)
+			}
+		}
+		if k.DropJob(shard.Job.ID); k.CachedBytes() != 0 {
+			t.Fatalf("%d bytes stay", k.CachedBytes())
+		}
+	}
+}
+
 func TestAJobThatOthersEvictedGoesOnOnceTheyHaveEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const inputBytes, cacheBytes = 70 << 20, 100 << 20

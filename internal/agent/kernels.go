@@ -126,7 +126,9 @@ func (k *Kernels) SomeCachedJobs(most int) []uint64 { return k.cache.users.SomeJ
 
 // DropJob implements [JobCache].
 func (k *Kernels) DropJob(job uint64) {
-	for _, hash := range k.cache.dropFilesOf(job) {
+	hashes, freedBytes := k.cache.dropFilesOf(job)
+	k.thrift.refund(freedBytes)
+	for _, hash := range hashes {
 		k.loader.Cache.Drop(hash)
 	}
 }

@@ -128,3 +128,12 @@ func (t *thrift) spend(job *Job, bytes uint64) {
 		other.pushed = other.pushed || other != own
 	}
 }
+
+// refund is for bytes that a deletion has taken from the cache. Any job may have shared those files, and more disk would not have kept them.
+func (t *thrift) refund(bytes uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, job := range t.jobs {
+		job.fetched -= min(job.fetched, bytes)
+	}
+}
