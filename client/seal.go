@@ -37,8 +37,10 @@ type SealCheck struct {
 	Dispute    *Dispute      `json:"dispute,omitempty"`
 	// Rechecking counts the shards that are being run again, because a voter was caught or banned.
 	// While they only wait for that, it may count too few, but is not zero.
-	Rechecking uint64    `json:"rechecking,omitempty"`
-	CheckedAt  time.Time `json:"checked_at"`
+	Rechecking uint64 `json:"rechecking,omitempty"`
+	// Doubted counts the shards whose recheck has ended with too few owners for a quorum. All who were left have run them.
+	Doubted   uint64    `json:"doubted,omitempty"`
+	CheckedAt time.Time `json:"checked_at"`
 	// Nonce is the asker's, so that nobody on the way can pass off an earlier answer.
 	Nonce     string `json:"nonce"`
 	Signature []byte `json:"signature"`
@@ -55,8 +57,12 @@ func (c SealCheck) Statement() []byte {
 	if c.Dispute != nil {
 		dispute = *c.Dispute
 	}
-	return fmt.Appendf(nil, "tidepool/1/seal-check\n%s\n%v\n%s\n%d %d\n%d\n%d\n%s\n",
+	text := fmt.Appendf(nil, "tidepool/1/seal-check\n%s\n%v\n%s\n%d %d\n%d\n%d\n%s\n",
 		c.Job, c.ResultHash, c.State, dispute.FirstShard, dispute.Shards, c.Rechecking, c.CheckedAt.Unix(), c.Nonce)
+	if c.Doubted > 0 {
+		text = fmt.Appendf(text, "doubted %d\n", c.Doubted)
+	}
+	return text
 }
 
 // TwoVoteStatement returns the text that the pool signs if it gives TwoVoteShards.
@@ -82,7 +88,7 @@ func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck,
 	}
 	defer c.Close()
 	nonce := rand.Text()
-	path := "/seals" + segment(seal.Job) + segment(seal.Result.String()) + query("nonce", nonce)
+	path := "/seals" + segment(seal.Job) + segment(seal.Result.String()) + query("nonce", nonce, "doubted", "true")
 	check, err := call[SealCheck](ctx, c, request{method: http.MethodGet, path: path})
 	if err != nil {
 		return SealCheck{}, err

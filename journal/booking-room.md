@@ -25,7 +25,7 @@ The price is that a long queue is refused at three quarters of the room, in a po
 ## Working room
 
 A job that is held to its lowest shards needs one value for each level of a page, and two more copies of its root. It gets that when it starts, beside its booking.
-It may borrow what queued jobs have booked, since it gives that back. Bookings leave the largest working room free, so the jobs can always end one at a time.
+It may borrow what its own analyst's queued jobs have booked. Bookings leave the largest working room free, so the jobs can always end one at a time.
 
 Nothing may wait in a circle. So a job holds its working room only while it can run, and if nobody holds any, the first that waits starts.
 We first thought that pausing was the only case. A holder can also lack agents, wait for a source, or stand in its analyst's line behind the very job that waits for its room.

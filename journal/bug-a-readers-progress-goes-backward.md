@@ -6,7 +6,7 @@
 
 **Cause.** A set held only the figure for all of its jobs.
 
-**Fix.** It holds one for each reader too, [while the same jobs are shared](bug-readers-progress-still-falls.md). To show all readers the whole set's figure would have told them of jobs that are not shared.
+**Fix.** It holds one for each reader too, [even as more jobs are shared](bug-readers-progress-still-falls.md). To show all readers the whole set's figure would have told them of jobs that are not shared.
 
 **Cost.** A job that is added reads its set's current jobs once more for each reader.
 

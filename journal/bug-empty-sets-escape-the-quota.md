@@ -10,6 +10,6 @@
 
 **Cost.** A study whose first job was refused shows as a row until it is deleted. Requests that come at once can pass the limit by their number.
 
-Labels that are added later are checked for no quota, as a job's are not. The limit of 1,000 bounds them.
+Labels that are added later [at first escaped](bug-later-labels-escape-the-quota.md).
 
 **Test.** `TestSetsWithNoJobAreListedAndLimited`, in `internal/api`.

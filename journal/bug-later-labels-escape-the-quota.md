@@ -1,11 +1,13 @@
-# Later labels escape the quota
+# Later labels escaped the quota
 
-**Found by** a tester, a model, in trying the fix that left it. This bug is open.
+**Found by** a tester, a model, in trying [the fix that left it](bug-empty-sets-escape-the-quota.md).
 
-**How it shows.** Labels that are added to studies with no job can pass their analyst's quota: 4 MB under one of 1 MiB. The limit of 1,000 such sets bounds it.
+**How it showed.** Labels that were added to studies with no job could pass their analyst's quota: 4 MB under one of 1 MiB.
 
-**Cause.** The quota is checked only when a set is opened.
+**Cause.** The quota was checked only when a set was opened.
 
-**A fix to try.** Check it when a change makes an empty set larger.
+**Fix** (`api/sets.go`). It is also checked when a change makes such a set's labels longer. The tester's script now keeps 1,020,000 bytes.
 
-**Test.** `scenarios/known-bug-later-labels-escape-the-quota.py` is expected to fail.
+**Cost.** An analyst who is over their quota cannot label a study until it has a job.
+
+**Test.** `TestSetsWithNoJobAreListedAndLimited`, in `internal/api`.

@@ -22,14 +22,20 @@ Three machines that are wrong on one run in five now often end a job rightly, so
 - A ban that was lifted under the rules of 0.4.0 left its blocks waiting after the rules had risen, until another leader came. They are now counted again (`unban-before-upgrade.txt`).
 - Owners whose machines are too small for a job still count as its pool. We kept that, since two large liars would otherwise win among any number of small owners.
 
-**What stays open** is a recheck after a ban that leaves two owners. We let those two end it, if nobody had ever dissented, and had it begin again when an owner joined (8ca8ac5e).
-`TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt. To wait is the lesser bug, so we undid that.
-No rule on the votes alone can do both. Three sound machines and three that are wrong alike leave the same votes, and the same ban. So whatever ends the doubt of the first pool ends that of the second. An operator who knows more can vouch for one of the two machines, which ends the recheck of a `standard` job.
-An operator's replay could end it too, but a command for that would add nothing. Any machine that can replay the job can join as the third owner, which ends every recheck.
-A sealed job's trial of engines waits likewise for a fifth owner, if a larger pool has shrunk. In three simulated pools whose owners had been replaced, each wrong seal stayed in doubt, and was disputed once more owners had joined.
-Jobs that rest on such a recheck [no longer wait for it](bug-extension-lets-two-owners-end-a-recheck.md), unless it is `strict` or vouched.
-We tried making them wait again, which is the simpler promise. Two owners could then never seal an extension or a reader, and `TestTwoOwnersBuildOnAJobWithMoreBlocksInDoubtThanALeaderTakesOnAtOnce` and three transcripts failed.
-The wait buys no safety within what such a pool withstands. The same two owners settle the later job's own blocks, and if only one is wrong, both cannot have given a wrong answer. So we kept the exception, and both pages of the manual state it.
-`TestKnownBug_small_pools_wait_or_fail` shows it. A `strict` job with a lasting fault among three waits too, as the manual says, since it lacks a quorum.
+**The recheck after a ban that leaves two owners** took two tries. We first let those two settle it, if nobody had ever dissented (8ca8ac5e).
+`TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute` then failed, and rightly: three liars sealed a job, one was banned, and `check-seal` no longer showed any doubt.
+We undid that, and argued that no rule could do better, since three sound machines and three that are wrong alike leave the same votes.
 
-**Tests.** `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.
+A second reader, a model, rejected that proof. It shows that the *doubt* cannot end, and not that the *recheck* cannot. From version 6 of the rules the two are kept apart (`ledger/closing.go`):
+
+- Once all who are left have upheld a block, it gets [a waiver](bug-extension-lets-two-owners-end-a-recheck.md), whether or not a job waits for it. That ends the recheck, and settles nothing.
+- `check-seal` counts such shards as `doubted`, under the pool's signature, and says what would lift the doubt. An earlier client gets them as `rechecking`, so nothing is hidden from it.
+- The next owner who joins runs the block, which lifts the doubt or leads to a dispute.
+
+So no job is sealed while its source's recheck goes on, and the manual promises that again. That protects no more than before: a job can still be sealed on a source that is in doubt, and then shares the doubt.
+We tried making such jobs wait. Two owners could then never seal an extension or a reader, and the wait buys no safety, since the same two settle the later job's own blocks. A job that rests on a `strict` one does wait for three.
+The cost is one entry of the log for each such block, and a task in the leader's memory until a third owner comes.
+
+Three waits remain, as the manual says. A `strict` job with a lasting fault among three lacks a quorum. A vouched job's recheck needs a vouched machine. A sealed job's trial of engines waits up to three days for owners who are away, if a larger pool has shrunk.
+
+**Tests.** `TestARecheckAmongTwoOwnersEndsInADoubtThatAThirdLifts`, `rerun.txt`, `rerun-keeps-dissent.txt`, `strict-after-a-catch.txt`, `recheck-in-small-pool.txt`, and `TestATinyNoisyPoolEndsItsFirstJob` with seed 4.

@@ -64,6 +64,9 @@ func writeSealCheck(w io.Writer, check client.SealCheck) {
 	if check.Rechecking > 0 {
 		writeField(w, "rechecking", count(check.Rechecking)+" shards are being run again, since a voter was caught or banned: ask again later")
 	}
+	if check.Doubted > 0 {
+		writeField(w, "in doubt", count(check.Doubted)+" shards lost a voter who was caught or banned, and too few owners were left to confirm them: replay the export, or have another owner join")
+	}
 	writeTwoVotes(w, check.TwoVoteShards)
 	writeField(w, "checked at", check.CheckedAt.Format(time.RFC3339))
 }

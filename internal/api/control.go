@@ -48,6 +48,9 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 	if err := cmp.Or(checkSettings(configure.Settings), checkText("group", change.Group), s.checkAnalysts(change.Share)); err != nil {
 		return nil, err
 	}
+	if err := s.checkRoomForLabels(job.id, configure.Settings.Labels); err != nil {
+		return nil, err
+	}
 	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 && configure.Group == "" {
 		return s.withReceipt(job), nil
 	}

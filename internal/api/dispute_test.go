@@ -49,9 +49,10 @@ func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
 		t.Errorf("once deleted: %+v", check)
 	}
 	p.operator.run("worker", "ban", "1")
-	if check, _ := p.checkSeal(export); check.Rechecking != 2 {
+	if check, _ := p.checkSeal(export); check.Rechecking+check.Doubted != 2 {
 		t.Errorf("once a voter is banned: %+v", check)
 	}
+	pooltest.Eventually(t, "the recheck had ended in a doubt", func() bool { check, _ := p.checkSeal(export); return check.Rechecking == 0 && check.Doubted == 2 })
 	p.join(fleet.Profile{Agents: 3, Seed: 1}, "")
 	pooltest.Eventually(t, "the base was disputed", func() bool { check, _ := p.checkSeal(baseExport); return check.State == client.SealDisputed })
 

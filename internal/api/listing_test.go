@@ -112,6 +112,11 @@ func TestSetsWithNoJobAreListedAndLimited(t *testing.T) {
 	c.do(&schema.Command{Op: &schema.Command_Delete{Delete: firstSet + 1}})
 	c.send(t.Context(), "operator", http.MethodPatch, "/accounts/analyst", `{"quota_bytes": 10000}`)
 	opens("beyond the quota", http.StatusInsufficientStorage)
+	for change, want := range map[string]int{`{"add_labels": ["more"]}`: http.StatusInsufficientStorage, `{"paused": true}`: http.StatusOK} {
+		if got := c.send(t.Context(), "analyst", http.MethodPatch, "/jobs/"+ledger.JobName(firstSet+2), change); got != want {
+			t.Errorf("beyond the quota, %s gives %d, want %d", change, got, want)
+		}
+	}
 }
 
 func TestAStudyThatIsRunAgainComesFirstAndIsNeverSkippedInSilence(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -55,7 +56,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
 		}
 		j := l.Job(id)
-		check.State, check.TwoVoteShards, done = client.SealUnknown, nil, true
+		check.State, check.TwoVoteShards, check.Doubted, done = client.SealUnknown, nil, 0, true
 		if j != nil && !j.Deleted() && len(j.Result().GetSeal()) > 0 {
 			recalled = recall(j, client.Job{ContractHash: contract.HashOf(j.Order().Contract), ResultHash: contract.Hash(j.Result().Hash)})
 		}
@@ -71,6 +72,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		default:
 			check.State, check.TwoVoteShards = client.SealStands, twoVoteShards(l, j)
 			check.Rechecking, done = l.Rechecking(j, &search)
+			check.Doubted = l.Doubted(j)
 		}
 		if check.State != client.SealUnknown { // or the time taken would show a stranger that the job exists
 			gists = l.Gists(id)
@@ -79,6 +81,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	}
 	for !done && err == nil {
 		err = s.node.Read(r.Context(), step)
+	}
+	if knowsOfDoubts, _ := strconv.ParseBool(r.URL.Query().Get("doubted")); !knowsOfDoubts { // it must not take the seal for sound
+		check.Rechecking, check.Doubted = check.Rechecking+check.Doubted, 0
 	}
 	check.CheckedAt = time.Now().UTC().Truncate(time.Second)
 	for _, period := range s.Keys {

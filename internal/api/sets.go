@@ -73,7 +73,26 @@ func (s *server) checkRoomForSet(l *ledger.Ledger, wanted *schema.Set) error {
 	if empty.Count >= maxEmptySets {
 		return refuse(http.StatusConflict, "you have %d studies and sweeps with no job, and %d is the limit: `tidepool job list` shows them, and `tidepool job delete` removes one", empty.Count, maxEmptySets)
 	}
-	return s.checkStorage(l, wanted.Analyst, "your studies and sweeps that have no job", uint64(empty.Bytes+wanted.SizeVT()))
+	return s.checkEmptySetsMayGrow(l, wanted.Analyst, wanted.SizeVT())
+}
+
+func (s *server) checkEmptySetsMayGrow(l *ledger.Ledger, analyst string, bytes int) error {
+	return s.checkStorage(l, analyst, "your studies and sweeps that have no job", uint64(l.EmptySetsOf(analyst).Bytes+bytes))
+}
+
+// checkRoomForLabels is [server.checkRoomForSet] for labels that come later.
+func (s *server) checkRoomForLabels(id uint64, labels []string) error {
+	return s.check(func(l *ledger.Ledger) error {
+		set := l.Set(id)
+		if set == nil || len(set.Jobs()) > 0 {
+			return nil
+		}
+		more := len(strings.Join(labels, "")) - len(strings.Join(set.Record().Settings.Labels, ""))
+		if more <= 0 {
+			return nil
+		}
+		return s.checkEmptySetsMayGrow(l, set.Record().Analyst, more)
+	})
 }
 
 // maxParameters is as for labels, since every list of jobs carries them.

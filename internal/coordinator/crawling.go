@@ -44,17 +44,15 @@ func (c *Chore) noteCrawl(name string, gateways []uint64) (leave bool) {
 	return leave
 }
 
-// isOutpaced reports whether a gateway's link is slow, and agents that are not paused have a faster one.
-func (r *valueFetcher) isOutpaced(now time.Duration, gateway uint64) bool {
+// isOutpaced reports whether a gateway's link is slow, and an agent that may run a job has a faster one.
+func (r *valueFetcher) isOutpaced(now time.Duration, gateway, job uint64) bool {
 	isSlow := func(gateway uint64) bool { return now < r.keepers.slowUntil[way{gateway: gateway}] }
-	return isSlow(gateway) && slices.ContainsFunc(r.links, func(l *Link) bool { return !isSlow(l.number) && r.hasWorkingAgent(l) })
+	return isSlow(gateway) && slices.ContainsFunc(r.links, func(l *Link) bool { return !isSlow(l.number) && r.hasAgentFor(l, job) })
 }
 
-func (r *valueFetcher) hasWorkingAgent(l *Link) bool {
+func (r *valueFetcher) hasAgentFor(l *Link, job uint64) bool {
 	for _, s := range l.sessions {
-		if s.worker == nil {
-			continue
-		} else if offer, _ := r.dispatcher.Offer(s.worker.ID()); offer.Slots > 0 {
+		if s.worker != nil && r.dispatcher.MayRun(s.worker.ID(), job) {
 			return true
 		}
 	}
@@ -67,9 +65,9 @@ func (r *valueFetcher) waitsForSlowGateway(now time.Duration, v *heldValue) bool
 		return false
 	} else if !v.whole() {
 		s := r.sessionOf(v.holder.worker)
-		return s != nil && r.isOutpaced(now, s.link.number)
+		return s != nil && r.isOutpaced(now, s.link.number, v.vote.Job)
 	}
 	return slices.ContainsFunc(v.gathering.values, func(neighbour *heldValue) bool {
-		return slices.ContainsFunc(neighbour.parcels, func(p keeper.Parcel) bool { return r.isOutpaced(now, p.Gateway) })
+		return slices.ContainsFunc(neighbour.parcels, func(p keeper.Parcel) bool { return r.isOutpaced(now, p.Gateway, v.vote.Job) })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -52,8 +53,29 @@ func TestAGatewayWhoseAgentsArePausedIsNoFaster(t *testing.T) {
 	m.add(4)
 	for _, slots := range []uint32{0, 1} {
 		m.send(&wire.Event{Session: 4, Capacity: &wire.Capacity{Slots: slots, MemoryBytes: 1 << 30, ContractVersion: wire.ContractVersion}})
-		if outpaced := m.core.reign.isOutpaced(m.now, slow); outpaced != (slots > 0) {
+		if outpaced := m.core.reign.isOutpaced(m.now, slow, testJob); outpaced != (slots > 0) {
 			t.Errorf("beside an agent with %d slots, it is %v that the slow gateway is outpaced", slots, outpaced)
 		}
+	}
+}
+
+func TestAGroupsValueIsNotMadeAgainForAGatewayThatHasNoneOfItsMachines(t *testing.T) {
+	m := newMapsRig(t, 1)
+	m.core.ledger.Invitations()[0].Group, m.job().Order().Group = "lab", "lab"
+	for _, paused := range []bool{true, false} { // so that the dispatcher takes the job on afresh
+		m.do(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: testJob, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: paused}}}})
+	}
+	m.add(1, 2, 3)
+	chore := m.crawlingChore()
+	chore.noteCrawl(chore.panel.Names[0], []uint64{m.link.number})
+	slow := m.link
+	m.core.ledger.Invitations()[0].Group = ""
+	m.link, m.sessions = m.core.OpenLink(func() {}), nil
+	if m.add(4); m.core.reign.isOutpaced(m.now, slow.number, testJob) {
+		t.Error("a machine outside the group counts as a faster way")
+	}
+	m.core.ledger.Invitations()[0].Group = "lab"
+	if m.add(5); !m.core.reign.isOutpaced(m.now, slow.number, testJob) {
+		t.Error("a machine of the group does not count as a faster way")
 	}
 }

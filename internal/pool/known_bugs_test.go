@@ -5,7 +5,6 @@ package pool
 import (
 	"strings"
 	"testing"
-	"time"
 )
 
 // The pool cannot tell one person's machines from strangers', once its operator has said that each is an owner.
@@ -36,21 +35,5 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
 		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
-	}
-}
-
-// Two owners may not uphold a sealed answer, since they could be the banned one's friends. So the recheck waits for a third.
-func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
-	r := smallPool(t, true, 8)
-	r.answerFor(time.Minute, rightly)
-	if err := r.finish(); err != nil {
-		t.Fatal(err)
-	}
-	r.setBanned("ann", true)
-	for range 700 {
-		r.answerAll("")
-	}
-	if left := r.ledger.Job(r.job).Unsettled(); left > 0 {
-		t.Errorf("%d shards still wait to be checked again", left)
 	}
 }

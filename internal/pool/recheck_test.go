@@ -117,3 +117,28 @@ func TestARecheckThatNobodyWaitsForGetsMoreTime(t *testing.T) {
 		t.Error("the recheck is still open")
 	}
 }
+
+// Two owners cannot settle a sealed answer, since they could be the banned one's friends.
+func TestARecheckAmongTwoOwnersEndsInADoubtThatAThirdLifts(t *testing.T) {
+	for _, assurance := range []string{"standard", "strict"} {
+		r := smallPool(t, true, 8, assurance)
+		r.answerFor(time.Minute, rightly)
+		if err := r.finish(); err != nil {
+			t.Fatal(err)
+		}
+		r.setBanned("ann", true)
+		work := func() {
+			for range 700 {
+				r.answerAll("")
+			}
+		}
+		work()
+		if left, doubted := r.rechecking(r.job), r.ledger.Doubted(r.ledger.Job(r.job)); left != 0 || doubted != 8 {
+			t.Errorf("%s: %d shards wait to be checked again, and %d are in doubt", assurance, left, doubted)
+		}
+		r.connection("attach", r.enrol("newcomer", "", false).ID())
+		if work(); r.ledger.Job(r.job).Unsettled() > 0 {
+			t.Errorf("%s: a third owner has not lifted the doubt", assurance)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package pool
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -57,7 +56,6 @@ func TestAnUpgradeKeepsTheProgressThatAStudyHasShown(t *testing.T) {
 func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 	for seed := range uint64(100) {
 		r, random, shown := newSetRig(t), rand.New(rand.NewPCG(seed, 3)), map[watchedRun]shownProgress{}
-		shared := map[string]bool{}
 		for range 60 {
 			if s := r.ledger.Set(r.set); s != nil && len(s.Jobs()) > 0 && random.IntN(4) == 0 {
 				readers := &schema.Settings{SharedWith: oneOf(random, nil, []string{"reader"}, []string{"other", "reader"})}
@@ -67,14 +65,11 @@ func TestProgressDoesNotFallForAReaderOfSomeJobs(t *testing.T) {
 			}
 			s := r.ledger.Set(r.set)
 			for _, reader := range []string{"reader", "other"} {
-				for _, j := range r.ledger.Jobs() {
-					key, has := fmt.Sprint(reader, j.ID()), slices.Contains(j.Settings().SharedWith, reader)
-					if had, known := shared[key]; known && had != has && s != nil && !j.Deleted() {
-						delete(shown, watchedRun{s.ID(), s.Record().Began, reader})
-					}
-					shared[key] = has
+				if s == nil {
+					continue
 				}
-				if s != nil && slices.ContainsFunc(s.Jobs(), func(j *ledger.Job) bool { return shared[fmt.Sprint(reader, j.ID())] }) {
+				_, hasLooked := shown[watchedRun{s.ID(), s.Record().Began, reader}]
+				if jobs, _ := s.CurrentFor(reader); hasLooked || len(jobs) > 0 {
 					r.watchProgress(s, reader, shown)
 				}
 			}
@@ -91,6 +86,18 @@ func TestAReaderWhoIsGivenAWholeSweepSeesItsProgress(t *testing.T) {
 	r.add("2", "b", 8, func(s *schema.Submit) { s.Afresh = true })
 	if r.shareSet("reader"); r.ledger.Progress(r.ledger.Set(r.set), "reader") != r.shown() {
 		t.Errorf("the reader sees %v, and its analyst %v", r.ledger.Progress(r.ledger.Set(r.set), "reader"), r.shown())
+	}
+}
+
+func TestProgressDoesNotFallForAReaderWhoIsGivenMore(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2})
+	r.compute(r.add("1", "a", 8, func(s *schema.Submit) { s.Settings = &schema.Settings{SharedWith: []string{"reader"}} }), 7, "right")
+	r.add("2", "b", 8)
+	before := r.ledger.Progress(r.ledger.Set(r.set), "reader")
+	r.shareSet("reader")
+	if after := r.ledger.Progress(r.ledger.Set(r.set), "reader"); after < before {
+		t.Errorf("the reader saw %v, and then %v", before, after)
 	}
 }
 

@@ -200,3 +200,38 @@ func TestAFailedVariantIsSealedOnceItIsCutIfItsSweepIs(t *testing.T) {
 	r.mustComplete(r.ledger.Job(job).StoppedAs(), "")
 	r.stands("1 sealed 5/5")
 }
+
+func (r *setRig) regroup(group string) error {
+	return r.apply(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Group: group}}}).Err
+}
+
+func TestANewGroupCostsAJobThatIsBeingSealedNoWork(t *testing.T) {
+	for _, former := range []string{"", "south"} {
+		r := newSetRig(t)
+		r.open(&schema.Set{Kind: study, Assurance: screening, Group: former})
+		job := r.screen(r.add("years", "a", 40), "loss")
+		r.does(r.seal(r.set))
+		if former == "" {
+			r.does(r.regroup("north"))
+		} else {
+			r.refuses(r.regroup("north"), ledger.JobName(job))
+		}
+		if j := r.ledger.Job(job); !j.Running() || r.ledger.GroupOf(j) != r.ledger.Set(r.set).Record().Group {
+			t.Errorf("the job is %v in the group %q", j.State(), r.ledger.GroupOf(j))
+		}
+	}
+}
+
+func TestASealDoesNotRunAPausedSet(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Places: 2, Assurance: screening})
+	first := r.screen(r.add("1", "a", 40), "loss")
+	r.add("2", "b", 40)
+	r.does(r.pause(r.set, true))
+	if r.does(r.seal(r.set)); !r.ledger.Job(first).Settings().Paused {
+		t.Error("the screened variant runs")
+	}
+	r.does(r.pause(r.set, false))
+	r.mustComplete(first, "loss")
+	r.stands("1 sealed 40/40, 2 running 0/40")
+}

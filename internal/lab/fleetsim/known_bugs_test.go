@@ -3,7 +3,6 @@
 package fleetsim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -25,16 +24,6 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	trial.Agents, trial.Shards, trial.BadShards = 60, 600, 1
 	if risk := riskOf(t, trial, 10); risk.Wrong > 0 {
 		t.Errorf("%+v", risk)
-	}
-}
-
-func TestKnownBug_time_left_is_still_short(t *testing.T) {
-	var ratios []float64
-	for seed := range int64(3) {
-		ratios = append(ratios, forecastRatios(warmPool(fleet.Full(), 3, seed, func(p *fleet.Profile) { p.CostRise = 100 }), Order{Shards: 30})...)
-	}
-	if slices.Sort(ratios); ratios[len(ratios)/2] < 0.55 {
-		t.Errorf("the median forecast is %.2f times the truth", ratios[len(ratios)/2])
 	}
 }
 

@@ -40,6 +40,7 @@ type region struct {
 type costs struct {
 	all, valueBytes mean
 	regions         []region
+	trend           trend // of a job that is too small for several regions
 	// hint is the work in a shard that was expected beforehand, or zero.
 	hint float64
 	// How many scouts have yet to be timed, and how many have been.

@@ -63,6 +63,12 @@ func (d *Dispatcher) Offer(id ledger.WorkerID) (offer Capacity, attached bool) {
 	return offer, false
 }
 
+// MayRun reports whether a worker could be given some of a job now.
+func (d *Dispatcher) MayRun(id ledger.WorkerID, job uint64) bool {
+	a, w := d.agent(id), d.workByID[job]
+	return a != nil && w != nil && a.MayVote() && w.trust.Admits(&a.Machine)
+}
+
 // JobsLackingFiles returns those that wait for a mender.
 func (d *Dispatcher) JobsLackingFiles() []uint64 { return slices.Sorted(maps.Keys(d.lackFiles)) }
 

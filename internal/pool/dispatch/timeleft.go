@@ -99,6 +99,10 @@ func (d *Dispatcher) likelyWork(w *work) (left, shard float64) {
 		} else {
 			cost = max(cost, 2*u.work/max(u.shards, 1))
 		}
+		if shards := w.contract.Shards; shards < smallRegionShards {
+			unvoted := min(w.uncut.shards+uint64(r.firstRuns), shards)
+			cost = max(cost, min(w.costs.trend.meanOf(gap{shards - unvoted, shards}), cost*maxCostSurprise))
+		}
 		runs := (int64(w.uncut.inRegion[i])+r.firstRuns)*d.runsPerShard(w) + r.laterRuns
 		if left += r.measured + float64(runs)*cost; runs > 0 || r.measured > 0 {
 			shard = max(shard, cost)

@@ -53,6 +53,9 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 		return
 	}
 	w.costs.all.add(seconds*speed, shards)
+	if w.contract.Shards < smallRegionShards {
+		w.costs.trend.add(t.span.Start, seconds*speed/shards)
+	}
 	w.costs.valueBytes.add(float64(min(answer.ValueBytes, maxValueBytes)), 1)
 	if t.scout {
 		w.costs.scoutsOut, w.costs.scoutsBack = w.costs.scoutsOut-1, w.costs.scoutsBack+1

@@ -113,7 +113,7 @@ type Count struct {
 	Failing bool
 	// RerunAt is where the block's last rerun is in the log, or zero.
 	RerunAt uint64
-	// Waived says that its recheck holds up no other job.
+	// Waived says that its recheck has ended for lack of owners.
 	Waived bool
 	// Witnesses counts the standing votes that were cast since it last lost a vouched one.
 	Witnesses int

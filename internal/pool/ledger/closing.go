@@ -10,9 +10,9 @@ import (
 // has the block rerun: each voter may then take back its own vote. Until it does, that vote counts as before, so a rerun
 // mends a passing fault, and rids a liar of nobody's dissent.
 //
-// No closing upholds a sealed answer, or else the friends of a banned liar would confirm their own lie for good. The recheck
-// waits for another owner. A running job that rests on the block need not, since its own blocks are closed by the same
-// owners. So there a closing is only a waiver: that job goes on, and shares any dispute that the recheck ends in.
+// No closing upholds a sealed answer, or else the friends of a banned liar would confirm their own lie for good. There a
+// closing is only a waiver. It ends the recheck, but the block stays in doubt, and the next owner who comes runs it. A job that rests
+// on the block goes on, since its own blocks are closed by the same owners. It shares the doubt, and any dispute that this ends in.
 
 func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
@@ -44,6 +44,15 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 
 func upholdsSeal(j *Job, b *block, answer uint32) bool { return j.Sealed() && answer == b.Winner-1 }
 
+// mayWaive is for a block whose sealed answer leads. One that has a dissent is better rerun, unless a job waits for it.
+// One that has its waiver may be rerun too, so that a worker who has served its probation can settle it.
+func (counter *voteCounter) mayWaive(j *Job, b *block, t quorum.Tally) bool {
+	if counter.RulesVersion() < 6 || t.Contested() {
+		return t.Closable && counter.Awaited(j)
+	}
+	return t.Backers >= quorum.Trusted && t.MissingVouched == 0 && !b.Closing.GetWaiver()
+}
+
 func closingOf(b *block) quorum.Closing {
 	return quorum.Closing{Answer: b.Closing.GetAnswer(), Backers: int(b.Closing.GetBackers()), Index: b.Closing.GetIndex()}
 }
@@ -54,7 +63,7 @@ func (counter *voteCounter) dropStaleWaiver(j *Job, b *block) {
 		return
 	}
 	terms := termsOf(j, b)
-	terms.Closing = closingOf(b)
+	terms.Closing, terms.Strict = closingOf(b), terms.Strict && counter.RulesVersion() < 6
 	if b.Settled || !quorum.Count(counter.appendVotes(nil, j, b), terms).Reached() {
 		b.Closing = nil
 	}

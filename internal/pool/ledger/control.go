@@ -152,6 +152,9 @@ func (l *Ledger) raise(j *Job) {
 	if l.OutsideItsGroup(j) && l.RulesVersion() >= 6 { // it runs where a recheck would, so the set's next run need not cancel it
 		j.record.GroupOfSet = l.groupOfSet(j)
 	}
+	if s := l.SetOf(j); s != nil && j.isScreened() && l.RulesVersion() >= termsRules {
+		j.record.Settings.Paused = s.isPaused()
+	}
 	if j.record.Parked {
 		l.unpark(j)
 	}

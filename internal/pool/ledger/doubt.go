@@ -14,7 +14,7 @@ type DoubtSearch struct {
 func (l *Ledger) Rechecking(j *Job, s *DoubtSearch) (shards uint64, done bool) {
 	family := append([]*Job{j}, l.sourcesOf(j)...)
 	for _, member := range family {
-		shards += member.Unsettled()
+		shards += member.Unsettled() - member.waived
 	}
 	if shards == 0 && slices.ContainsFunc(family, l.hasVoidsToRecount) {
 		return 1, true
@@ -38,6 +38,14 @@ func (l *Ledger) Rechecking(j *Job, s *DoubtSearch) (shards uint64, done bool) {
 		s.part, budget = s.part+1, budget-readCost-len(part.SpanSteps)
 	}
 	return shards, true
+}
+
+// Doubted returns how many shards of a sealed job and of its sources were upheld in a recheck, but by too few owners to settle them.
+func (l *Ledger) Doubted(j *Job) (shards uint64) {
+	for _, member := range append([]*Job{j}, l.sourcesOf(j)...) {
+		shards += member.waived
+	}
+	return shards
 }
 
 // hasVoidsToRecount reports whether the job has yet to reopen the blocks of a voter who was caught or banned.

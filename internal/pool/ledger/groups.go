@@ -130,11 +130,30 @@ func (book *jobBook) isInAFormerGroup(j *Job) bool {
 	return j.Screening() && book.RulesVersion() >= 6 && book.OutsideItsGroup(j) && book.GroupOf(j) != book.groupOfSet(j)
 }
 
+// hasAllItsOutputs reports whether a job lacks only votes for its seal. A change of its set's group must not cost it that work.
+func (c *clerk) hasAllItsOutputs(j *Job) bool {
+	return c.RulesVersion() >= termsRules && j.Unfinished() && j.Screened() == j.contract.Shards
+}
+
+// checkNewGroup refuses one to which such a job cannot follow its set, since it was submitted in another.
+func (book *jobBook) checkNewGroup(s *Set, group string) error {
+	for _, j := range s.jobs {
+		if own := j.record.Order.Group; group != "" && own != "" && own != group && book.hasAllItsOutputs(j) {
+			return refuse("job %s of %s is being sealed in the group %q, and would lose its work: let it end, or cancel it", JobName(j.ID()), s.name(), own)
+		}
+	}
+	return nil
+}
+
 // keepToGroup gives a set a group, and cancels the jobs that would go on handing its files to other machines.
 func (l *Ledger) keepToGroup(s *Set, group string) {
 	isNew := group != "" && group != s.record.Group
 	s.record.Group = group
 	for _, j := range s.jobs {
+		if l.hasAllItsOutputs(j) && !s.allows(j.record.Order.Group) && l.GroupOf(j) == group {
+			j.record.GroupOfSet = group // as if it had been asked to seal only now
+			l.saveJob(j)
+		}
 		if j.Unfinished() && !s.allows(j.record.Order.Group) && j.record.GroupOfSet != group {
 			l.end(j, schema.State_STATE_CANCELLED)
 		} else if isNew && l.isInAFormerGroup(j) {

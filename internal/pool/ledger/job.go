@@ -30,7 +30,8 @@ type Job struct {
 	pages   []*page
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
-	waived  uint64 // shards in blocks whose recheck no other job waits for
+	waived  uint64 // shards in blocks whose recheck has ended for lack of owners
+	unfit   uint64 // those of them that have fewer votes than a strict job must, so that other jobs still wait
 	onTwo   uint64 // shards in blocks that rest on two votes, until the job is sealed
 	folded  int    // pages
 	// recheckBlocks is what a sealed job takes of [Rules.RecheckBlocks].

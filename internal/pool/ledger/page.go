@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -115,6 +116,9 @@ func (p *page) count(b *block, sign int64) {
 	}
 	if b.Closing.GetWaiver() {
 		p.job.waived += shards
+		if p.job.Strict() && b.Closing.Backers < quorum.Full {
+			p.job.unfit += shards
+		}
 	}
 	if hasValue(b) {
 		p.valued += shards

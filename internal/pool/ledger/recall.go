@@ -236,7 +236,7 @@ func (l *Ledger) recallBlock(j *Job, span reduce.Block, fingerprint []byte) *blo
 func (book *jobBook) rememberAgain(j *Job) {
 	if j.record.VotesDropped {
 		j.record.VotesDropped, j.idle = false, false
-		j.blocks, j.settled, j.waived = 0, j.contract.Shards, 0
+		j.blocks, j.settled, j.waived, j.unfit = 0, j.contract.Shards, 0, 0
 		book.remembered = enlist(book.remembered, j)
 		book.weighIfSealed(j)
 	}

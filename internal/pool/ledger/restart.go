@@ -24,7 +24,7 @@ func (l *Ledger) startAgain(j *Job) {
 
 // clearTotals is for a job without pages.
 func (j *Job) clearTotals() {
-	j.waived, j.folded, j.onTwo = 0, 0, 0
+	j.waived, j.unfit, j.folded, j.onTwo = 0, 0, 0, 0
 	j.countInherited()
 }
 

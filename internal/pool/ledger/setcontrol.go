@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -29,7 +30,7 @@ func (l *Ledger) configureSet(s *Set, change *schema.Configure) error {
 			unfinished = append(unfinished, j)
 		}
 	}
-	switch {
+	switch err = cmp.Or(err, l.checkNewGroup(s, change.Group)); {
 	case err != nil:
 		return err
 	case names("paused") && len(unfinished) == 0 && !r.MoreToCome:

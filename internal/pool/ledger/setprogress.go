@@ -18,11 +18,12 @@ const allDone = 1 << 40
 // Progress returns that of a set's latest run, from 0 to 1, by the jobs that an analyst may read. It never falls until those
 // are all done, or the run has ended. If it is then extended or sealed, it starts again: see [jobBook.noteWork].
 func (c *clerk) Progress(s *Set, analyst string) float64 {
-	current, partial := s.CurrentFor(analyst)
+	whole := s.Current()
+	current, partial := s.narrowed(whole, analyst)
 	if c.RulesVersion() < termsRules { // so that leaders of both releases show the same
 		return s.earlierDoneOf(current)
 	}
-	done := s.doneOf(current)
+	done := s.doneOf(current, whole)
 	if !partial {
 		done = max(done, s.record.LeastDone%allDone)
 	}
@@ -46,27 +47,33 @@ func (s *Set) earlierDoneOf(current []*Job) (done float64) {
 	return done / float64(max(expected, 1))
 }
 
-func (s *Set) doneOf(current []*Job) uint64 {
+// doneOf returns how much of a whole set some of its jobs show to be done. Of the others it tells only their number: they count as not
+// begun, so that a reader who is given more of them never has a figure to take back. But one whose own jobs are all done waits for nothing.
+func (s *Set) doneOf(current, whole []*Job) uint64 {
 	if len(current) == 0 {
 		return 0
 	}
 	if slices.ContainsFunc(current, s.isNewWork) {
-		current = slices.DeleteFunc(slices.Clone(current), func(j *Job) bool { return !s.isNewWork(j) })
+		isOld := func(j *Job) bool { return !s.isNewWork(j) }
+		current, whole = slices.DeleteFunc(slices.Clone(current), isOld), slices.DeleteFunc(slices.Clone(whole), isOld)
 	}
 	var jobsDone, shardsDone, shards uint64
 	for _, j := range current {
 		jobsDone += partDone(j.Done(), j.contract.Shards)
 		shardsDone, shards = shardsDone+j.Done(), shards+j.contract.Shards
 	}
-	jobs := uint64(len(current))
-	if r := s.record; r.MoreToCome || r.CutShort {
-		expected := max(jobs+1, uint64(r.Places))
-		if r.Shards == 0 { // so each job to come is taken to be like those so far
-			shards += (expected - jobs) * (shards / jobs)
-		}
-		jobs, shards = expected, max(shards, r.Shards)
+	r, jobs := s.record, uint64(len(current))
+	expected, declared := max(jobs, uint64(len(whole))), uint64(0)
+	switch {
+	case r.MoreToCome || r.CutShort:
+		expected, declared = max(expected+1, uint64(r.Places)), r.Shards
+	case shardsDone == shards:
+		return allDone
 	}
-	return (jobsDone/jobs + partDone(shardsDone, shards)) / 2
+	if declared == 0 { // so each other job is taken to be like these
+		shards += (expected - jobs) * (shards / jobs)
+	}
+	return (jobsDone/expected + partDone(shardsDone, max(shards, declared))) / 2
 }
 
 func partDone(done, all uint64) uint64 { return uint64(float64(done) / float64(all) * allDone) }
@@ -114,14 +121,10 @@ func (book *jobBook) noteWork(j *Job, runs bool) {
 	slices.Sort(r.NewWork)
 }
 
-// noteReaders is for a job that is about to have some readers. The figure of one who gains or loses it is of other work
-// from then on. If that were held, one variant near its end would make a whole sweep seem nearly done.
+// noteReaders is for a job that is about to have some readers.
 func (book *jobBook) noteReaders(j *Job, readers []string) {
-	if s := book.SetOf(j); s != nil && len(s.record.ReadersProgress) > 0 {
-		s.record.ReadersProgress = slices.DeleteFunc(s.record.ReadersProgress, func(held *schema.ReadersProgress) bool {
-			return slices.Contains(readers, held.Analyst) != slices.Contains(j.record.Settings.SharedWith, held.Analyst)
-		})
-		book.saveSet(s)
+	if !slices.Equal(readers, j.record.Settings.SharedWith) {
+		book.holdProgress(j)
 	}
 }
 
@@ -132,13 +135,13 @@ func (s *Set) isNewWork(j *Job) bool {
 
 // holdEarlierProgress comes as the rules rise from version 5.
 func (s *Set) holdEarlierProgress() {
-	s.hold(func(current []*Job) uint64 { return uint64(math.Ceil(s.earlierDoneOf(current) * allDone)) })
+	s.hold(func(current, _ []*Job) uint64 { return uint64(math.Ceil(s.earlierDoneOf(current) * allDone)) })
 }
 
 // hold notes what the set shows now, to its analyst and to each reader of any of its jobs.
-func (s *Set) hold(doneOf func(current []*Job) uint64) {
+func (s *Set) hold(doneOf func(current, whole []*Job) uint64) {
 	r, whole, held := s.record, s.Current(), map[string]uint64{}
-	r.LeastDone = max(r.LeastDone%allDone, doneOf(whole))
+	r.LeastDone = max(r.LeastDone%allDone, doneOf(whole, whole))
 	for _, j := range s.jobs {
 		for _, reader := range j.record.Settings.SharedWith {
 			held[reader] = 0
@@ -151,7 +154,7 @@ func (s *Set) hold(doneOf func(current []*Job) uint64) {
 	for _, reader := range slices.Sorted(maps.Keys(held)) {
 		done := r.LeastDone
 		if current, partial := s.narrowed(whole, reader); partial {
-			done = doneOf(current)
+			done = doneOf(current, whole)
 		}
 		r.ReadersProgress = append(r.ReadersProgress, &schema.ReadersProgress{Analyst: reader, LeastDone: max(held[reader], done)})
 	}

@@ -196,6 +196,9 @@ func (l *Ledger) openSet(open *schema.OpenSet) error {
 		l.outcome.Job = s.ID()
 		return nil
 	}
+	if err := l.checkNewGroup(s, wanted.Group); err != nil {
+		return err
+	}
 	r := s.record
 	r.Settings.Name, r.Assurance, r.Places = wanted.Settings.GetName(), wanted.Assurance, wanted.Places
 	if l.RulesVersion() >= termsRules {

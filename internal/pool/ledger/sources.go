@@ -89,7 +89,9 @@ func (book *jobBook) checkSources(order *schema.Order) error {
 func (j *Job) inDoubt() bool { return j.Sealed() && (j.Unsettled() > 0 || j.recounting()) }
 
 // holdsUpOthers is like inDoubt, but leaves out the blocks that have a waiver.
-func (j *Job) holdsUpOthers() bool { return j.Sealed() && (j.Unsettled() > j.waived || j.recounting()) }
+func (j *Job) holdsUpOthers() bool {
+	return j.Sealed() && (j.Unsettled() > j.waived-j.unfit || j.recounting())
+}
 
 // SourceInDoubt returns a source whose recheck the job must wait for, or nil.
 func (j *Job) SourceInDoubt() *Job {

@@ -63,13 +63,14 @@ func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) qu
 	return t
 }
 
-// countVotesAlone offers a waiver only while a job waits for it.
 func (counter *voteCounter) countVotesAlone(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
 	if j.Paired() {
 		counter.allowAnyPair(votes, b)
 	}
 	t := quorum.Count(votes, termsOf(j, b))
-	t.Closable = t.Closable && (!upholdsSeal(j, b, votes[t.First].Answer) || counter.Awaited(j))
+	if t.First >= 0 && upholdsSeal(j, b, votes[t.First].Answer) {
+		t.Closable = counter.mayWaive(j, b, t)
+	}
 	return t
 }
 

@@ -161,7 +161,7 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 		// A volunteer's lone vote is outvoted anyway. If it were taken away its worker would not be caught, and could start one trial after another.
 		isLone := book.RulesVersion() >= 6 && !isShared(b, &v) && !v.Vouched && !book.voter(v).Vouched()
 		if wasTried && !isLone && v.Answer != f.Answer && !f.Faulty.Has(cmp.Or(v.Engine, j.UsualEngine())) {
-			b.Votes[place].Slipped = true
+			book.takeBack(j, b, &b.Votes[place], f.Answer)
 		}
 	}
 	if f.Objected && book.RulesVersion() >= 6 {
@@ -171,6 +171,23 @@ func (book *voteBook) carryOutFinding(j *Job, b *block) {
 		if f.Faulty.Has(e) {
 			book.blameEngine(e, j, spanOf(b))
 		}
+	}
+}
+
+// takeBack voids a vote that a trial has refuted, and whose engine is not blamed, as when no other machine has it.
+//
+// A vouched machine may have given the right answer in that trial, on another engine. That run then becomes its
+// vote: the block may need one of it, and on its own engine it would only give the wrong answer again.
+func (book *voteBook) takeBack(j *Job, b *block, v *vote, right uint32) {
+	runs := b.Trial.GetRuns()
+	at := slices.IndexFunc(runs, func(r *schema.TrialRun) bool {
+		return r.Worker == v.Worker && book.runStands(j, r) && b.numberOf(r.Mark) == right
+	})
+	mayAmend := book.RulesVersion() >= 6 && !j.Sealed() && book.voter(*v).Vouched() && book.stands(*v) && int(right) < len(b.Answers)
+	if at >= 0 && mayAmend {
+		v.Answer, v.Engine = right, quorum.Engine(runs[at].Engine)
+	} else {
+		v.Slipped = true
 	}
 }
 

@@ -4,7 +4,7 @@
 //
 //  1. Its submission books its result, or is refused: see [Standing].
 //  2. It gets its working room when it starts, and waits if there is none: see [Tenants].
-//     Running jobs may borrow what queued ones have booked, since they give it back.
+//     It may borrow what its own analyst's queued jobs have booked.
 //  3. If it writes more rows than it declared, it books more as it goes, or waits.
 //
 // The ledger keeps the [Totals], the API asks before it lets anything in, and the leader does what [Tenants] says.

@@ -249,3 +249,21 @@ func TestANewJobTakesNoRoomThatARunningOneHasBookedSince(t *testing.T) {
 		t.Errorf("beside %d later jobs, it has stopped at shard %d", len(p.jobs), growing.done)
 	}
 }
+
+func TestAPausedJobHoldsNoneOfAnotherAnalystsBooking(t *testing.T) {
+	checkQueueBehindAPausedJob(t, "bob")
+}
+
+func checkQueueBehindAPausedJob(t *testing.T, whose string) {
+	p := newPool(100*mb, "ann", "bob")
+	running, _ := p.submit("ann", needOf(5*mb, 0), 0)
+	queued, _ := p.submit(whose, needOf(40*mb, 0), 0)
+	for p.step(running); running.Pressure != Used && p.stored < p.disk; p.review() { // its values wait for one slow neighbour
+		p.charge(running, running.Need.Unfinished(running.Stored+mb))
+		running.OnDisks = running.Stored
+	}
+	running.Paused = true
+	if p.run(); queued.done < queued.Shards || p.stored > p.disk {
+		t.Errorf("the job that had booked its room did %d shards, and the disk would have to hold %d bytes", queued.done, p.stored)
+	}
+}

@@ -167,14 +167,32 @@ func (ts *Tenants) Review(s *Standing) {
 			ts.start(t)
 		}
 	}
+	queued, allQueued := ts.bookedByQueues(s)
 	for _, t := range ts.all {
-		free := ts.loose
+		free := less(ts.loose, allQueued-queued[t.Analyst]) // once it was paused, it would not give that back
 		if t.started {
 			free += t.booked()
 		}
 		t.press(min(free, s.RoomBytes))
 		ts.unsettled = ts.unsettled || t.Waits != Nothing || t.Pressure != Ample
 	}
+}
+
+// bookedByQueues returns what the jobs that have not started have booked, by analyst and in all.
+func (ts *Tenants) bookedByQueues(s *Standing) (byAnalyst map[string]uint64, all uint64) {
+	byAnalyst = map[string]uint64{}
+	for name, account := range s.Accounts {
+		byAnalyst[name] = account.Booked
+	}
+	for _, t := range ts.all {
+		if t.started {
+			byAnalyst[t.Analyst] = less(byAnalyst[t.Analyst], t.booked())
+		}
+	}
+	for _, booked := range byAnalyst {
+		all += booked
+	}
+	return byAnalyst, all
 }
 
 func stuckLast(all []*Tenant) []*Tenant {

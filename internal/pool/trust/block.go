@@ -122,7 +122,7 @@ func (b *Block) SeeksPair() bool { return b.budget > 0 }
 // Contested reports whether its votes disagree.
 func (b *Block) Contested() bool { return b.contested }
 
-// Waived reports whether it is sealed, and waits for a recheck that holds up no other job.
+// Waived reports whether it is sealed, and its recheck has ended for lack of owners.
 func (b *Block) Waived() bool { return b.waived }
 
 // Heard returns how many owners have had their say on it.
