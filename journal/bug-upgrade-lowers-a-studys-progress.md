@@ -11,3 +11,5 @@
 **Cost.** That study's progress stands still until the new figure has caught up.
 
 **Tests.** `TestAnUpgradeKeepsTheProgressThatAStudyHasShown`, in `internal/pool`. `TestLives` now checks progress across the rise too.
+
+**A later find.** Once `TestLives` allowed progress to fall only with new work, it showed one more case. Version 5 could show a stopped set at 100% while its last jobs were being sealed, and the upgrade lowered that to 67%. A set that was cut short now holds that figure too.

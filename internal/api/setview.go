@@ -34,7 +34,7 @@ type setView struct {
 
 func newSetView(set *ledger.Set, reader string) setView {
 	current, partial := set.CurrentFor(reader)
-	v := setView{set: set, reader: reader, partial: partial, unfilled: max(int(set.Record().Places)-len(set.Current()), 0)}
+	v := setView{set: set, reader: reader, partial: partial, unfilled: set.Unfilled()}
 	for _, j := range set.Jobs() {
 		isCurrent := len(current) > 0 && current[0] == j
 		if isCurrent {
@@ -63,27 +63,17 @@ func (v setView) first(state client.State) *ledger.Job {
 	return nil
 }
 
-// state is the first that applies, so a set is sealed only if all of it is.
 func (v setView) state() client.State {
-	r := v.set.Record()
-	for _, state := range []client.State{client.Running, client.Paused, client.Failed, client.Cancelled} {
+	for _, state := range []client.State{client.Running, client.Paused} {
 		if v.first(state) != nil {
 			return state
 		}
 	}
-	switch {
-	case r.MoreToCome && r.Settings.Paused:
+	state := states[v.set.EndOf(v.current)]
+	if state == client.Running && v.set.Record().Settings.Paused {
 		return client.Paused
-	case r.MoreToCome:
-		return client.Running
-	case r.CutShort || len(v.current) == 0:
-		return client.Cancelled
-	case v.unfilled > 0:
-		return client.Failed
-	case v.first(client.Screened) != nil:
-		return client.Screened
 	}
-	return client.Sealed
+	return state
 }
 
 // viewSet returns a set as one row, without its jobs.

@@ -25,7 +25,7 @@ type holding struct {
 
 func keepsItsVotes(j *ledger.Job) bool { return !j.VotesDropped() || j.Parked() }
 
-func (l *life) checkedStep() {
+func (l *life) checkedStep(takeStep func(*life)) {
 	var before []holding
 	for _, j := range l.unburied() {
 		if !j.Deleted() && j.Order().Mends == 0 {
@@ -33,7 +33,7 @@ func (l *life) checkedStep() {
 		}
 	}
 	l.asked = nil
-	l.step()
+	takeStep(l)
 	l.checkProgress()
 	l.checkSetLists()
 	if l.ledger.RulesVersion() == schema.Version { // the earlier ones bury some jobs with their files
@@ -63,23 +63,34 @@ type watchedRun struct {
 type shownProgress struct {
 	done float64
 	runs bool
+	// work has each current job, and whether it is to be sealed.
+	work map[uint64]bool
 }
 
 func isUnderWay(s *ledger.Set) bool {
 	return s.Record().MoreToCome || slices.ContainsFunc(s.Jobs(), (*ledger.Job).Running)
 }
 
-// watchProgress holds that a set's progress does not fall until it is all done or has ended. Under earlier rules it could, but not as they rise.
+// watchProgress holds that a set's progress falls only as it takes on new work, after it was all done or had ended. New work is a job that
+// has become current or is now to be sealed, and not one that is resumed. Under earlier rules it could fall, but not as they rise.
 func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRun]shownProgress) {
 	run, now := watchedRun{s.ID(), s.Record().Began, reader}, r.ledger.Progress(s, reader)
 	if r.ledger.RulesVersion() < schema.Version {
 		delete(shown, run)
 	}
 	before, runs := shown[run], isUnderWay(s)
-	if startsAgain := before.done == 1 || runs && !before.runs; now < before.done && !startsAgain || now > 1 {
-		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d", reader, s.ID(), before, now, r.ledger.Pool().Applied)
+	current, partial := s.CurrentFor(reader)
+	work, hasNewWork := map[uint64]bool{}, false
+	for _, j := range current {
+		wasToBeSealed, wasCurrent := before.work[j.ID()]
+		work[j.ID()] = !j.Screening()
+		hasNewWork = hasNewWork || !wasCurrent || wasToBeSealed != work[j.ID()]
 	}
-	shown[run] = shownProgress{now, runs}
+	hasNewWork = hasNewWork || partial && runs && !before.runs // which this reader may not see
+	if startsAgain := hasNewWork && (before.done == 1 || runs && !before.runs); now < before.done && !startsAgain || now > 1 {
+		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d: %v", reader, s.ID(), before, shownProgress{now, runs, work}, r.ledger.Pool().Applied, s.Record())
+	}
+	shown[run] = shownProgress{now, runs, work}
 }
 
 func (l *life) checkProgress() {
@@ -150,7 +161,8 @@ func (l *life) checkKeptWork(had holding) {
 	}
 	named := cmp.Or(asked.GetCancel(), asked.GetDelete(), asked.GetStop().GetJob(), asked.GetStopSet().GetSet())
 	provedWrong := j.Dispute() != nil || strings.Contains(failure, "outputs changed") || j.Failure() != nil && j.Failure().Shard != nil && j.Failure().GetShard() == 0
-	if provedWrong || named != 0 && (named == j.ID() || named == j.Order().Set || named == l.set && j.Deleted()) {
+	isOutsideANewGroup := (asked.GetOpenSet() != nil || asked.GetConfigure().GetGroup() != "") && j.State() == schema.State_STATE_CANCELLED && l.ledger.OutsideItsGroup(j) // see [life.checkTerms]
+	if provedWrong || isOutsideANewGroup || named != 0 && (named == j.ID() || named == j.Order().Set || named == l.set && j.Deleted()) {
 		return
 	}
 	if (had.hasResult || had.firstShards > 0) && j.Result() == nil && !j.Open() {

@@ -30,18 +30,33 @@ func TestLives(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			const steps = 250
-			l := newLife(t, seed, []uint32{4, 5, schema.Version}[min(seed%7, 2)])
-			for step := range steps {
-				if step == steps/2 {
-					l.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
-				}
-				l.checkedStep()
-			}
-			l.checkStores()
-			l.deleteEverything()
+			live(t, seed, (*life).step)
+			live(t, seed, func(l *life) { l.stepInSet(oneKindOfSet(seed)) })
 		})
 	}
+}
+
+func firstRules(seed uint64) uint32 { return []uint32{4, 5, schema.Version}[min(seed%7, 2)] }
+
+// oneKindOfSet is a sweep for version 4 of the rules, which stored no studies.
+func oneKindOfSet(seed uint64) schema.SetKind {
+	if firstRules(seed) == 4 || seed%3 == 0 {
+		return sweep
+	}
+	return study
+}
+
+func live(t *testing.T, seed uint64, takeStep func(*life)) {
+	const steps = 250
+	l := newLife(t, seed, firstRules(seed))
+	for step := range steps {
+		if step == steps/2 {
+			l.must(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}})
+		}
+		l.checkedStep(takeStep)
+	}
+	l.checkStores()
+	l.deleteEverything()
 }
 
 type life struct {
@@ -56,6 +71,7 @@ type life struct {
 	doomed []uint64
 	// progress is what each run of a set has last shown.
 	progress map[watchedRun]shownProgress
+	plan     plan
 	// gists are the leader's after each of the last few commands.
 	gists [][]ledger.Gist
 

@@ -156,7 +156,7 @@ func TestLivesOfParkedJobs(t *testing.T) {
 				l.runToItsEnd(l.ledger.Job(l.add("", fmt.Sprint(l.newID()), 1+l.random.Uint64N(12), func(s *schema.Submit) {
 					s.Order.Set, s.Order.Assurance = 0, oneOf(l.random, screening, schema.Assurance_ASSURANCE_PAIRED)
 				})))
-				l.checkedStep()
+				l.checkedStep((*life).step)
 				parked := slices.DeleteFunc(l.unburied(), func(j *ledger.Job) bool { return !j.Parked() })
 				if len(parked) > 0 && l.random.IntN(2) == 0 {
 					id := oneOf(l.random, parked...).ID()

@@ -1,7 +1,5 @@
 package ledger
 
-import "slices"
-
 // Digests find a coordinator whose state differs only after it has answered from that state. So before a leader shows
 // a job or a set, it asks another coordinator whether that had the same gist of it at the same entry of the log.
 // The other may be further by then, so each ledger remembers the gists that its latest commands have left.
@@ -9,14 +7,14 @@ import "slices"
 // A Gist sums up the state, the progress and the dispute of a job or a set, as they were after one command.
 type Gist struct{ ID, Index, Sum uint64 }
 
-// keptGists is about a second of the busiest pool's changes. Between one and two times as many are kept.
-const keptGists = 1 << 14
+// keptGists is a fifth of a second's changes, if each of 20,000 votes a second is for another job.
+const keptGists = 1 << 12
 
 type gistLog struct {
-	// newer and older have, by id and in order, the gist that each change has left since the index olderSince.
-	newer, older           map[uint64][]Gist
-	newerSince, olderSince uint64
-	count                  int // in newer
+	// ring has the last of the count gists that changes have left, in order. None from after the index since is missing.
+	ring  [keptGists]Gist
+	count int
+	since uint64
 	// through is the index of the last command that has ended.
 	through uint64
 	// changedSets are those of the command being applied.
@@ -48,10 +46,10 @@ func (s *Set) gistSum() uint64 {
 // noteGists ends a command, or a load.
 func (book *jobBook) noteGists() {
 	g := &book.gists
-	g.through = book.pool.Applied
-	if g.newer == nil {
-		g.newer, g.newerSince, g.olderSince = map[uint64][]Gist{}, g.through, g.through
+	if g.through == 0 {
+		g.since = book.pool.Applied
 	}
+	g.through = book.pool.Applied
 	for _, j := range book.changed {
 		g.add(j.ID(), j.gistSum())
 	}
@@ -60,15 +58,12 @@ func (book *jobBook) noteGists() {
 		s.changed = false
 	}
 	g.changedSets = nil
-	if g.count >= keptGists {
-		g.older, g.olderSince = g.newer, g.newerSince
-		g.newer, g.newerSince, g.count = map[uint64][]Gist{}, g.through, 0
-	}
 }
 
 func (g *gistLog) add(id, sum uint64) {
-	g.newer[id] = append(g.newer[id], Gist{id, g.through, sum})
-	g.count++
+	oldest := &g.ring[g.count%keptGists]
+	g.since, g.count = max(g.since, oldest.Index), g.count+1
+	*oldest = Gist{id, g.through, sum}
 }
 
 // Gists returns that of a job, or those of a set and its members. It leaves out what a long command is changing just now.
@@ -92,16 +87,18 @@ func (book *jobBook) Gists(id uint64) (gists []Gist) {
 // Contradicts reports whether this ledger had another gist at that entry. It is false if it cannot tell.
 func (book *jobBook) Contradicts(theirs Gist) bool {
 	g := &book.gists
-	if theirs.Index < g.olderSince || theirs.Index > g.through {
+	if theirs.Index < g.since || theirs.Index > g.through {
 		return false
 	}
 	changedSince := false
-	for _, earlier := range [][]Gist{g.newer[theirs.ID], g.older[theirs.ID]} {
-		for _, own := range slices.Backward(earlier) {
-			if own.Index <= theirs.Index {
-				return own.Sum != theirs.Sum
-			}
-			changedSince = true
+	for age := range min(g.count, keptGists) {
+		own := g.ring[(g.count-1-age)%keptGists]
+		if own.Index > theirs.Index {
+			changedSince = changedSince || own.ID == theirs.ID
+		} else if !changedSince {
+			break
+		} else if own.ID == theirs.ID {
+			return own.Sum != theirs.Sum
 		}
 	}
 	if changedSince {

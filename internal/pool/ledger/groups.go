@@ -22,11 +22,14 @@ const Nobody = "\x00"
 // sets have been kept to since. It differs between releases under one version of the rules, so Apply asks [jobBook.groupInForce].
 func (book *jobBook) GroupOf(j *Job) string {
 	j = book.originOf(j)
-	asSubmitted := func(j *Job) string { return book.originOf(j).record.Order.Group }
-	if group := book.inheritedGroup(j, asSubmitted, map[*Job]string{}); group != "" {
+	if group := book.submittedGroup(j); group != "" {
 		return group
 	}
 	return book.inheritedGroup(j, book.groupOfSet, map[*Job]string{})
+}
+
+func (book *jobBook) submittedGroup(j *Job) string {
+	return book.inheritedGroup(j, func(j *Job) string { return book.originOf(j).record.Order.Group }, map[*Job]string{})
 }
 
 func (book *jobBook) groupInForce(j *Job) string {
@@ -138,7 +141,10 @@ func (c *clerk) hasAllItsOutputs(j *Job) bool {
 // checkNewGroup refuses one to which such a job cannot follow its set, since it was submitted in another.
 func (book *jobBook) checkNewGroup(s *Set, group string) error {
 	for _, j := range s.jobs {
-		if own := j.record.Order.Group; group != "" && own != "" && own != group && book.hasAllItsOutputs(j) {
+		if group == "" || group == s.record.Group || !book.hasAllItsOutputs(j) {
+			continue
+		}
+		if own := book.submittedGroup(j); own != "" && own != group {
 			return refuse("job %s of %s is being sealed in the group %q, and would lose its work: let it end, or cancel it", JobName(j.ID()), s.name(), own)
 		}
 	}
@@ -149,6 +155,10 @@ func (book *jobBook) checkNewGroup(s *Set, group string) error {
 func (l *Ledger) keepToGroup(s *Set, group string) {
 	isNew := group != "" && group != s.record.Group
 	s.record.Group = group
+	l.outcome.Regrouped = len(s.jobs) > 0
+	if isNew && l.RulesVersion() >= termsRules {
+		l.regroupDeleted(s)
+	}
 	for _, j := range s.jobs {
 		if l.hasAllItsOutputs(j) && !s.allows(j.record.Order.Group) && l.GroupOf(j) == group {
 			j.record.GroupOfSet = group // as if it had been asked to seal only now
@@ -159,10 +169,6 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 		} else if isNew && l.isInAFormerGroup(j) {
 			l.noteEnded(j)
 		}
-	}
-	l.outcome.Regrouped = len(s.jobs) > 0
-	if isNew && l.RulesVersion() >= termsRules {
-		l.regroupDeleted(s)
 	}
 }
 

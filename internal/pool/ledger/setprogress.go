@@ -25,14 +25,22 @@ func (c *clerk) Progress(s *Set, analyst string) float64 {
 	}
 	done := s.doneOf(current, whole)
 	if !partial {
-		done = max(done, s.record.LeastDone%allDone)
+		done = max(done, s.stillHeld(s.record.LeastDone))
 	}
 	for _, held := range s.record.ReadersProgress {
 		if held.Analyst == analyst {
-			done = max(done, held.LeastDone%allDone)
+			done = max(done, s.stillHeld(held.LeastDone))
 		}
 	}
 	return float64(done) / allDone
+}
+
+// stillHeld forgets that a set was all done, since it may have had more work since. One that was cut short could be so only under version 5.
+func (s *Set) stillHeld(leastDone uint64) uint64 {
+	if s.record.CutShort {
+		return leastDone
+	}
+	return leastDone % allDone
 }
 
 // earlierDoneOf is the figure of version 5, which counts only jobs.
@@ -105,7 +113,7 @@ func (book *jobBook) noteWork(j *Job, runs bool) {
 		s.ranAt = book.index
 	}
 	switch {
-	case runs && (hadEnded || r.LeastDone == allDone):
+	case runs && (hadEnded || r.LeastDone == allDone && !r.CutShort):
 		r.LeastDone, r.NewWork = 0, []uint64{j.ID()}
 		if hadEnded {
 			r.ReadersProgress = nil
@@ -141,14 +149,14 @@ func (s *Set) holdEarlierProgress() {
 // hold notes what the set shows now, to its analyst and to each reader of any of its jobs.
 func (s *Set) hold(doneOf func(current, whole []*Job) uint64) {
 	r, whole, held := s.record, s.Current(), map[string]uint64{}
-	r.LeastDone = max(r.LeastDone%allDone, doneOf(whole, whole))
+	r.LeastDone = max(s.stillHeld(r.LeastDone), doneOf(whole, whole))
 	for _, j := range s.jobs {
 		for _, reader := range j.record.Settings.SharedWith {
 			held[reader] = 0
 		}
 	}
 	for _, earlier := range r.ReadersProgress {
-		held[earlier.Analyst] = earlier.LeastDone % allDone
+		held[earlier.Analyst] = s.stillHeld(earlier.LeastDone)
 	}
 	r.ReadersProgress = nil
 	for _, reader := range slices.Sorted(maps.Keys(held)) {

@@ -242,7 +242,8 @@ func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
 			continue
 		}
 		// A screened job that was run again shorter may be being sealed since, and is left to that.
-		if j.Unfinished() && j.contract.Shards > length && (j == current || j.record.Order.Extends != 0) {
+		isLeft := j != current && j.record.Order.Extends == 0 && (book.hasAllItsOutputs(j) || book.RulesVersion() < ownLengthRules)
+		if j.Unfinished() && j.contract.Shards > length && !isLeft {
 			cut.Cancelled = append(cut.Cancelled, j)
 			if cut.Kept == nil && book.checkStop(j, length) == nil && (cut.Stopped == nil || j.Done() >= cut.Stopped.Done()) {
 				cut.Stopped = j

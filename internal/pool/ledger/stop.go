@@ -122,7 +122,7 @@ func (book *jobBook) checkStopInSet(j *Job) error {
 	switch {
 	case s == nil:
 		return nil
-	case !s.allows(j.record.Order.Group):
+	case !s.allows(j.record.Order.Group) && !s.allows(j.record.GroupOfSet):
 		return s.refuseOutsider(j)
 	}
 	return s.checkTakes(true)

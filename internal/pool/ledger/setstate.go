@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// Unfilled counts the set's places that have no job.
+func (s *Set) Unfilled() int { return max(int(s.record.Places)-len(s.Current()), 0) }
+
+// EndOf returns how a set has ended, by some current jobs of which none is running. That is the first state which applies, so a set is sealed only if all of it is.
+func (s *Set) EndOf(current []*Job) schema.State {
+	has := func(state schema.State) bool {
+		return slices.ContainsFunc(current, func(j *Job) bool { return j.State() == state })
+	}
+	switch r := s.record; {
+	case has(schema.State_STATE_FAILED):
+		return schema.State_STATE_FAILED
+	case has(schema.State_STATE_CANCELLED):
+		return schema.State_STATE_CANCELLED
+	case r.MoreToCome:
+		return schema.State_STATE_RUNNING
+	case r.CutShort || len(current) == 0:
+		return schema.State_STATE_CANCELLED
+	case s.Unfilled() > 0:
+		return schema.State_STATE_FAILED
+	case has(schema.State_STATE_SCREENED):
+		return schema.State_STATE_SCREENED
+	}
+	return schema.State_STATE_SEALED
+}
