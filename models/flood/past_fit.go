@@ -62,13 +62,20 @@ func (p pastFit) addTo(found *refitted, portfolio *damage.Portfolio, periods []P
 		ladder.losses = append(ladder.losses, max(roughLoss(p.floods.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], portfolio)-first, 0)/cents)
 	}
 	for refit := range found.averages {
-		const never = 1e-12 // which has a logarithm
-		for mark, chance := range p.record.Result.Outputs[sim.BeyondOutput].Floats(1 + refit) {
-			ladder.floods[mark].chance = max(chance, never)
+		chances := p.record.Result.Outputs[sim.BeyondOutput].Floats(1 + refit)
+		for mark, chance := range chances {
+			ladder.floods[mark].chance = chance
 		}
 		found.averages[refit] += total(ladder.parts(1))
+		for mark, chance := range chances {
+			const never = 1e-12 // which has a logarithm
+			ladder.floods[mark].chance = max(chance, never)
+		}
 		for row, period := range periods {
-			found.periodLosses[row][refit] += ladder.lossOfChance(1 / float64(period.ReturnPeriod))
+			// The rarest years may have gone past the first flood too, so a sum would price that stretch twice.
+			if chance := 1 / float64(period.ReturnPeriod); chance < chances[0] {
+				found.periodLosses[row][refit] = max(found.periodLosses[row][refit], first/cents+ladder.lossOfChance(chance))
+			}
 		}
 	}
 }

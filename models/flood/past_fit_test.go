@@ -41,3 +41,15 @@ sea = { edge = "west", level = "storm_m", location = 1.2, scale = 0.15, shape = 
 		}
 	}
 }
+
+func TestARangePastItsFitEndsAtTheTownsValue(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(4, 3, 50, func(x, _ float64) float64 { return []float64{-3, 1.2}[int(x/100)] }, "town,175,75,RES,0.55,2000000,0\n", oneSeries+`years = 100_000
+sea = { edge = "west", level = "storm_m", location = 1.2, scale = 0.15, shape = 0.02, record_years = 15 }
+`).Append("s.csv", "hours,storm_m\n0,0\n2,2\n4,0\n").Replace("curves.csv", "structure,10,", "structure,2,")
+	got := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].Losses
+	if top := got[len(got)-1].Range.High; top > 2_000_001 {
+		t.Errorf("it ends at %.0f", top)
+	}
+}
