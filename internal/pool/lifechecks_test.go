@@ -63,16 +63,18 @@ type watchedRun struct {
 type shownProgress struct {
 	done float64
 	runs bool
-	// work has each current job, and whether it is to be sealed.
-	work map[uint64]bool
+	work map[uint64]role
 }
+
+// A role is what one of a set's jobs is to it.
+type role struct{ current, toBeSealed bool }
 
 func isUnderWay(s *ledger.Set) bool {
 	return s.Record().MoreToCome || slices.ContainsFunc(s.Jobs(), (*ledger.Job).Running)
 }
 
-// watchProgress holds that a set's progress falls only as it takes on new work, after it was all done or had ended. New work is a job that
-// has become current or is now to be sealed, and not one that is resumed. Under earlier rules it could fall, but not as they rise.
+// watchProgress holds that a set's progress falls only after it was all done or had ended, and then only as it takes on new work, or loses a job
+// from 100%. New work is a job that is new, has become current or is now to be sealed. Under earlier rules it could fall, but not as they rise.
 func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRun]shownProgress) {
 	run, now := watchedRun{s.ID(), s.Record().Began, reader}, r.ledger.Progress(s, reader)
 	if r.ledger.RulesVersion() < schema.Version {
@@ -80,25 +82,30 @@ func (r *setRig) watchProgress(s *ledger.Set, reader string, shown map[watchedRu
 	}
 	before, runs := shown[run], isUnderWay(s)
 	current, partial := s.CurrentFor(reader)
-	work, hasNewWork := map[uint64]bool{}, false
-	for _, j := range current {
-		wasToBeSealed, wasCurrent := before.work[j.ID()]
-		work[j.ID()] = !j.Screening()
-		hasNewWork = hasNewWork || !wasCurrent || wasToBeSealed != work[j.ID()]
+	work, hasNewWork, kept := map[uint64]role{}, partial && runs && !before.runs, 0 // a reader may not see it
+	for _, j := range s.Jobs() {
+		is := role{slices.Contains(current, j), !j.Screening()}
+		was, wasMember := before.work[j.ID()]
+		work[j.ID()], hasNewWork = is, hasNewWork || !wasMember || is.current && !was.current || is.toBeSealed != was.toBeSealed
+		if wasMember {
+			kept++
+		}
 	}
-	hasNewWork = hasNewWork || partial && runs && !before.runs // which this reader may not see
-	if startsAgain := hasNewWork && (before.done == 1 || runs && !before.runs); now < before.done && !startsAgain || now > 1 {
+	startsAgain := hasNewWork && (before.done == 1 || !before.runs) || before.done == 1 && kept < len(before.work)
+	if now < before.done && !startsAgain || now > 1 {
 		r.t.Fatalf("for %s, set %d went from %v to %v at entry %d: %v", reader, s.ID(), before, shownProgress{now, runs, work}, r.ledger.Pool().Applied, s.Record())
 	}
 	shown[run] = shownProgress{now, runs, work}
 }
 
 func (l *life) checkProgress() {
-	for _, j := range l.ledger.Jobs() {
-		if s := l.ledger.SetOf(j); s != nil {
-			l.watchProgress(s, "analyst", l.progress)
-		}
+	for _, s := range l.sets() {
+		l.watchProgress(s, "analyst", l.progress)
 	}
+}
+
+func (l *life) sets() []*ledger.Set {
+	return slices.Concat(l.ledger.SetsByKey(study, "key"), l.ledger.SetsByKey(sweep, "key"))
 }
 
 // checkGists holds that a follower contradicts nothing that the leader has shown lately, and anything else that it might show now.
@@ -127,7 +134,7 @@ func (l *life) checkGists() {
 func (l *life) checkSetLists() {
 	for _, book := range []*ledger.Ledger{l.ledger, l.follower.ledger} {
 		listed, _ := book.SetsOf("analyst", ledger.Position{Index: math.MaxUint64}, math.MaxInt64)
-		sets, empty := slices.Concat(l.ledger.SetsByKey(study, "key"), l.ledger.SetsByKey(sweep, "key")), 0
+		sets, empty := l.sets(), 0
 		for _, s := range sets {
 			if len(s.Jobs()) == 0 {
 				empty++

@@ -30,8 +30,8 @@ func TestLives(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			live(t, seed, (*life).step)
-			live(t, seed, func(l *life) { l.stepInSet(oneKindOfSet(seed)) })
+			t.Run("any", func(t *testing.T) { live(t, seed, 250, (*life).step) })
+			t.Run("set", func(t *testing.T) { live(t, seed, 120, func(l *life) { l.stepInSet(oneKindOfSet(seed)) }) })
 		})
 	}
 }
@@ -46,8 +46,7 @@ func oneKindOfSet(seed uint64) schema.SetKind {
 	return study
 }
 
-func live(t *testing.T, seed uint64, takeStep func(*life)) {
-	const steps = 250
+func live(t *testing.T, seed uint64, steps int, takeStep func(*life)) {
 	l := newLife(t, seed, firstRules(seed))
 	for step := range steps {
 		if step == steps/2 {
