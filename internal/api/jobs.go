@@ -58,7 +58,7 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		case err == nil && maySee(c.account.Name, l.Set(id)):
 			job, recalled = s.snapshotOfSet(l, d, l.Set(id), c.account.Name)
 		case err == nil && mayRead(c.account.Name, j):
-			job = snapshot{id, s.viewJob(l, j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}
+			job = snapshot{id, s.viewJob(l, l.Groups(), j, d, c.account.Name), receiptFor(l, j), j.Snapshot(), j.Contract()}
 			recalled = append(recalled, recall(j, job.view))
 		default:
 			return snapshot{}, noSuchJob(name)
@@ -124,8 +124,8 @@ func stateOf(j *ledger.Job) client.State {
 }
 
 // viewJob returns a job with its outlook: how long it will take, or what it waits for.
-func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
-	job := viewRecord(l, j, reader)
+func (s *server) viewJob(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, d *dispatch.Dispatcher, reader string) client.Job {
+	job := viewRecord(l, groups, j, reader)
 	switch job.State {
 	case client.Running:
 		job.Waiting = cmp.Or(s.node.Health().Hindrances[d.AsksForRoom(j.ID())], s.lostFiles(l, j), lostKeptFiles(l, j), d.Waiting(j.ID()), awaitedSeal(l, j))
@@ -143,13 +143,13 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 }
 
 // viewRecord returns what the ledger has of a job.
-func viewRecord(l *ledger.Ledger, j *ledger.Job, reader string) client.Job {
+func viewRecord(l *ledger.Ledger, groups ledger.Groups, j *ledger.Job, reader string) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
 		OneClassShards: j.OneClassShards(), OneMakerShards: j.OneMakerShards(), Vouched: j.Order().Vouched,
 		ContractHash: contract.HashOf(j.Order().Contract),
-		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: shownGroup(l, j),
+		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: shownGroup(groups, j),
 		Labels: slices.Clone(j.Settings().Labels), SharedWith: slices.Clone(j.Settings().SharedWith),
 		Priority: j.Settings().Priority, HasReport: len(j.Settings().Report) > 0,
 		Submitted: timeOf(j.Submitted()), Ended: timeOf(j.Ended()),

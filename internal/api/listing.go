@@ -116,7 +116,7 @@ func (c candidate) id() uint64 {
 }
 
 // rowOf returns what makes a candidate's row, or nil if it has none in a list that began at a log index.
-func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c candidate, asOf uint64) func() client.Job {
+func (s *server) rowOf(l *ledger.Ledger, groups ledger.Groups, d *dispatch.Dispatcher, f listFilter, c candidate, asOf uint64) func() client.Job {
 	hasRow := func(set *ledger.Set) bool { return mayReadWhole(f.reader, set) && set.WasListed(f.reader, asOf) }
 	if c.job == nil {
 		if v := newSetView(l.Set(c.Set), f.reader); hasRow(v.set) && f.takesSet(v) {
@@ -128,7 +128,7 @@ func (s *server) rowOf(l *ledger.Ledger, d *dispatch.Dispatcher, f listFilter, c
 	if isFolded || !mayRead(f.reader, c.job) || !f.takesJob(l, c.job) {
 		return nil
 	}
-	return func() client.Job { return s.viewJob(l, c.job, d, f.reader) }
+	return func() client.Job { return s.viewJob(l, groups, c.job, d, f.reader) }
 }
 
 func (s *server) listJobs(c *call) (any, error) {
@@ -160,9 +160,10 @@ func (s *server) listJobs(c *call) (any, error) {
 		if filter.foldsSets {
 			sets, outrun = l.SetsOf(filter.reader, place.Last, place.AsOf)
 		}
+		groups := l.Groups()
 		return outrun == nil && coordinator.VisitSome(merged(filter.candidates(l, place.JobsBefore), sets), func(c candidate) bool {
 			place.pass(c)
-			switch view := s.rowOf(l, d, filter, c, place.AsOf); {
+			switch view := s.rowOf(l, groups, d, filter, c, place.AsOf); {
 			case view == nil:
 			case len(list.Jobs) == size:
 				list.Next = next

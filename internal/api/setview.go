@@ -123,7 +123,7 @@ func (s *server) viewSet(l *ledger.Ledger, d *dispatch.Dispatcher, v setView) cl
 			row.Failure = fmt.Sprintf("%d of its %d jobs were deleted, or never submitted: submit it again to run those", v.unfilled, r.Places)
 			break
 		}
-		failed := viewRecord(l, v.first(client.Failed), v.reader)
+		failed := viewRecord(l, l.Groups(), v.first(client.Failed), v.reader)
 		row.Failure, row.Log, row.WorkKept = fmt.Sprintf("%s (job %s): %s", failed.Place, failed.ID, failed.Failure), failed.Log, failed.WorkKept
 	}
 	return row
@@ -148,7 +148,7 @@ func (s *server) viewOutlook(l *ledger.Ledger, d *dispatch.Dispatcher, v setView
 		return
 	}
 	// A job comes after its sources, so the first is the one that others may be waiting for.
-	row.Waiting = s.viewJob(l, l.Job(running[0]), d, v.reader).Waiting
+	row.Waiting = s.viewJob(l, l.Groups(), l.Job(running[0]), d, v.reader).Waiting
 	if left, known := d.TimeLeft(running...); known && row.Waiting == "" && row.Members.Paused == 0 {
 		row.SecondsLeft = left.Round(time.Millisecond).Seconds()
 	}
@@ -162,12 +162,12 @@ func (s *server) snapshotOfSet(l *ledger.Ledger, d *dispatch.Dispatcher, set *le
 		settings = set.Record().Settings.CloneVT()
 	}
 	var recalled []recollection
-	outlooks := 0
+	outlooks, groups := 0, l.Groups()
 	views := func(jobs []*ledger.Job) (views []client.Job) {
 		for _, j := range jobs {
-			job := viewRecord(l, j, reader)
+			job := viewRecord(l, groups, j, reader)
 			if job.State == client.Running && outlooks < mostOutlooks {
-				job, outlooks = s.viewJob(l, j, d, reader), outlooks+1
+				job, outlooks = s.viewJob(l, groups, j, d, reader), outlooks+1
 			}
 			job.Log = ""
 			views, recalled = append(views, job), append(recalled, recall(j, job))

@@ -69,8 +69,8 @@ func keepToSourcesGroup(l *ledger.Ledger, order *schema.Order) error {
 var errTwoGroups = refuse(http.StatusConflict, "it reads from a job that is kept to a group, so it cannot run in another group or read from one")
 
 // shownGroup is the group that holds now, and not the order's, since clients give it to new jobs on the same inputs.
-func shownGroup(l *ledger.Ledger, j *ledger.Job) string {
-	if group := l.GroupOf(j); group != ledger.Nobody {
+func shownGroup(groups ledger.Groups, j *ledger.Job) string {
+	if group := groups.Of(j); group != ledger.Nobody {
 		return group
 	}
 	return "(no machine: it has the data of two groups)"

@@ -172,7 +172,7 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 		case !l.upgraded && len(j.Settings().SharedWith) < len(s.Record().Settings.SharedWith):
 			lacks = "reader"
 		}
-		if lacks != "" {
+		if inherited := isStop && l.upgraded && lacks == "reader"; lacks != "" && !inherited { // a shorter job has the readers of the longer
 			l.t.Fatalf("after %v, job %d lacks its set's %s", l.asked, j.ID(), lacks)
 		}
 		isRegrouped := l.asked.GetOpenSet() != nil || l.asked.GetConfigure() != nil

@@ -235,3 +235,24 @@ func TestASealDoesNotRunAPausedSet(t *testing.T) {
 	r.mustComplete(first, "loss")
 	r.stands("1 sealed 40/40, 2 running 0/40")
 }
+
+// It counts allocations, of which each visit to a job with many sources makes some.
+func TestFindingTheGroupsOfAChainVisitsEachJobOnce(t *testing.T) {
+	r := newSetRig(t)
+	var chain []uint64
+	for link := range 60 {
+		sources := slices.Clone(chain[max(link-12, 0):])
+		chain = append(chain, r.mustComplete(r.add("", ledger.JobName(uint64(link)), 1, func(s *schema.Submit) { s.Order.RestsOn = sources }), ""))
+	}
+	cost := func(jobs []uint64) float64 {
+		return testing.AllocsPerRun(3, func() {
+			groups := r.ledger.Groups()
+			for _, id := range jobs {
+				groups.Of(r.ledger.Job(id))
+			}
+		})
+	}
+	if all, last := cost(chain), cost(chain[len(chain)-1:]); all > 5*last {
+		t.Errorf("all jobs take %v allocations, and the last alone %v", all, last)
+	}
+}

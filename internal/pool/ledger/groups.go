@@ -20,16 +20,28 @@ const Nobody = "\x00"
 //
 // That is the group that the job or its sources were submitted in. If they have none, it is the one that their
 // sets have been kept to since. It differs between releases under one version of the rules, so Apply asks [jobBook.groupInForce].
-func (book *jobBook) GroupOf(j *Job) string {
-	j = book.originOf(j)
-	if group := book.submittedGroup(j); group != "" {
-		return group
-	}
-	return book.inheritedGroup(j, book.groupOfSet, map[*Job]string{})
+func (book *jobBook) GroupOf(j *Job) string { return book.Groups().Of(j) }
+
+// Groups finds the groups of many jobs, and visits each of their sources only once. It is good until the ledger changes.
+type Groups struct {
+	book            *jobBook
+	submitted, kept map[*Job]string
 }
 
-func (book *jobBook) submittedGroup(j *Job) string {
-	return book.inheritedGroup(j, func(j *Job) string { return book.originOf(j).record.Order.Group }, map[*Job]string{})
+// Groups returns one that has visited no job.
+func (book *jobBook) Groups() Groups { return Groups{book, map[*Job]string{}, map[*Job]string{}} }
+
+// Of is [jobBook.GroupOf].
+func (g Groups) Of(j *Job) string {
+	j = g.book.originOf(j)
+	if group := g.asSubmitted(j); group != "" {
+		return group
+	}
+	return g.book.inheritedGroup(j, g.book.groupOfSet, g.kept)
+}
+
+func (g Groups) asSubmitted(j *Job) string {
+	return g.book.inheritedGroup(j, func(j *Job) string { return g.book.originOf(j).record.Order.Group }, g.submitted)
 }
 
 func (book *jobBook) groupInForce(j *Job) string {
@@ -140,11 +152,12 @@ func (c *clerk) hasAllItsOutputs(j *Job) bool {
 
 // checkNewGroup refuses one to which such a job cannot follow its set, since it was submitted in another.
 func (book *jobBook) checkNewGroup(s *Set, group string) error {
+	groups := book.Groups()
 	for _, j := range s.jobs {
 		if group == "" || group == s.record.Group || !book.hasAllItsOutputs(j) {
 			continue
 		}
-		if own := book.submittedGroup(j); own != "" && own != group {
+		if own := groups.asSubmitted(j); own != "" && own != group {
 			return refuse("job %s of %s is being sealed in the group %q, and would lose its work: let it end, or cancel it", JobName(j.ID()), s.name(), own)
 		}
 	}
@@ -159,8 +172,9 @@ func (l *Ledger) keepToGroup(s *Set, group string) {
 	if isNew && l.RulesVersion() >= termsRules {
 		l.regroupDeleted(s)
 	}
+	groups := l.Groups()
 	for _, j := range s.jobs {
-		if l.hasAllItsOutputs(j) && !s.allows(j.record.Order.Group) && l.GroupOf(j) == group {
+		if l.hasAllItsOutputs(j) && !s.allows(j.record.Order.Group) && groups.Of(j) == group {
 			j.record.GroupOfSet = group // as if it had been asked to seal only now
 			l.saveJob(j)
 		}

@@ -150,6 +150,9 @@ func (book *jobBook) removeMember(j *Job) {
 		j.record.GroupOfSet, j.record.FormerSet = s.record.Group, s.ID()
 	}
 	s.jobs = unlist(s.jobs, j)
+	if heir := s.holderOf(place); heir != nil && heir.Done() < heir.contract.Shards {
+		book.noteWork(heir, false)
+	}
 	book.directory.note(s)
 	if len(s.jobs) == 0 && (!s.record.MoreToCome || book.RulesVersion() < termsRules) {
 		book.dropSet(s)
