@@ -11,3 +11,5 @@
 **Cost.** If a much longer extension follows a short one, the figure stands until the work has caught up.
 
 **Tests.** `TestASweepThatIsExtendedStartsAgainOnceThoughAVariantHasFailed`, in `internal/pool`. `TestLives` now goes on checking a set after it has been all done.
+
+**A later find.** `TestLives` at first let progress start again after any end. It now asks for new work or a deletion, and so found one more fall. An unfinished job that got its place back by another's deletion was not counted as work left, so the set read 100% and then 46%. It now counts.

@@ -8,4 +8,4 @@ A tester, a model, found this. A screened study's years rest on its floods. Whil
 
 **Cost.** The job that is spared runs to its end.
 
-**Tests.** `TestAStopSparesWhatLaterJobsRestOn` fails without the fix, and the tester's script passes.
+**Tests.** `TestAStopSparesWhatLaterJobsRestOn` and `TestLives` fail without the fix, and the tester's script passes.

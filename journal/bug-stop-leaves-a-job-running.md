@@ -11,4 +11,6 @@
 
 **Fix** (`ledger/stop.go`, `ledger/setstop.go`). From version 6 of the rules, both are cut. That costs nothing.
 
+**The dropped errors.** A step can still be refused if an earlier one has caught a voter, and so ended that member. It then shows as failed. No random life has had a dropped error leave a job running.
+
 **Test.** `TestLives` holds that a stop which succeeds has cut every job that no other rests on. It excepts a sweep's earlier job that is being sealed, which is left to that on purpose.

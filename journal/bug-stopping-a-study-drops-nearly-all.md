@@ -8,4 +8,4 @@ A tester, a model, found this. A study had 4,000 accepted years, and 2 accepted 
 
 **Cost.** A stopped study's jobs may have different lengths. `--shards` still gives them one.
 
-**Tests.** `TestNoStopOfAStudyFailsAJobOrShrinksWhatItHasDone` stops 300 random studies, and fails without the fix. So does `TestStoppingAStudyCutsOnlyItsUnfinishedJobs`, which used to expect the common length. `TestASweepIsNotCutToAlmostNothingUnasked` has the guard. The tester's script now keeps 4,057 of 4,057 shards.
+**Tests.** `TestNoStopOfAStudyFailsAJobOrShrinksWhatItHasDone` stops 300 random studies, and fails without the fix. So do `TestLives` and `TestStoppingAStudyCutsOnlyItsUnfinishedJobs`, which used to expect the common length. `TestASweepIsNotCutToAlmostNothingUnasked` has the guard. The tester's script now keeps 4,057 of 4,057 shards.

@@ -68,6 +68,8 @@ type life struct {
 	asked *schema.Command
 	// doomed are the jobs that the next steps try to delete.
 	doomed []uint64
+	// stopsNext says that the next step stops the set.
+	stopsNext bool
 	// progress is what each run of a set has last shown.
 	progress map[watchedRun]shownProgress
 	plan     plan

@@ -69,8 +69,15 @@ func (l *life) moveSet(kind schema.SetKind) {
 		l.plan = plan{places: 3}
 		l.submitByLabels(1+random.IntN(3), 3)
 		return
+	case l.stopsNext:
+		l.stopsNext = false
+		l.stopSet(random.Uint64N(4))
+		return
 	case hasSets && (s == nil || roll < 8):
 		l.beginRun(kind, s)
+		return
+	case hasSets && roll < 12 && !s.Record().Settings.Paused: // a pause could end in the middle of that step
+		l.sealAChain()
 		return
 	case hasSets && (len(jobs) == 0 || roll < 30):
 		l.addToSet(s)
@@ -88,10 +95,12 @@ func (l *life) moveSet(kind schema.SetKind) {
 		l.runTo(j, shard)
 	case roll < 63:
 		l.operate()
+	case roll < 68 && s != nil && len(s.Current()) > 0:
+		l.ask(&schema.Command{Op: &schema.Command_Delete{Delete: oneOf(random, s.Current()...).ID()}})
 	case roll < 78 || s == nil:
 		l.control(j, shard)
 	case roll < 86:
-		l.ask(&schema.Command{Op: &schema.Command_StopSet{StopSet: &schema.StopSet{Set: l.set, Seed: l.newID(), Shards: oneOf(random, 0, shard)}}})
+		l.stopSet(oneOf(random, 0, shard))
 	case roll < 91:
 		l.ask(&schema.Command{Op: &schema.Command_Seal{Seal: l.set}})
 	case roll < 94:
@@ -101,11 +110,26 @@ func (l *life) moveSet(kind schema.SetKind) {
 			l.plan.group = "north"
 		}
 	case roll < 97:
-		l.shareSet("reader")
+		l.shareSet(oneOf(random, "reader", "other"))
 	case s.Record().MoreToCome && kind == study:
 		l.plan.places = len(s.Current())
 		change(&schema.Configure{Job: l.set, Fields: []string{"complete"}})
 	}
+}
+
+func (l *life) stopSet(shards uint64) {
+	l.ask(&schema.Command{Op: &schema.Command_StopSet{StopSet: &schema.StopSet{Set: l.set, Seed: l.newID(), Shards: shards}}})
+}
+
+// sealAChain has the next step stop the set while a job and its source are being sealed. Single steps would seldom get so far.
+func (l *life) sealAChain() {
+	source := l.ledger.Job(l.offerWithKernel("1", fmt.Sprint(l.newID()), 4, assured(screening)))
+	if source == nil {
+		return
+	}
+	l.runToItsEnd(source)
+	l.offerWithKernel("2", fmt.Sprint(l.newID()), 4, reading(source.ID(), string(source.Result().GetRoot())))
+	l.stopsNext = l.seal(l.set) == nil
 }
 
 // submitByLabels is how release 0.5.0 submits a sweep's variant.
@@ -116,9 +140,9 @@ func (l *life) submitByLabels(variant, of int) {
 	})
 }
 
-func (l *life) offerWithKernel(place, seed string, shards uint64, change func(*schema.Submit)) uint64 {
+func (l *life) offerWithKernel(place, seed string, shards uint64, changes ...func(*schema.Submit)) uint64 {
 	l.must(&schema.Command{Actor: "analyst", Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
-	return l.offer(place, seed, shards, change).Job
+	return l.offer(place, seed, shards, changes...).Job
 }
 
 func (l *life) beginRun(kind schema.SetKind, s *ledger.Set) {
@@ -145,7 +169,7 @@ func (l *life) addToSet(s *ledger.Set) {
 	random := l.random
 	ended := slices.DeleteFunc(slices.Clone(s.Jobs()), func(j *ledger.Job) bool { return j.Result() == nil })
 	place, seed, shards := fmt.Sprint(1+random.IntN(3)), fmt.Sprint(random.IntN(2)), 4+2*random.Uint64N(2)
-	change := func(s *schema.Submit) { s.Order.Assurance = screening }
+	change := func(*schema.Submit) {}
 	if roll := random.IntN(4); len(ended) > 0 && roll < 3 {
 		j := ended[len(ended)-1-random.IntN(min(len(ended), 2))]
 		change = reading(j.ID(), string(j.Result().GetRoot()))
@@ -153,7 +177,7 @@ func (l *life) addToSet(s *ledger.Set) {
 			place, seed, shards, change = j.Order().Place, j.Contract().Seed, j.Contract().Shards+3, extending(j.ID())
 		}
 	}
-	l.offerWithKernel(place, seed, shards, change)
+	l.offerWithKernel(place, seed, shards, change, assured(screening)) // which the set's own assurance must overrule
 }
 
 // checkTerms holds that every job which may run has the set's group and readers, and that one which has just begun to has its other terms.
@@ -163,7 +187,7 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 		was, wasMember := before[j]
 		var lacks string
 		switch group := l.ledger.GroupOf(j); {
-		case j.Unfinished() && l.plan.group != "" && group != l.plan.group && group != ledger.Nobody && !(wasMember && l.plan.stored):
+		case j.Unfinished() && l.plan.group != "" && group != l.plan.group && group != ledger.Nobody && (!wasMember || !l.plan.stored):
 			lacks = "group"
 		case !wasMember:
 			lacks = lacksTerm(j, s, wasPaused, s.Record().Cancelled)
@@ -172,7 +196,9 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 		case !l.upgraded && len(j.Settings().SharedWith) < len(s.Record().Settings.SharedWith):
 			lacks = "reader"
 		}
-		if inherited := isStop && l.upgraded && lacks == "reader"; lacks != "" && !inherited { // a shorter job has the readers of the longer
+		// A shorter job has the readers of the longer, and its assurance: see journal/bug-stop-reruns-below-a-strict-set.md.
+		inherited := isStop && (l.upgraded && lacks == "reader" || lacks == "assurance" && s.Assurance() != strict)
+		if lacks != "" && !inherited {
 			l.t.Fatalf("after %v, job %d lacks its set's %s", l.asked, j.ID(), lacks)
 		}
 		isRegrouped := l.asked.GetOpenSet() != nil || l.asked.GetConfigure() != nil

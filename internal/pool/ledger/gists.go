@@ -93,13 +93,14 @@ func (book *jobBook) Contradicts(theirs Gist) bool {
 	changedSince := false
 	for age := range min(g.count, keptGists) {
 		own := g.ring[(g.count-1-age)%keptGists]
-		if own.Index > theirs.Index {
-			changedSince = changedSince || own.ID == theirs.ID
-		} else if !changedSince {
+		isLater := own.Index > theirs.Index
+		if !isLater && !changedSince {
 			break
-		} else if own.ID == theirs.ID {
+		}
+		if !isLater && own.ID == theirs.ID {
 			return own.Sum != theirs.Sum
 		}
+		changedSince = changedSince || own.ID == theirs.ID
 	}
 	if changedSince {
 		return false
