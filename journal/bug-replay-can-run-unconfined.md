@@ -12,6 +12,6 @@
 
 **What was weighed.** Refusing would stop every replay on macOS. That system's own sandbox needs a machine to try it on.
 
-**Cost.** On macOS and under emulators, a replay with no `--engine` can take 200 times as long, and says so as it starts. Elsewhere it starts one more child.
+**Cost.** On macOS and under emulators, a replay with no `--engine` can take 200 times as long, and says so as it starts. Elsewhere it starts one more child. A tester saw a sample of a shard that reads 60 MB timed at 85 ms, where it was 15. Inputs past the first 32 MiB cross the pipe for each shard. An agent reads them by the same code, but was not timed.
 
 **Tests.** `TestAnExportIsCompiledOnlyIfConfinedOrAskedFor` and `TestASampleRunsInAConfinedProcess`, in `cmd/tidepool`.

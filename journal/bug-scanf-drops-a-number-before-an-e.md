@@ -8,6 +8,8 @@
 
 **Fix.** Both libraries use up the same letters. The kit notes those that the scanner takes, with the calls of `stdio_ext.h`. If the match failed on an exponent with no digit, `strtod` reads them again, and the match stands. Every other number is read as before.
 
+**Its kind.** A tester, a model, then found more. On a word such as `NA`, Linux uses up one more letter. It also keeps the sign of `-nan`, and reads `0x.` as 0. The kit now does the same, but the sandbox drops a NaN's sign in any conversion, such as to a `float`. It fails the shard on `nan(ind)`, and on a field that ends just after `0x`.
+
 **What failed.** `ftell` does not work on the file behind `sscanf`. A first wrapper returned a `long double`, and made kernels invalid: the scanner returns a `double` unless the model links `c-printscan-long-double`.
 
 **Cost.** A model must be built again, and gets a new hash.

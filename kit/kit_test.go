@@ -91,6 +91,8 @@ func TestAModelIsRightOrFails(t *testing.T) {
 		"round":             "did not fit a long",
 		"3000000000":        "did not fit a long",
 		"scan":              "did not fit a long",
+		"-nan(ind)":         "cannot read as Linux does",
+		"-0x.g":             "cannot read as Linux does",
 		"harmless":          "it gave 5\n",
 		"hoard":             "ran out of memory",
 		"null":              "through a null pointer",

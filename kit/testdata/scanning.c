@@ -9,11 +9,14 @@ static unsigned draw(unsigned below) {
 
 int main(void) {
 	const char letters[] = "0123456789..eEE+-W ", *formats[] = {"%lf%n", "%3lf%n", "%5lf%n"};
+	const char *words[] = {"NA", "NA,3", "N/A", "-n", "null", "NaN", "-nan", "nano", "in", "ice", "-Inf", "info", "infinite", "infinity", "0x", "0x.", "0x.g", "0xg", "0x1p", "0x1p-3"};
 	FILE *file = fopen("texts", "w+");
 	for (int i = 0; i < 30000; i++) {
 		char text[9] = "85.4E";
 		for (int at = 0, length = i ? 1 + draw(8) : 0; at < length; at++)
 			text[at] = letters[draw(sizeof letters - 1)], text[at + 1] = '\0';
+		if (i % 4 == 3)
+			sprintf(text, "%s", words[draw(sizeof words / sizeof *words)]);
 		fprintf(file, "%s;", text);
 		if (i >= 60)
 			continue;
@@ -29,7 +32,7 @@ int main(void) {
 		float narrow = 0;
 		int used = 0, format = draw(4);
 		count = format < 3 ? fscanf(file, formats[format], &wide, &used) : fscanf(file, "%f%n", &narrow, &used);
-		sprintf(line, "%d %d %.17g %.17g", count, used, wide, narrow);
+		sprintf(line, "%d %d %.17g %.17g", count, used, wide, narrow == narrow ? narrow : -1); // a conversion drops a NaN's sign
 		for (const char *letter = line; *letter; letter++)
 			hash = hash * 31 + *letter;
 		for (int next = 0; next != ';' && next != EOF;)

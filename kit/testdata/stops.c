@@ -71,6 +71,10 @@ int main(int count, char **args) {
 		result = atol(args[1]);
 	if (strcmp(args[1], "scan") == 0)
 		sscanf("1 %d 3000000000", "%*d %*[%d] %ld", &result);
+	if (strcmp(args[1], "-nan(ind)") == 0)
+		result = sscanf(args[1], "%*f");
+	if (strcmp(args[1], "-0x.g") == 0)
+		result = sscanf(args[1], "%*3f");
 	if (strcmp(args[1], "harmless") == 0) {
 		unsigned char byte = large;
 		size_t hash = (unsigned long long)large * 0x100000001b3;
