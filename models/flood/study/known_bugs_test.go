@@ -70,7 +70,7 @@ func TestKnownBug_smoothed_or_misnamed_terrain(t *testing.T) {
 		},
 	} {
 		if loss := muncieLoss(t, height); loss > 2*sound || loss < sound/2 {
-			t.Errorf("a terrain %s is accepted, and loses %.0f a year for %.0f", name, loss, sound)
+			t.Fatalf("a terrain %s is accepted, and loses %.0f a year for %.0f", name, loss, sound) // each takes a minute
 		}
 	}
 }
