@@ -16,3 +16,7 @@ func TestKnownBug_stop_reruns_below_a_strict_set(t *testing.T) {
 		t.Errorf("the new job of %d shards runs at %v", shorter.Contract().Shards, shorter.Order().Assurance)
 	}
 }
+
+func TestKnownBug_stop_leaves_a_job_running(t *testing.T) {
+	live(t, 4104, 120, func(l *life) { l.stepInSet(sweep) })
+}
