@@ -17,7 +17,7 @@ Adding a coordinator is also a change in the audit log, and [gateways and keeper
 
 The copy has the same bytes in both runs, and hears the same. Even its files' inodes and times are the original's, if the copy is a snapshot of the machine. So the first run is also every plain restart of a pool of one, which must serve. Any program that does so serves in the second run too. No step of the growth can prevent it, since the copy was taken before.
 
-**A second reader's verdict.** Another model checked this proof, and found it sound for a snapshot of the machine. It does not cover a host that is put back file by file, as in the test, since the coordinator then sees that its files are copies. But a second pair of runs does: that host has the same bytes as one that was moved, or whose folder was only given to `chown -R`, as a container's start may do each time. Those must resume without an operator. The argument holds for any number of first hosts. Where something outside the copies knows better, [they now wait](bug-old-copies-resume-without-later-hosts.md).
+**A second reader's verdict.** Another model checked this proof, and found it sound for a snapshot of the machine. It does not cover a host that is put back file by file, as in the test, since the coordinator then sees that its files are copies. But a second pair of runs does: that host has the same bytes as one that was moved, or whose folder was only given to `chown -R`, as a container's start may do each time. That those resume without an operator is [a choice](bug-old-copies-resume-without-later-hosts.md), so for such a host this is no proof. The argument holds for any number of first hosts. Where something outside the copies knows better, [they now wait](bug-old-copies-resume-without-later-hosts.md).
 
 **Cost.** A pool of one starts 0.5 s later, or 3 s after a move. One that is moved without its note, while later hosts are planned and silent, waits until `added.toml` is deleted, and says so.
 

@@ -14,4 +14,13 @@ Part of this bug is open.
 
 **Tests.** `TestCopiesOnHostsThatAreSetUpAfreshWaitForThoseThatWerePlannedLater` and `TestAMovedPoolDoesNotWaitForRetiredHosts`, in `internal/replica`. The second now really adds and removes its retired hosts.
 
-**What stays, and why no fix is possible.** Take a pool whose data and settings are copied, and two runs. In the first, the pool stops there, and is started on the copies. In the second, it first grows and confirms writes, and all that saw this are down when the copies start. The copies have the same bytes and hear the same in both. The first run is every move of a pool, and every `chown -R`, which must resume without an operator. So they resume in the second too. The growth can leave no word in copies that were made before it. `TestKnownBug_old_copies_resume_without_later_hosts` fails on that.
+**What stays.** Take a pool whose data and settings are copied, and two runs. In the first, the pool stops there, and is started on the copies. In the second, it first grows and confirms writes, and all that saw this are down when the copies start. The copies have the same bytes and hear the same in both. The first run is every move of a pool, and every `chown -R`, which resume without an operator. So they resume in the second too. The growth can leave no word in copies that were made before it. `TestKnownBug_old_copies_resume_without_later_hosts` fails on that.
+
+**This was given as a proof that no fix is possible, and does not hold as written.** A second reader, a model, saw that it assumes that a move needs no operator. That is a choice: `movedTogether` could wait for the operator's permit. Two forms of that wait were tried, without a command that gives the permit.
+
+| Who waits | The known bug's test | Tests that then fail | What is left |
+|---|---|---|---|
+| Every pool on copies | passes | 5 in `internal/replica`, and 13 in `internal/node` | Each `chown -R` of most data folders stops the pool until an operator acts. |
+| Only copies without `members.toml` | passes | the same 5 in `internal/replica` | The writes are still lost if that file was copied along. Every other move [waits](bug-moved-pool-waits-for-a-spare.md). |
+
+Neither was kept. The second makes the test pass while the bug stays. The first is the fix to try: it needs `tidepool recover` to give the permit, and those tests, many of them of faults, to be replaced and checked.

@@ -13,6 +13,7 @@ This bug is open. The fixes below were weighed, and none was built.
 | Option | Why not |
 |---|---|
 | Order them by their dates | A wrong clock would turn a refusal into a silent loss. |
+| Compare [the restores that each has gone through](bug-given-up-restore-is-never-halted.md) | That orders a restore and its source, but not two restores of one backup. Those now both halt if their coordinators meet. |
 | Note the generation beside the operator's config | `recover` runs on the coordinator's host, which does not have that config. |
 | Have `recover` wait for every gateway, unless `--lost` names it | A restore that follows the last release's manual would be refused while any gateway is down. |
 
