@@ -1,0 +1,53 @@
+"""A restore halts the pool that it came from, whose coordinators are then stopped, as the halt says. Later the restored pool gets a `pool new-epoch`
+(the manual's remedy for a gateway that refuses it, a rollback or a leaked backup). The operator then goes back to the first pool, just as the manual says:
+stop the restore, and run `pool new-epoch`. When the restore's host comes back, it is the CHOSEN pool that halts, and tells its operator to move
+its data folders away. The restore that was given up serves, confirms jobs, and denies the job that the chosen pool has confirmed.
+With --unheard the restore gets no new epoch, but is stopped before the first pool is started. The end is the same.
+
+Promises: docs/storage.md#recovery, "Stop the restore's coordinators, and run `tidepool pool new-epoch`. That restore then halts if it comes back."
+CHANGELOG.md, "A restore that you gave up with `pool new-epoch` halts if it comes back".
+Cause: internal/timeline/claim.go Claim.YieldsTo. GivenUp names one epoch and not the restore (the last of its Restores), so any new epoch
+of the restore escapes it, and wasRestoredFrom then decides for the restore, whatever the generations are.
+In the control the restore is heard, and gets no new epoch."""
+import sys
+import time
+
+from harness.accounts import analyst, operator
+from harness.jobs import integer_job
+from harness.network import address
+from harness.nodes import data, etc, hosts, list_coordinators, new_pool, start
+from harness.script import CONTROL, POOL, WORK, kill, need, stop, until, verdict
+
+new_pool(["c1"], apart=True)
+operator.must("backup", "first.backup")
+kill("c1", "g1")
+operator.must("add-host", POOL, "--coordinator", hosts("c4"))
+operator.must("add-host", POOL, "--gateway", hosts("g2"))
+for name in "c4", "g2":
+    list_coordinators(name, {"c4": address("c4")})
+new_operator, new_analyst = operator.through("new-operator", [address("g2")]), analyst.through("new-analyst", [address("g2")])
+old_operator, old_analyst = operator.through("old-operator", [address("g1")]), analyst.through("old-analyst", [address("g1")])
+for who in new_operator, new_analyst, old_operator, old_analyst:  # each on a laptop of their own
+    who.setting["HOME"] = str(WORK / who.name)
+HOST = "--config", etc("c4"), "--data", data("c4")
+start("g2")
+new_operator.must("restore", "first.backup", "--replace-pool", *HOST)
+start("c4")
+new_operator.insist("recover", *HOST)
+new_analyst.fetch("GET", "/jobs")
+if CONTROL or "--unheard" not in sys.argv:
+    start("c1", "g1")
+    need(until(60, lambda: old_analyst.request("GET", "/jobs")[0] == 423), "the restore did not halt the first pool")
+    stop("c1", "g1")
+    if not CONTROL:
+        new_operator.must("pool", "new-epoch")
+stop("c4", "g2")
+start("c1", "g1")
+need(until(60, lambda: old_operator.call("pool", "new-epoch")["exit"] == 0), "the first pool could not be chosen")
+job = old_analyst.insist("submit", integer_job("kept"))["job"]
+start("c4", "g2")
+need(until(60, lambda: new_analyst.request("GET", "/jobs")[0] in (200, 423)), "the restore did not start")
+time.sleep(10)
+chosen, given_up = (who.request("GET", f"/jobs/{job}")[0] for who in (old_analyst, new_analyst))
+takes = new_analyst.call("submit", integer_job("astray"), timeout=15)["exit"] == 0
+verdict(given_up == 423, f"for the chosen pool's job, the chosen pool answers {chosen}, and the restore that was given up {given_up}. That confirms a new job: {takes}")
