@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -187,4 +189,60 @@ func TestAWaitCallsLessOftenTheLongerThePoolIsUnavailable(t *testing.T) {
 			t.Errorf("it called %d times, in the time of a thousand calls", refusals)
 		}
 	})
+}
+
+// slowlyReceived stands for a pool that shows life while a long body comes. It returns false if the caller has hung up.
+func slowlyReceived(r *http.Request, takes time.Duration) bool {
+	const lifeInterval = 400 * time.Millisecond
+	trace := httptrace.ContextClientTrace(r.Context())
+	trace.GotConn(httptrace.GotConnInfo{})
+	for range takes / lifeInterval {
+		if !wait.For(r.Context(), lifeInterval) {
+			return false
+		}
+		_ = trace.Got1xxResponse(http.StatusProcessing, nil)
+	}
+	return true
+}
+
+func TestALongSubmissionRidesOutTheTroubleThatAShortOneWould(t *testing.T) {
+	const upload, trouble = 6 * time.Second, 2700 * time.Millisecond
+	for name, status := range map[string]int{"a stall": 0, "a lost leader": http.StatusBadGateway, "a deposed leader": http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			begins := time.Now().Add(upload)
+			troubled := play(func(r *http.Request) (int, io.Reader) {
+				if time.Now().Before(begins) {
+					slowlyReceived(r, upload)
+					return status, strings.NewReader("{}")
+				} else if left := trouble - time.Since(begins); left > 0 && status != 0 {
+					return http.StatusServiceUnavailable, strings.NewReader("{}")
+				} else if !wait.For(r.Context(), max(left, 0)) || !slowlyReceived(r, upload) {
+					return 0, nil
+				}
+				return http.StatusOK, strings.NewReader("{}")
+			})
+			if _, err := troubled.client("g").Extend(t.Context(), "1", Extension{}); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestALongSubmissionIsRefusedSoonAfterThePoolsLastSignOfLife(t *testing.T) {
+	for _, livelyTries := range []int{1, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries atomic.Int64
+			var lastLife atomic.Pointer[time.Time]
+			hung := play(func(r *http.Request) (int, io.Reader) {
+				if r.Method == http.MethodPost && tries.Add(1) <= int64(livelyTries) && slowlyReceived(r, 6*time.Second) {
+					lastLife.Store(new(time.Now()))
+				}
+				return 0, nil
+			})
+			_, err := hung.client("a", "b", "c").Extend(t.Context(), "1", Extension{})
+			if silent := time.Since(*lastLife.Load()); !errors.Is(err, ErrUnavailable) || silent > 5*time.Second || tries.Load() > 1+maxRenewals {
+				t.Errorf("after %d tries, and %v of silence: %v", tries.Load(), silent, err)
+			}
+		})
+	}
 }

@@ -54,6 +54,8 @@ type request struct {
 	download *download
 	// onMoved, if set, hears whenever bytes move.
 	onMoved func()
+	// onLife, if set, hears of each sign of life, which only a leader gives.
+	onLife func()
 	// bulk marks a request whose answer may be slow even from a healthy pool.
 	bulk bool
 	// lively marks a long request during which the pool shows signs of life.
@@ -81,6 +83,8 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
+	// lastLife, if not nil, is when the leader last showed that it was receiving the request's body.
+	lastLife *time.Time
 }
 
 // attempt sends the effort's request to one gateway.
@@ -94,7 +98,7 @@ func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome
 		return c.exchange(ctx, gateway, e.request, livelySilence)
 	}
 	if !e.bulk {
-		return c.exchange(ctx, gateway, e.request, e.silence())
+		return c.quickExchange(ctx, gateway, e.request, e.silence())
 	}
 	// A quick request goes first, to refuse as soon as other calls do. An upload has just followed one.
 	if e.upload == nil || e.attempts > 0 {
@@ -108,6 +112,17 @@ func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome
 	}
 	// It may fill a slow link, and no question beside it would then be answered in time.
 	return c.exchange(ctx, gateway, e.request, bulkSilence)
+}
+
+// quickExchange is for a request that is answered soon after its body has arrived, which may take long on a slow link.
+func (c *Client) quickExchange(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
+	var lastLife atomic.Pointer[time.Time]
+	if r.body != nil {
+		r.onLife = func() { lastLife.Store(new(time.Now())) }
+	}
+	got := c.exchange(ctx, gateway, r, silence)
+	got.lastLife = lastLife.Load()
+	return got
 }
 
 // askLeader makes the cheapest request that needs a gateway to reach the leader.
@@ -156,6 +171,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	}
 	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
 		moved()
+		if r.onLife != nil {
+			r.onLife()
+		}
 		return nil
 	}
 	message, err := c.encode(httptrace.WithClientTrace(ctx, trace), gateway, r, moved)

@@ -74,7 +74,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 				pause(ctx)
 			}
 		}
-		took := time.Since(started)
+		took := time.Since(*cmp.Or(got.lastLife, &started))
 		if errors.Is(got.err, errSilent) && !got.uncertain {
 			took = 0 // its connection is still being made, and the next attempt may get it
 		}
@@ -136,6 +136,10 @@ func (e *effort) record(gateway string, got outcome) {
 	}
 	if e.bulk && got.uncertain {
 		e.renew()
+	}
+	// The time that a body was on its way is no time that the pool was unavailable.
+	if got.lastLife != nil && !got.busy && e.renewals < maxRenewals {
+		e.deadline, e.renewals = got.lastLife.Add(patience), e.renewals+1
 	}
 }
 
