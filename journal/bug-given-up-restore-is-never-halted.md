@@ -21,6 +21,6 @@ So of two groups that meet, at most one goes on.
 | The epoch with the later date goes on | It is right in every case while the clocks are. But a wrong clock would choose the stale pool, and the epochs of earlier rules have no date in the ledger. |
 | Both halt unless one has given the other up | Every stale pool that came back would stop its sound restore. |
 
-**Cost.** In two cases nothing records the operator's choice, and the pool that they want is halted, where both used to go on. One is a new epoch of the old pool before it has heard of the restore, from a call or a receipt. The other is an earlier restore of the same backup that comes back in as late a generation, which has [a cause of its own](bug-two-restores-share-a-generation.md). The halt names the other pool. Stop that, and run `pool new-epoch`.
+**Cost.** In two cases nothing records the operator's choice, and the pool that they want is halted, where both used to go on. One is a new epoch of the old pool [before it has heard of the restore](bug-given-up-restore-halts-the-chosen-pool.md), from a call or a receipt. The other is an earlier restore of the same backup that comes back in as late a generation, which has [a cause of its own](bug-two-restores-share-a-generation.md). The halt names the other pool. Stop that, and run `pool new-epoch`.
 
 **Tests.** `TestARestoreThatWasGivenUpHaltsOnceItCalls`, `TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad` and `TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet`, in `internal/node`. `TestOfTwoGroupsOneHaltsAndNeverTheOneThatWasJustChosenOverTheOther`, in `internal/timeline`, draws 500 families of restores.

@@ -1,15 +1,5 @@
-"""A restore halts the pool that it came from, whose coordinators are then stopped, as the halt says. Later the restored pool gets a `pool new-epoch`
-(the manual's remedy for a gateway that refuses it, a rollback or a leaked backup). The operator then goes back to the first pool, just as the manual says:
-stop the restore, and run `pool new-epoch`. When the restore's host comes back, it is the CHOSEN pool that halts, and tells its operator to move
-its data folders away. The restore that was given up serves, confirms jobs, and denies the job that the chosen pool has confirmed.
-With --unheard the restore gets no new epoch, but is stopped before the first pool is started. The end is the same.
-
-Promises: docs/storage.md#recovery, "Stop the restore's coordinators, and run `tidepool pool new-epoch`. That restore then halts if it comes back."
-CHANGELOG.md, "A restore that you gave up with `pool new-epoch` halts if it comes back".
-Cause: internal/timeline/claim.go Claim.YieldsTo. GivenUp names one epoch and not the restore (the last of its Restores), so any new epoch
-of the restore escapes it, and wasRestoredFrom then decides for the restore, whatever the generations are.
-In the control the restore is heard, and gets no new epoch."""
-import sys
+"""A restore is stopped before the pool that it came from has heard of it. The operator goes back to that pool, with `pool new-epoch`.
+When the restore's host comes back, the chosen pool must go on. In the control it has heard the restore, which then gets a new epoch."""
 import time
 
 from harness.accounts import analyst, operator
@@ -35,12 +25,11 @@ new_operator.must("restore", "first.backup", "--replace-pool", *HOST)
 start("c4")
 new_operator.insist("recover", *HOST)
 new_analyst.fetch("GET", "/jobs")
-if CONTROL or "--unheard" not in sys.argv:
+if CONTROL:
     start("c1", "g1")
     need(until(60, lambda: old_analyst.request("GET", "/jobs")[0] == 423), "the restore did not halt the first pool")
     stop("c1", "g1")
-    if not CONTROL:
-        new_operator.must("pool", "new-epoch")
+    new_operator.must("pool", "new-epoch")
 stop("c4", "g2")
 start("c1", "g1")
 need(until(60, lambda: old_operator.call("pool", "new-epoch")["exit"] == 0), "the first pool could not be chosen")
@@ -50,4 +39,4 @@ need(until(60, lambda: new_analyst.request("GET", "/jobs")[0] in (200, 423)), "t
 time.sleep(10)
 chosen, given_up = (who.request("GET", f"/jobs/{job}")[0] for who in (old_analyst, new_analyst))
 takes = new_analyst.call("submit", integer_job("astray"), timeout=15)["exit"] == 0
-verdict(given_up == 423, f"for the chosen pool's job, the chosen pool answers {chosen}, and the restore that was given up {given_up}. That confirms a new job: {takes}")
+verdict(chosen == 200 and given_up == 423, f"for the chosen pool's job, the chosen pool answers {chosen}, and the restore that was given up {given_up}. That confirms a new job: {takes}")

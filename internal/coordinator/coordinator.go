@@ -24,6 +24,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/timeline"
 )
 
 // Config says where a coordinator keeps its data, and who it is.
@@ -87,7 +88,7 @@ func Open(config Config) (*Coordinator, error) {
 		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version, config.Replica.Halted, config.Replica.Timeline = schema.Version, c.core.halted.Load, c.core.Timeline
-	config.Replica.GivenUp = func() []uint64 { return *c.core.givenUp.Load() }
+	config.Replica.Claim = func() timeline.Claim { return *c.core.claim.Load() }
 	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
 	config.Replica.Failing = func() error { return c.objects.Failing() }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }

@@ -103,10 +103,9 @@ type Core struct {
 	// sweptAt is the tick of the last sweep, whoever led then.
 	sweptAt int
 
-	// These three are the ledger's, for any goroutine to read.
-	halted   atomic.Bool
-	timeline atomic.Pointer[timeline.Timeline]
-	givenUp  atomic.Pointer[[]uint64]
+	// halted and claim are the ledger's, for any goroutine to read.
+	halted atomic.Bool
+	claim  atomic.Pointer[timeline.Claim]
 
 	uncommittedBytes int
 	loggedBytes      uint64
@@ -168,13 +167,12 @@ func (c *Core) Leader() (*ledger.Ledger, *dispatch.Dispatcher, error) {
 func (c *Core) Ledger() *ledger.Ledger { return c.ledger }
 
 // Timeline returns that ledger's. Unlike the other methods, any goroutine may call it.
-func (c *Core) Timeline() timeline.Timeline { return *c.timeline.Load() }
+func (c *Core) Timeline() timeline.Timeline { return c.claim.Load().Timeline }
 
 func (c *Core) publish() {
 	c.halted.Store(c.ledger.Pool().Halted != "")
-	if published := c.timeline.Load(); published == nil || *published != c.ledger.Timeline() {
-		c.givenUp.Store(new(c.ledger.GivenUpEpochs())) // first, or the new epoch might yield to one of them
-		c.timeline.Store(new(c.ledger.Timeline()))
+	if published := c.claim.Load(); published == nil || published.Timeline != c.ledger.Timeline() {
+		c.claim.Store(new(c.ledger.Claim()))
 	}
 }
 

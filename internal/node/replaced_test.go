@@ -95,6 +95,23 @@ func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
 	}
 }
 
+func TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.stop("c1", "g1")
+	p.restoreElsewhere("c4", backup)
+	time.Sleep(time.Second) // the dates are in seconds
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	must(p.operator(0).NewEpoch(t.Context()))
+	p.start("c4")
+	p.says("c4", "has halted")
+	p.awaitHalt("Both halt")
+}
+
 func TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet(t *testing.T) {
 	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")

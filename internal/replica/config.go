@@ -52,8 +52,8 @@ type Config struct {
 	Halted func() bool
 	// Timeline, if set, returns the machine's. It must not block.
 	Timeline func() timeline.Timeline
-	// GivenUp, if set, returns the epochs that the machine has given up, as in [timeline.Claim]. It must not block.
-	GivenUp func() []uint64
+	// Claim, if set, returns the machine's, which lacks the restores. It must not block.
+	Claim func() timeline.Claim
 	// Replaces is an operator's word that any coordinator which a restore leaves out is gone, unless it answers.
 	Replaces bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
@@ -147,8 +147,8 @@ func (c Config) withDefaults() (Config, error) {
 	if c.Timeline == nil {
 		c.Timeline = func() timeline.Timeline { return timeline.Timeline{} }
 	}
-	if c.GivenUp == nil {
-		c.GivenUp = func() []uint64 { return nil }
+	if c.Claim == nil {
+		c.Claim = func() timeline.Claim { return timeline.Claim{Timeline: c.Timeline()} }
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

@@ -41,7 +41,9 @@ func (n *Node) claim() *timeline.Claim {
 	if !n.office.serving {
 		return nil
 	}
-	return &timeline.Claim{Timeline: n.cfg.Timeline(), Restores: n.newest.Restores, GivenUp: n.cfg.GivenUp()}
+	claim := n.cfg.Claim()
+	claim.Restores = n.newest.Restores
+	return &claim
 }
 
 // An otherPool is one with the same keys, whose leader has been heard.
@@ -77,12 +79,14 @@ type Replacement struct {
 	Epoch  uint64
 	// AtWork says that it has been heard in the last seconds.
 	AtWork bool
+	// Mutual says that it halts too.
+	Mutual bool
 }
 
 func (n *Node) replacement() *Replacement {
 	for _, other := range n.otherPools {
 		if own := n.claim(); own != nil && other.group != n.state.Group && own.YieldsTo(other.Claim) {
-			return &Replacement{other.leader, other.Epoch, n.now-other.heardAt < atWorkTicks}
+			return &Replacement{other.leader, other.Epoch, n.now-other.heardAt < atWorkTicks, other.YieldsTo(*own)}
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 		return err
 	}
 	l.pool.Secret, l.pool.Halted, l.pool.Cells, l.pool.Bucket = secret, "", nil, ""
-	l.pool.GivenUpEpochs, l.pool.RivalEpochs = append(l.pool.GivenUpEpochs, l.pool.RivalEpochs...), nil
+	l.noteChoice(fork)
 	l.dealAnew() // every place followed from the old secret
 	if !forks {
 		l.pool.Epoch = l.datedEpoch()
@@ -53,6 +53,18 @@ func (l *Ledger) raiseEpoch(secret []byte, fork *schema.Fork) error {
 	l.pool.Epoch = timeline.After(max(l.pool.Epoch, l.pool.ShownEpoch, min(fork.GetAfter(), timeline.MostClaimed)), secret)
 	l.pool.RetiredKeys = max(l.pool.RetiredKeys, fork.GetRetiredKeys())
 	return nil
+}
+
+// noteChoice keeps what the pool's [timeline.Claim] needs of the epoch that is ending.
+func (l *Ledger) noteChoice(fork *schema.Fork) {
+	if l.RulesVersion() < 6 {
+		return
+	}
+	l.pool.GivenUpEpochs, l.pool.RivalEpochs = append(l.pool.GivenUpEpochs, l.pool.RivalEpochs...), nil
+	l.pool.FormerEpochs, l.pool.EpochTime = append(l.pool.FormerEpochs, l.pool.Epoch), max(l.pool.EpochTime, l.time)
+	if isRestore := fork.GetAfter() != 0; isRestore {
+		l.pool.FormerEpochs = nil // those were another group's
+	}
 }
 
 // datedEpoch is the next under the earlier rules.
@@ -77,8 +89,13 @@ func (l *Ledger) IsNewRival(epoch uint64) bool {
 	return l.RulesVersion() >= 6 && epoch != 0 && !slices.Contains(l.pool.RivalEpochs, epoch)
 }
 
-// GivenUpEpochs returns those of the other histories that had halted the pool before its last new epoch. Earlier rules keep only the latest.
-func (l *Ledger) GivenUpEpochs() []uint64 {
+// Claim returns what the ledger can show for being the pool. The restores are in the roster.
+func (l *Ledger) Claim() timeline.Claim {
+	return timeline.Claim{Timeline: l.Timeline(), Former: slices.Clone(l.pool.FormerEpochs), GivenUp: l.givenUpEpochs(), ChosenAt: l.pool.EpochTime}
+}
+
+// givenUpEpochs returns those of the other histories that had halted the pool before its last new epoch. Earlier rules keep only the latest.
+func (l *Ledger) givenUpEpochs() []uint64 {
 	epochs := slices.Clone(l.pool.GivenUpEpochs)
 	if latest := l.pool.ShownEpoch; latest != 0 && l.pool.Halted == "" && !slices.Contains(epochs, latest) {
 		return append(epochs, latest)

@@ -300,6 +300,9 @@ type Pool struct {
 	// From version 6 on, the epochs of the other histories that have halted it in this epoch, and in earlier ones.
 	RivalEpochs   []uint64 `protobuf:"varint,181,rep,packed,name=rival_epochs,json=rivalEpochs,proto3" json:"rival_epochs,omitempty"`
 	GivenUpEpochs []uint64 `protobuf:"varint,182,rep,packed,name=given_up_epochs,json=givenUpEpochs,proto3" json:"given_up_epochs,omitempty"`
+	// From version 6 on, its own earlier epochs since it was last restored, and when an operator began this one, in Unix seconds.
+	FormerEpochs []uint64 `protobuf:"varint,184,rep,packed,name=former_epochs,json=formerEpochs,proto3" json:"former_epochs,omitempty"`
+	EpochTime    int64    `protobuf:"varint,185,opt,name=epoch_time,json=epochTime,proto3" json:"epoch_time,omitempty"`
 	// How many of its signing keys had been retired when this epoch began. Their receipts no longer count.
 	RetiredKeys uint32 `protobuf:"varint,200,opt,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
@@ -440,6 +443,20 @@ func (x *Pool) GetGivenUpEpochs() []uint64 {
 		return x.GivenUpEpochs
 	}
 	return nil
+}
+
+func (x *Pool) GetFormerEpochs() []uint64 {
+	if x != nil {
+		return x.FormerEpochs
+	}
+	return nil
+}
+
+func (x *Pool) GetEpochTime() int64 {
+	if x != nil {
+		return x.EpochTime
+	}
+	return 0
 }
 
 func (x *Pool) GetRetiredKeys() uint32 {
@@ -5818,8 +5835,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xc2\n" +
-	"\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x88\v\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -5830,7 +5846,10 @@ const file_record_proto_rawDesc = "" +
 	"\vshown_epoch\x18\xb4\x01 \x01(\x04R\n" +
 	"shownEpoch\x12\"\n" +
 	"\frival_epochs\x18\xb5\x01 \x03(\x04R\vrivalEpochs\x12'\n" +
-	"\x0fgiven_up_epochs\x18\xb6\x01 \x03(\x04R\rgivenUpEpochs\x12\"\n" +
+	"\x0fgiven_up_epochs\x18\xb6\x01 \x03(\x04R\rgivenUpEpochs\x12$\n" +
+	"\rformer_epochs\x18\xb8\x01 \x03(\x04R\fformerEpochs\x12\x1e\n" +
+	"\n" +
+	"epoch_time\x18\xb9\x01 \x01(\x03R\tepochTime\x12\"\n" +
 	"\fretired_keys\x18\xc8\x01 \x01(\rR\vretiredKeys\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
