@@ -10,7 +10,7 @@ Part of this bug is open.
 
 **Fix.** `recover` puts the address of each coordinator that it asked into the roster, and the leader calls those four times a second. A leader that hears of a later generation halts its pool, at once if it has just been elected, and otherwise within a second. The halt is in its ledger, so it lasts. The call offers no seat, or an emptied old host could take its successor's.
 
-**Cost.** The leader dials the old addresses for as long as the pool lasts. Coordinators of earlier releases ignore the call.
+**Cost.** The leader dials the old addresses for as long as the pool lasts. Coordinators of earlier releases [ignore the call](bug-replaced-pool-of-an-earlier-release-goes-on.md).
 
 **What stays, and why no fix is possible.** Take two runs in which A, B, C and a gateway stop. In the first, B, C and the gateway start again. In the second, the pool is first restored without them, and the restored pool is down or cut off when they start. They have the same bytes and hear the same in both. In the first they must serve, since that is a plain restart of a majority. So they serve in the second too, until the restored pool, a node that has met it or a client's receipt reaches them.
 

@@ -22,6 +22,6 @@ Part of this bug is open.
 
 **Cost.** The pool's record takes 8 bytes for each epoch. A wrong clock can halt a sound restore along with its source, if that had a new epoch after the backup.
 
-**What stays, and why no fix is possible.** Take two runs with one backup. In the first, the old pool gets a new epoch, is switched off, and is then restored elsewhere. In the second, it is restored first, the restore is switched off, and the old pool then gets its new epoch. No node sees both events. The restore must go on in the first run, and the old pool in the second. Only the dates differ, and with wrong clocks not even those. So both halt in the second run, and the restore goes on if the clocks make that look like the first. It also does so if either epoch began under earlier rules, which keep no date. That includes every restore of an earlier release's backup.
+**What stays, and why no fix is possible.** Take two runs with one backup. In the first, the old pool gets a new epoch, is switched off, and is then restored elsewhere. In the second, it is restored first, the restore is switched off, and the old pool then gets its new epoch. No node sees both events. The restore must go on in the first run, and the old pool in the second. Only the dates differ, and with wrong clocks not even those. So both halt in the second run, and the restore goes on if the clocks make that look like the first. It also does so if either epoch began under earlier rules, which keep no date. That includes every restore of an earlier release's backup. A receipt of an epoch that the chosen pool has not passed still halts it, as after any rollback.
 
 **Tests.** `TestThePoolThatWasChosenLastNeverHaltsForOneThatGoesOn`, in `internal/pool/ledger`, draws 200 histories, half of them with wrong clocks. It fails without either rule. `TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt`, in `internal/node`. `scenarios/known-bug-given-up-restore-halts-the-chosen-pool.py` fails on what stays.

@@ -59,8 +59,9 @@ func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
 	p.awaitReady("c2", "c3")
 }
 
-// restoreElsewhere leaves the restored pool stopped. No node could tell it of any epoch beyond the backup's.
-func (p *pool) restoreElsewhere(name, backup string) {
+// restoreElsewhere leaves the restored pool stopped, on c4. No node could tell it of any epoch beyond the backup's.
+func (p *pool) restoreElsewhere(backup string) {
+	const name = "c4"
 	added := must(launch.LoopbackHosts(name))
 	p.check(p.Add(added, nil))
 	p.check(os.Remove(filepath.Join(p.Folder("c1"), "added.toml")))
@@ -85,7 +86,7 @@ func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
 				must(p.operator(0).NewEpoch(t.Context()))
 			}
 			p.stop("c1", "g1")
-			p.restoreElsewhere("c4", backup)
+			p.restoreElsewhere(backup)
 			p.start("c1", "g1", "c4")
 			p.awaitHalt("replaced by a restore")
 			if time.Sleep(2 * time.Second); !p.isReady("c4") { // in which it has had an answer
@@ -102,7 +103,7 @@ func TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	backup := p.backUp()
 	p.stop("c1", "g1")
-	p.restoreElsewhere("c4", backup)
+	p.restoreElsewhere(backup)
 	time.Sleep(time.Second) // the dates are in seconds
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -121,7 +122,7 @@ func TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet(t *testing.T) {
 	p.loseAndRestore(backup)
 	p.awaitReady("c1", "g1")
 	p.stop("c1", "g1")
-	p.restoreElsewhere("c4", backup)
+	p.restoreElsewhere(backup)
 	p.start("c1", "c4")
 	p.says("c1", "has halted")
 	p.says("c4", "has halted")
@@ -143,7 +144,7 @@ func TestAPoolThatAReceiptHasHaltedRemembersItsSuccessor(t *testing.T) {
 	p.start("c1")
 	p.awaitHalt("rolled back")
 	p.stop("c1", "g1")
-	p.restoreElsewhere("c4", backup)
+	p.restoreElsewhere(backup)
 	p.start("c1", "g1", "c4")
 	p.awaitHalt("replaced by a restore")
 	p.stop("c1", "c4")

@@ -55,22 +55,26 @@ func TestThePoolThatWasChosenLastNeverHaltsForOneThatGoesOn(t *testing.T) {
 			}
 			secret := binary.BigEndian.AppendUint64(make([]byte, SecretBytes-8), dice.Uint64())
 			chosen.must("", &schema.Command{Time: now, Fork: fork, Op: &schema.Command_NewEpoch{NewEpoch: secret}})
-			for i, other := range groups {
-				a, b, givenUp := chosen.claim(), other.claim(), slices.Contains(chosen.heard, other)
-				if other != chosen && (clocksAreRight || givenUp) && !b.YieldsTo(a) {
-					t.Fatalf("seed %d: %+v was chosen last, and %+v goes on", seed, a, b)
-				}
-				if clocksAreRight && givenUp && a.YieldsTo(b) {
-					t.Fatalf("seed %d: %+v was chosen over %+v, and halts", seed, a, b)
-				}
-				if slices.ContainsFunc(groups[:i], func(c *claimant) bool { return !c.claim().YieldsTo(b) && !b.YieldsTo(c.claim()) }) {
-					t.Fatalf("seed %d: %+v and another both go on", seed, b)
-				}
-				if len(chosen.heard) > 0 {
-					other.heard = slices.DeleteFunc(other.heard, func(c *claimant) bool { return c == chosen && other != chosen })
-				}
+			chosen.checkIsTheLast(groups, clocksAreRight, seed)
+			for _, other := range groups {
+				other.heard = slices.DeleteFunc(other.heard, func(c *claimant) bool { return c == chosen && len(chosen.heard) > 0 })
 			}
 			chosen.heard, backups = nil, append(backups, chosen.copy(t))
+		}
+	}
+}
+
+func (c *claimant) checkIsTheLast(groups []*claimant, clocksAreRight bool, seed uint64) {
+	for i, other := range groups {
+		a, b, givenUp := c.claim(), other.claim(), slices.Contains(c.heard, other)
+		if other != c && (clocksAreRight || givenUp) && !b.YieldsTo(a) {
+			c.Fatalf("seed %d: %+v was chosen last, and %+v goes on", seed, a, b)
+		}
+		if clocksAreRight && givenUp && a.YieldsTo(b) {
+			c.Fatalf("seed %d: %+v was chosen over %+v, and halts", seed, a, b)
+		}
+		if slices.ContainsFunc(groups[:i], func(third *claimant) bool { return !third.claim().YieldsTo(b) && !b.YieldsTo(third.claim()) }) {
+			c.Fatalf("seed %d: %+v and another both go on", seed, b)
 		}
 	}
 }
