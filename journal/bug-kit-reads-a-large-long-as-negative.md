@@ -8,4 +8,4 @@ A tester, a model, found this in 0.6.0. `atol` and `%ld` read 3000000000 as −1
 
 **Test.** `TestAModelIsRightOrFails`.
 
-C++'s `>>` still gives the largest `long` and marks the stream as failed.
+C++'s `>>` was [mended later](bug-kit-stream-cuts-a-long.md).

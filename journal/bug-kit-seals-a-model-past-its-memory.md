@@ -8,4 +8,4 @@ A tester, a model, found this in 0.6.0. A failed `calloc` gave address 0, which 
 
 **Test.** `TestAModelIsRightOrFails`.
 
-`-fsanitize=null` was rejected, since it misses `p[5]` and stops `&v[0]` of an empty vector. A read through a null pointer still gives zeros.
+`-fsanitize=null` was rejected, since it misses `p[5]` and stops `&v[0]` of an empty vector. A read through a null pointer [still gives zeros](bug-kit-differs-in-corners.md).

@@ -59,10 +59,26 @@ func TestNumbersAreScannedAsOnLinux(t *testing.T) {
 	compareWithNative(t, "testdata/scanning.c", "-fwrapv", "-lc-printscan-long-double")
 }
 
+func TestDatesAreReadAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/dates.c") }
+
+func TestOptionsAreFoundAsOnLinux(t *testing.T) {
+	compareWithNative(t, "testdata/options.c")
+	source := filepath.Join(t.TempDir(), "model.c")
+	const late = `int main(void) { char *args[] = {"model", "town.cfg", "-v", 0}; printf("%d\n", getopt(3, args, "v")); }`
+	for _, text := range []string{
+		"#define _POSIX_C_SOURCE 200809L\n#include <unistd.h>\n" + late,
+		"int optind = 1; __attribute__((noinline)) int getopt(int count, char *const *args, const char *letters) { return optind; }" + late,
+		`int optind = 7; int main(void) { printf("%d\n", optind); }`,
+	} {
+		must(0, os.WriteFile(source, []byte("int printf(const char *, ...);\n"+text), 0o600))
+		compareWithNative(t, source)
+	}
+}
+
 func compareWithNative(t *testing.T, source string, kitFlags ...string) {
 	t.Helper()
 	tier.Long(t)
-	native := exec.Command(build(t, "clang-19", source))
+	native := exec.Command(build(t, "clang-19", source, "-lm"))
 	native.Dir = t.TempDir()
 	want := string(must(native.Output()))
 	if got, err := logOf(t, build(t, "./cc", append([]string{source}, kitFlags...)...), "", true); got != want {
@@ -159,6 +175,15 @@ func TestCPlusPlus(t *testing.T) {
 	for _, declaration := range []string{"const long cents = 1500000000LL", "volatile money cents = 1.5e9"} {
 		if got, _ := logOf(t, build(t, "./c++", "-DDECLARATION="+declaration, source), "", false); !strings.Contains(got, "did not fit a long") {
 			t.Errorf("%s gave %q", declaration, got)
+		}
+	}
+	must(0, os.WriteFile(source, []byte(`#include <iostream>
+		#include <sstream>
+		int main(int, char **args) { long a = 7; size_t b = 7; std::istringstream(args[1]) >> a >> b; std::cout << a << " " << b; }`), 0o600))
+	reader := build(t, "./c++", source)
+	for arg, want := range map[string]string{"-5 3000000000": "-5 3000000000", "": "7 7", "x": "0 7", "3000000000": "did not fit a long", "1 5000000000": "did not fit a long"} {
+		if got, _ := logOf(t, reader, arg, false); !strings.Contains(got, want) {
+			t.Errorf("reading %q gave %q, want %q", arg, got, want)
 		}
 	}
 	kernel := build(t, "./c++", "-std=c++17", "-fopenmp", "testdata/model.cpp")

@@ -13,3 +13,5 @@ func TestKnownBug_kit_misses_unsigned_overflow(t *testing.T) {
 		t.Errorf("the shard should give Linux's 7500000000 or stop, but %s", got)
 	}
 }
+
+func TestKnownBug_kit_differs_in_corners(t *testing.T) { compareWithNative(t, "testdata/corners.c") }

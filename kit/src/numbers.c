@@ -7,24 +7,23 @@
 #include <string.h>
 #include "stop.h"
 
-static long long within(long long value, long long most) {
+long long __kit_within(long long value, long long most) {
 	if (value < LONG_MIN || value > most)
 		__kit_stop("A value did not fit a long: %lld. " LONG_IS_SHORT, value);
 	return value;
 }
 
-long __wrap_atol(const char *text) { return within(atoll(text), LONG_MAX); }
-long __wrap_strtol(const char *text, char **end, int base) { return within(strtoll(text, end, base), LONG_MAX); }
-unsigned long __wrap_strtoul(const char *text, char **end, int base) { return within(strtoull(text, end, base), ULONG_MAX); }
-long __wrap_lround(double value) { return within(llround(value), LONG_MAX); }
-long __wrap_lroundf(float value) { return within(llroundf(value), LONG_MAX); }
-long __wrap_lrint(double value) { return within(llrint(value), LONG_MAX); }
-long __wrap_lrintf(float value) { return within(llrintf(value), LONG_MAX); }
+long __wrap_atol(const char *text) { return __kit_within(atoll(text), LONG_MAX); }
+long __wrap_strtol(const char *text, char **end, int base) { return __kit_within(strtoll(text, end, base), LONG_MAX); }
+unsigned long __wrap_strtoul(const char *text, char **end, int base) { return __kit_within(strtoull(text, end, base), ULONG_MAX); }
+long __wrap_lround(double value) { return __kit_within(llround(value), LONG_MAX); }
+long __wrap_lroundf(float value) { return __kit_within(llroundf(value), LONG_MAX); }
+long __wrap_lrint(double value) { return __kit_within(llrint(value), LONG_MAX); }
+long __wrap_lrintf(float value) { return __kit_within(llrintf(value), LONG_MAX); }
 
 /* Every scanf ends in vfscanf, which calls __intscan once for each integer in its format, and only then cuts that to size. */
 static const char *format_left = "";
 int __real_vfscanf(FILE *, const char *, va_list);
-unsigned long long __real___intscan(FILE *, unsigned, int, unsigned long long);
 
 int __wrap_vfscanf(FILE *file, const char *format, va_list places) {
 	format_left = format;
@@ -34,7 +33,7 @@ int __wrap_vfscanf(FILE *file, const char *format, va_list places) {
 }
 
 unsigned long long __wrap___intscan(FILE *file, unsigned base, int may_back_up, unsigned long long most) {
-	unsigned long long value = __real___intscan(file, base, may_back_up, most);
+	unsigned long long value = __kit_scan_integer(file, base, may_back_up, most);
 	for (const char *start; (start = strchr(format_left, '%'));) {
 		const char *letter = start + 1 + strspn(start + 1, "0123456789$*mhljztL");
 		const char *last = *letter == '[' && letter[1] && letter[2] ? strchr(letter + 2 + (letter[1] == '^'), ']') : letter;
@@ -42,7 +41,7 @@ unsigned long long __wrap___intscan(FILE *file, unsigned base, int may_back_up, 
 		if (!strchr("diouxXp", *letter))
 			continue;
 		if (start[1] != '*' && strchr("lzt", letter[-1]) && letter[-2] != 'l')
-			within(value, strchr("di", *letter) ? LONG_MAX : ULONG_MAX);
+			__kit_within(value, strchr("di", *letter) ? LONG_MAX : ULONG_MAX);
 		break;
 	}
 	return value;

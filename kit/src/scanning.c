@@ -1,5 +1,6 @@
 /* Lets scanf read 85.4 from "85.4E", as on Linux. WASI's library uses up the same letters, but then calls the match
  * failed, since the exponent has no digit. So the letters that its scanner takes are noted, and read again by strtod. */
+#include <errno.h>
 #include <math.h>
 #include <stdbool.h>
 #include <stdio.h>
@@ -16,10 +17,11 @@
 #endif
 
 SCANNED __real___floatscan(FILE *, int, int);
+unsigned long long __real___intscan(FILE *, unsigned, int, unsigned long long);
 int __real___shgetc(FILE *);
 void __real___shlim(FILE *, long long);
 
-static bool is_scanning, has_failed, is_at_end;
+static bool is_scanning, is_scanning_integer, has_failed, is_at_end;
 static char taken[2048]; /* more than any double has digits */
 static size_t taken_bytes;
 /* What the file's buffer held when last looked at. */
@@ -56,8 +58,23 @@ int __wrap___shgetc(FILE *file) {
 void __wrap___shlim(FILE *file, long long width) {
 	if (is_scanning)
 		has_failed = true;
-	else
+	else if (!is_scanning_integer)
 		__real___shlim(file, width);
+}
+
+/* Linux reads 0 from "0xg". That is the one match which the library fails without setting errno. */
+unsigned long long __kit_scan_integer(FILE *file, unsigned base, int may_back_up, unsigned long long most) {
+	if (may_back_up) /* as only strtol and its kin may */
+		return __real___intscan(file, base, may_back_up, most);
+	int earlier = errno;
+	errno = 0, is_scanning_integer = true;
+	unsigned long long value = __real___intscan(file, base, may_back_up, most);
+	is_scanning_integer = false;
+	if (errno == EINVAL)
+		__real___shlim(file, 0);
+	if (errno == 0)
+		errno = earlier;
+	return value;
 }
 
 SCANNED __wrap___floatscan(FILE *file, int size, int is_strtod) {

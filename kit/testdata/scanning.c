@@ -24,6 +24,11 @@ int main(void) {
 		int used = 0, count = sscanf(text, formats[i % 3], &value, &used);
 		printf("%s: %d %d %.17g\n", text, count, used, value);
 	}
+	const char *integers[] = {"0xg", "-0X", "0x1g", "08", "-g"};
+	for (int i = 0; i < 15; i++) {
+		int value = 7, used = 0, count = sscanf(integers[i / 3], (const char *[]){"%x%n", "%i%n", "%2x%n"}[i % 3], &value, &used);
+		printf("%s: %d %d %d\n", integers[i / 3], count, used, value);
+	}
 	rewind(file);
 	unsigned hash = 0;
 	for (int count = 0; count != EOF;) {
