@@ -16,4 +16,13 @@ func TestKnownBug_unknown_total_runs_as_a_case(t *testing.T) {
 	if with, err := rowsOf(cases+"basin,180\n", "{rain}"); err == nil && !bytes.Equal(with, without) {
 		t.Error("the sum of the three districts runs as a fourth")
 	}
+	if _, err := rowsOf(cases+"Average,71\n", "{rain}"); err == nil {
+		t.Error("their average by area runs as a fourth")
+	}
+}
+
+func TestKnownBug_column_of_units_passes_as_names(t *testing.T) {
+	if _, err := rowsOf("storm,duration\nshort,30 min\nlong,2 h\n", "{duration}"); err == nil {
+		t.Error("a model that reads numbers gets 30 and 2")
+	}
 }

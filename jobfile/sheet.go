@@ -146,10 +146,11 @@ func (s *sheet) find(name string) []int {
 // eachRow calls use with each row's cells in some columns. It must not keep the slice, and must drop all after an error.
 func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error {
 	cells, sums, line := make([]string, len(columns)), totals{sums: make([]runningSum, len(columns))}, 0
+	means := averages{means: make([]runningMean, len(columns))}
 	for {
 		row, err := s.next()
 		if errors.Is(err, io.EOF) {
-			return cmp.Or(sums.checkLast(line), s.checkColumns(columns))
+			return cmp.Or(sums.checkLast(line), means.checkLast(), s.checkColumns(columns))
 		} else if err != nil {
 			return err
 		}
@@ -157,6 +158,7 @@ func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error
 		if err := s.readRow(row, columns, cells); err != nil {
 			return err
 		}
+		means.add(line, row, cells)
 		if err := sums.add(line, row, cells); err != nil {
 			return err
 		}

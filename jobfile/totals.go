@@ -12,8 +12,7 @@ import (
 )
 
 var (
-	totalLabel   = regexp.MustCompile(`(?i)^((grand )?totals?|sum):?$`)
-	averageLabel = regexp.MustCompile(`(?i)^(average|avg|mean|mittel(wert)?|durchschnitt|moyenne|gemiddelde?|promedio):?$`)
+	totalLabel = regexp.MustCompile(`(?i)^((grand )?totals?|sum):?$`)
 	// totalWord may be part of a case's name, so it counts only beside a sum.
 	totalWord = regexp.MustCompile(`(?i)tota+l|s[uo]m+[ae]?\b|gesamt|ergebnis|\b(all|whole|entire)\b|overall|aggregate|razem|celkem|i alt|yhteensä|összesen|toplam|итог|всего|合計|合计|总计|합계`)
 )
@@ -28,9 +27,7 @@ type totals struct {
 	isNear bool
 	// isSum says that a cell is just that sum, and isNoChance that a case would hardly be.
 	isSum, isNoChance bool
-	// isMean says that a cell is its column's mean, to within a spreadsheet's rounding.
-	isMean     bool
-	lacksACell bool
+	lacksACell        bool
 	// headLine is the first row's, if that is labelled as a total.
 	headLine int
 }
@@ -59,9 +56,9 @@ const (
 func (t *totals) add(line int, row, used []string) error {
 	t.before, t.latest = t.latest, t.before
 	t.latest = append(t.latest[:0], row...)
-	t.isNear, t.isSum, t.isNoChance, t.isMean, t.lacksACell = false, false, false, false, slices.Contains(used, "")
+	t.isNear, t.isSum, t.isNoChance, t.lacksACell = false, false, false, slices.Contains(used, "")
 	for i, cell := range used {
-		if value, err := strconv.ParseFloat(cell, 64); err == nil && value != 0 && !math.IsNaN(value) && !math.IsInf(value, 0) {
+		if value, ok := finiteValue(cell); ok && value != 0 {
 			t.addValue(&t.sums[i], value)
 		}
 	}
@@ -87,11 +84,7 @@ func hasOwnTotalWord(row, neighbour []string) bool {
 func (t *totals) addValue(above *runningSum, value float64) {
 	size := math.Abs(value)
 	if gap := math.Abs(value-above.sum) / size; above.addends >= fewestAddends {
-		rounding := float64(above.addends) / 2 * min(above.grain/1e6, 1) / size
-		t.isNear = t.isNear || gap < 0.01 || size > above.largest && gap <= min(rounding, mostRounding)
-		// An average year is an ordinary case after a dry and a wet one.
-		meanGap := math.Abs(value - above.sum/float64(above.addends))
-		t.isMean = t.isMean || above.addends > fewestAddends && meanGap < 0.01*size
+		t.isNear = t.isNear || gap < 0.01 || size > above.largest && gap <= above.rounding(size)
 		if gap < 1e-9 && size > above.largest {
 			isStep := !above.hasFallen && size <= longestStep*above.largest
 			doubles := !above.hasFallen && millionths(size) == 2*millionths(above.largest)
@@ -100,6 +93,16 @@ func (t *totals) addValue(above *runningSum, value float64) {
 		}
 	}
 	*above = runningSum{cmp.Or(above.first, value), above.sum + value, max(above.largest, size), above.addends + 1, above.hasFallen || size < above.largest, commonGrain(above.grain, millionths(size))}
+}
+
+// rounding is the share by which the addends, as a spreadsheet shows them, may miss a total of some size.
+func (s runningSum) rounding(size float64) float64 {
+	return min(float64(s.addends)/2*min(s.grain/1e6, 1)/size, mostRounding)
+}
+
+func finiteValue(cell string) (value float64, ok bool) {
+	value, err := strconv.ParseFloat(cell, 64)
+	return value, err == nil && !math.IsNaN(value) && !math.IsInf(value, 0)
 }
 
 // millionths stays finite, so that [commonGrain] ends.
@@ -119,9 +122,6 @@ func (t *totals) checkLast(line int) error {
 	if isLabelled || t.isNoChance || t.isSum && t.standsOut() {
 		return errTotals(line)
 	}
-	if t.isMean && slices.ContainsFunc(t.latest, averageLabel.MatchString) {
-		return fmt.Errorf("row %d looks like a row of averages: remove it, or if it is a case, move it up", line)
-	}
 	if t.headLine > 0 && slices.ContainsFunc(t.sums, runningSum.startsWithItsTotal) {
 		return fmt.Errorf("row %d looks like a row of totals: remove it, or if it is a case, move it down by one", t.headLine)
 	}
@@ -129,7 +129,8 @@ func (t *totals) checkLast(line int) error {
 }
 
 func (s runningSum) startsWithItsTotal() bool {
-	return s.addends > fewestAddends && math.Abs(s.sum-2*s.first) < 0.01*math.Abs(s.first)
+	size := math.Abs(s.first)
+	return s.addends > fewestAddends && math.Abs(s.sum-2*s.first)/size <= max(0.01, s.rounding(size))
 }
 
 func (t *totals) standsOut() bool {

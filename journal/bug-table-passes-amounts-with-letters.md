@@ -6,7 +6,7 @@
 
 **Cause.** A column with no plain number is refused only for a known format.
 
-**Fix.** These are now known. A code counts only with two decimals, since `RCP 8.5` is a name. So a column of `CHF 500` still passes for names, as one of `10 min` does.
+**Fix.** These are now known. A code counts only with two decimals, since `RCP 8.5` is a name. A column of `10 min` [still passes for names](bug-column-of-units-passes-as-names.md).
 
 **Cost.** A column of names such as `4K` needs `text_columns`.
 
