@@ -8,6 +8,6 @@
 
 **Fix.** Steps stay until they have a million files together.
 
-**Cost.** Each thread may hold that many nodes. A chain with more is still laid out again for each shard, which is slow but ends.
+**Cost.** Each thread may hold that many nodes. A chain with more was laid out again for each shard, until [a later fix](bug-node-lays-a-chain-out-for-each-shard.md).
 
 **Test.** `replayer/test/infolder.test.js`.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/bundle"
@@ -18,9 +19,16 @@ import (
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
 
+// needTidepool are the tests that make their exports with the program. All others run without it.
+var needTidepool = []string{"test/fresh.test.js", "test/edges.test.js", "test/submitted.test.js"}
+
 func TestVectors(t *testing.T) {
 	tier.Long(t)
-	nodeTest(t, "", "test/vectors.test.js", "test/damage.test.js", "test/remake.test.js", "test/infolder.test.js")
+	files, err := fs.Glob(os.DirFS("."), "test/*.test.js")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodeTest(t, "", slices.DeleteFunc(files, func(file string) bool { return slices.Contains(needTidepool, file) })...)
 }
 
 func TestAgreesWithTidepool(t *testing.T) {
@@ -29,7 +37,7 @@ func TestAgreesWithTidepool(t *testing.T) {
 		t.Skip("builds and runs many kernels")
 	}
 	dependOn(t, "../compute")
-	nodeTest(t, pooltest.Program(t, "tidepool"), "test/fresh.test.js", "test/edges.test.js", "test/submitted.test.js")
+	nodeTest(t, pooltest.Program(t, "tidepool"), needTidepool...)
 }
 
 func TestAnArchiveHasOnlyOneReading(t *testing.T) {

@@ -33,6 +33,7 @@ PASSING = {429, 502, 503, 504}
 PATIENCE_SECONDS, QUICK_SECONDS = 60, 5
 MAX_BATCH_BYTES, MAX_BATCH_CHUNKS = 8 << 20, 1024
 UPLOAD_ROUNDS = 3
+KEYS = set("name kernel args seed shards assurance timeout group vouched inputs whole_inputs limits outputs workdir".split())
 
 
 class Missing(OSError):
@@ -103,8 +104,7 @@ class Pool:
     def submit(self, job_file: Path) -> Json:
         """A submission is a job file, with hashes in place of paths."""
         job = read_toml(job_file)
-        if not isinstance(job.get("whole_inputs", False), bool):
-            sys.exit("whole_inputs must be true or false, with no quotes")
+        check_job_file(job)
         paths = {}
         for name, source in job.get("inputs", {}).items():
             if not isinstance(source, str):
@@ -148,6 +148,18 @@ class Pool:
             self.headers["Tidepool-Receipt"] = job["receipt"]
             job = self.call("GET", f"/jobs/{job['job']}?wait=30")
         return self.call("GET", f"/jobs/{job['job']}/outputs")
+
+
+def check_job_file(job: Json) -> None:
+    """Refuse what `tidepool submit` does and the pool would not. It has more keys, and takes an empty value for the default."""
+    for key in sorted(job.keys() - KEYS):
+        sys.exit(f"unknown key {key}: a table or a sweep needs the tidepool command, and options are no part of a job file")
+    if not isinstance(job.get("whole_inputs", False), bool):
+        sys.exit("whole_inputs must be true or false, with no quotes")
+    for table in [job, job.get("limits", {}), *job.get("outputs", {}).values()]:
+        for key in ("timeout", "memory", "scratch", "max_size", "length", "keep"):
+            if key in table and not table[key]:
+                sys.exit(f"{key} is empty or zero: give it a value, or leave it out")
 
 
 def read_number(text: str) -> int | float:

@@ -45,7 +45,7 @@ func (s *server) changeJob(c *call, change client.Change) (any, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(checkSettings(configure.Settings), checkText("group", change.Group), s.checkAnalysts(change.Share)); err != nil {
+	if err := cmp.Or(checkSettings(configure.Settings), checkGroupName(change.Group), s.checkAnalysts(change.Share)); err != nil {
 		return nil, err
 	}
 	if err := s.checkRoomForLabels(job.id, configure.Settings.Labels); err != nil {

@@ -61,7 +61,7 @@ func checkInvitation(terms client.NewInvitation, invite pki.Invite) error {
 	if _, err := pki.ParseInvite(invite.String()); err != nil {
 		return invalid("gateways must list addresses of the form host:port")
 	}
-	return cmp.Or(checkText("owner", terms.Owner), checkText("group", terms.Group))
+	return cmp.Or(checkText("owner", terms.Owner), checkGroupName(terms.Group))
 }
 
 func (s *server) addInvitation(c *call, terms client.NewInvitation) (any, error) {

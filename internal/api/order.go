@@ -67,7 +67,7 @@ func orderFor(submission client.Submission) (*schema.Order, error) {
 	return &schema.Order{
 		Key: submission.Key, SubmittedKernel: submission.Kernel[:], Assurance: assurance, TimeoutMs: timeoutMs,
 		Group: submission.Group, Vouched: submission.Vouched, MaxBlock: submission.MaxBlock, Abreast: submission.Abreast,
-	}, cmp.Or(badAssurance, badTimeout, checkText("group", submission.Group))
+	}, cmp.Or(badAssurance, badTimeout, checkGroupName(submission.Group))
 }
 
 func parseTimeout(text string) (ms uint64, err error) {

@@ -33,7 +33,7 @@ func (s *server) openSet(c *call, wanted client.NewSet) (any, error) {
 	assurance, badAssurance := parseAssurance(wanted.Assurance)
 	shards, badShards := c.number("shards", ledger.MaxSetJobs*contract.MaxShards)
 	settings := &schema.Settings{Name: wanted.Name, Labels: editSet(nil, wanted.Labels, nil)}
-	if err := cmp.Or(badKind, badAssurance, badShards, checkSettings(settings), checkText("key", wanted.Key), checkText("group", wanted.Group)); err != nil {
+	if err := cmp.Or(badKind, badAssurance, badShards, checkSettings(settings), checkText("key", wanted.Key), checkGroupName(wanted.Group)); err != nil {
 		return nil, err
 	}
 	if wanted.Key == "" {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -81,14 +82,23 @@ func TestAReaderOfStudiesThatHaveMovedIntoTwoGroupsIsRefused(t *testing.T) {
 	p.join(fleet.Profile{Agents: 4, Seed: 1}, "")
 	u := p.analyst
 	var inputs []string
+	sets := map[string]string{}
 	for i, group := range []string{"north", "south"} {
-		set := must(u.OpenSet(t.Context(), client.NewSet{Kind: client.Study, Key: group, Places: 1})).ID
-		source := must(u.Submit(t.Context(), must(jobfile.Load(writeRelay(t, 2+i, 1))), client.SubmitOptions{Set: set, Place: "flows"})).ID
+		sets[group] = must(u.OpenSet(t.Context(), client.NewSet{Kind: client.Study, Key: group, Places: 1})).ID
+		source := must(u.Submit(t.Context(), must(jobfile.Load(writeRelay(t, 2+i, 1))), client.SubmitOptions{Set: sets[group], Place: "flows"})).ID
 		u.job("wait", source)
-		must(u.Change(t.Context(), set, client.Change{Group: group}))
 		inputs = append(inputs, fmt.Sprintf("inputs.%s = { job = %q }", group, source))
 	}
+	earlier, export := u.job("submit", writeRelay(t, 4, 1, inputs...), "--wait"), filepath.Join(t.TempDir(), "reader.zip")
+	u.run("export", earlier.ID, "-o", export)
+	for group, set := range sets {
+		must(u.Change(t.Context(), set, client.Change{Group: group}))
+	}
 	u.refused("kept to a group", "submit", writeRelay(t, 5, 1, inputs...))
+
+	shown := must(u.Status(t.Context(), earlier.ID)).Group
+	u.refused("no machine may run", "submit", writeRelay(t, 5, 1, fmt.Sprintf("group = %q", shown)))
+	u.refused("no machine may run", "replay", export, "--pool")
 }
 
 func TestAnEarlierRunsFailedReaderOfUnsharedFilesHoldsNoStudyUp(t *testing.T) {

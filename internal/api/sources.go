@@ -73,7 +73,17 @@ func shownGroup(groups ledger.Groups, j *ledger.Job) string {
 	if group := groups.Of(j); group != ledger.Nobody {
 		return group
 	}
-	return "(no machine: it has the data of two groups)"
+	return shownForNobody
+}
+
+const shownForNobody = "(no machine: it has the data of two groups)"
+
+// checkGroupName refuses what [shownGroup] gives in place of a name, since a job in that group would wait for ever.
+func checkGroupName(group string) error {
+	if group == shownForNobody {
+		return refuse(http.StatusConflict, "that is the group of a job that has the data of two groups, which no machine may run")
+	}
+	return checkText("group", group)
 }
 
 // checkGroup refuses a new job that no machine could run, or of which nobody can tell who may.

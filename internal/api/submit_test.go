@@ -261,11 +261,19 @@ import submit, sys, pathlib
 print(submit.read_number("2e6"), submit.read_number("12345678901234567.0"), flush=True)
 submit.Pool.submit(None, pathlib.Path(sys.argv[1]))`
 	path := filepath.Join(t.TempDir(), "job.toml")
-	writeFile(t, path, "whole_inputs = 'false'")
-	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, path)
-	python.Dir = "../../examples/python"
-	output, _ := python.CombinedOutput()
-	contains(t, string(output), "2000000 1.2345678901234568e+16\nwhole_inputs must be true or false")
+	for text, want := range map[string]string{
+		"whole_inputs = 'false'":  "whole_inputs must be true or false",
+		"priority = 1":            "unknown key priority",
+		"timeout = ''":            "timeout is empty or zero",
+		"limits.memory = ''":      "memory is empty or zero",
+		"outputs.a.max_size = ''": "max_size is empty or zero",
+	} {
+		writeFile(t, path, text)
+		python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "-c", script, path)
+		python.Dir = "../../examples/python"
+		output, _ := python.CombinedOutput()
+		contains(t, string(output), "2000000 1.2345678901234568e+16\n"+want)
+	}
 }
 
 func TestThePythonExampleUploadsAgainWhatThePoolLacks(t *testing.T) {

@@ -1,0 +1,11 @@
+# The Python example took job files that `submit` refuses
+
+**Found by** a tester, a model.
+
+**How it showed.** With `memory = ""` or `timeout = ""` the job got the default. Keys of the API, such as `priority`, passed as keys of a job file.
+
+**Cause.** The example sent the file as it was. The API has more keys, and takes an empty value for none.
+
+**Fix.** The example refuses both.
+
+**Test.** `TestThePythonExampleChangesNoValueOfAJobFile`.
