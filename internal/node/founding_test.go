@@ -291,6 +291,14 @@ func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
 }
 
 func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
+	refuseTheReplacedPool(t, false)
+}
+
+func TestAGatewaysReceiptHaltsThePoolThatARestoreReplaced(t *testing.T) {
+	refuseTheReplacedPool(t, true)
+}
+
+func refuseTheReplacedPool(t *testing.T, changedSince bool) {
 	tier.Long(t)
 	p := newPool(t, 1, "c1", "g1")
 	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
@@ -303,15 +311,20 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.start("c1", "g1", "k1")
 	p.check(p.recover("c1"))
 	p.awaitReady("c1", "g1", "k1")
-	p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "bob"})) })
+	if changedSince {
+		p.witnessed("g1", func(operator *client.Client) { must(operator.AddAccount(t.Context(), client.NewAccount{Name: "bob"})) })
+	}
 
 	p.stop("c1", "g1", "k1")
 	p.check(errors.Join(os.RemoveAll(data), os.Rename(old, data)))
 	p.start("c1", "g1", "k1")
-	p.eventually("the gateway's receipt has halted the old pool", func() bool {
-		_, reason := call(nil, "GET http://"+p.config("c1").Monitor+node.ReadyPath)
-		return strings.Contains(reason, node.ErrHalted.Error())
-	})
+	p.awaitReadyOrHalted("c1")
+	if changedSince {
+		p.eventually("the gateway's receipt has halted the old pool", func() bool {
+			_, reason := call(nil, "GET http://"+p.config("c1").Monitor+node.ReadyPath)
+			return strings.Contains(reason, node.ErrHalted.Error())
+		})
+	}
 	p.eventually("the gateway gives its reason", func() bool {
 		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "before a restore")
 	})
