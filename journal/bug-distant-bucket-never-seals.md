@@ -6,6 +6,6 @@ A tester of buckets found this. With a bucket that takes 30 ms a request, a job 
 
 **Fix.** It also has half a second for each object (`Task.Patience`).
 
-**Cost.** A keeper that hangs, but is still heard, can hold the last step of a job of maps for up to 34 minutes. The reads are no faster: sealing and exporting such a job take a request's time for each page.
+**Cost.** A keeper that hung, but was still heard, could then hold the last step of a job of maps for 34 minutes, which [has been mended since](bug-hangs-are-noticed-late.md). The reads are no faster: sealing and exporting such a job take a request's time for each page.
 
 **Test.** `TestAKeeperHasTimeToReadEveryPageFromADistantBucket`, and the tester's script.
