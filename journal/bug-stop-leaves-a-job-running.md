@@ -1,20 +1,24 @@
 # A set's stop succeeded, and left a job running
 
-A part of this bug is open.
-
 **Found by** `TestLives`, after a reviewer, a model, had noted that `stopSet` drops the errors of its steps.
 
-**How it showed.** `stop --shards N` on a set reported success, and an earlier job of the set went on to all its shards. That took one of two things:
+**How it showed.** `stop --shards N` on a set reported success, and an earlier job of the set went on to all its shards. That took one of these:
 
 - A study's job was being sealed inside a group that the study had been given later. If that job was current, it was instead cancelled and run again.
 - A sweep's variant was being run again after one stop, and another job had taken its place since.
+- A variant was extended twice, and the newer extension was cancelled, or had failed.
+- A variant's extension had another group than its current job, since the sweep had been given one in between. That was seed 4104.
+- A cancelled study's earlier job had been asked to seal.
 
-**Cause.** The plan left both out, so no error was dropped there. It took the first for a job outside its group, and the second for a screened job that is being sealed.
+**Cause.** The plan left each of them out, so no error was dropped. A sweep's plan began at each live current job, and found only those that were like it. A study's passed over an earlier job that it could not cut.
 
-**Fix** (`ledger/stop.go`, `ledger/setstop.go`). From version 6 of the rules, both are cut. That costs nothing.
+**Fix** (`ledger/stop.go`, `ledger/setstop.go`). From version 6 of the rules, both kinds of set end their plan with one pass over all the running jobs that it lacks. Each is cut, or cancelled if it would keep no shard of its own. If one cannot be cut, the stop is refused.
+
+Two kinds of job go on, as the manual says: one that another rests on, and a screened variant that an earlier stop has replaced and that has been asked to seal since. A repeated stop must not undo that seal.
+
+**Cost.** None. A variant whose newest extension was cancelled now gets the older one's first shards as its current job.
 
 **The dropped errors.** A step can still be refused if an earlier one has caught a voter, and so ended that member. It then shows as failed.
 
-**What stays.** In one life of 5,000, a sweep's stop at 2 shards succeeds, and an extension that is no longer current goes on to all of its 9. We have not traced that. The likeliest cause is that `lengthsOf` leaves out a job whose assurance or group differs from the current one's. `TestKnownBug_stop_leaves_a_job_running` plays that life, and is expected to fail.
-
-**Test.** `TestLives` holds that a stop which succeeds has cut every job that no other rests on. It excepts a sweep's earlier job that is being sealed, which is left to that on purpose.
+**Tests.** `TestAStopReachesAnExtensionWhoseSuccessorWasCancelled`, `TestAStopReachesAnExtensionOfAnotherGroupThanTheCurrentJob` and `TestAStopThatCannotCutAnEarlierJobIsRefused` failed without the fix.
+`TestLives` holds that a stop which succeeds has cut every job but those two kinds.

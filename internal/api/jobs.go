@@ -200,7 +200,11 @@ func awaitedSeal(l *ledger.Ledger, j *ledger.Job) string {
 		return ""
 	}
 	why := "it rests on job " + l.SourceName(j.Order().Analyst, source.ID()) + ", and waits for that to be sealed"
-	if source.Screening() {
+	switch {
+	case !source.Screening():
+	case !source.Unfinished() && checkMayGoOn(l, source) != nil:
+		why += ", which it cannot be while files that it reads are no longer shared with its analyst"
+	default:
 		why += ": `tidepool seal` buys that job's missing votes"
 	}
 	return why

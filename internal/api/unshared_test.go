@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/tier"
 )
 
@@ -42,4 +44,23 @@ outputs.wide = { type = "i64", length = 4, reduce = "max" }
 	other.refused("no longer shared", "stop", failed.ID)
 	u.run("job", "share", source.ID, "other")
 	other.run("stop", failed.ID)
+}
+
+func TestAWaitingJobAdvisesNoSealThatWouldBeRefused(t *testing.T) {
+	tier.Long(t)
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 4}, "")
+	u, other := p.analyst, p.addAccount("other")
+	files := u.job("submit", writeRelay(t, 5, 10), "--wait")
+	u.run("job", "share", files.ID, "other")
+	screened := other.job("submit", writeRelay(t, 4, 2, filesOf(files), "assurance = 'screening'"), "--wait")
+	waiter := other.job("submit", writeRelay(t, 3, 2, filesOf(screened)))
+	waitsFor := func() string { return must(other.Status(t.Context(), waiter.ID)).Waiting }
+	pooltest.Eventually(t, "it lacked only its source's seal", func() bool { return strings.Contains(waitsFor(), "`tidepool seal`") })
+
+	u.run("job", "unshare", files.ID, "other")
+	other.refused("no longer shared", "seal", screened.ID)
+	if why := waitsFor(); strings.Contains(why, "`tidepool seal`") || !strings.Contains(why, "no longer shared") {
+		t.Errorf("it waits since %s", why)
+	}
 }

@@ -38,8 +38,16 @@ func (c *Coordinator) GiveOpinion(r *http.Request, gists []ledger.Gist) (opinion
 	if err := c.awaitApplied(r.Context(), needed); err != nil {
 		return opinion, err
 	}
+	return c.opinionInSteps(r.Context(), gists)
+}
+
+// opinionInSteps lets commands in between its steps, and ends once the leader no longer waits.
+func (c *Coordinator) opinionInSteps(ctx context.Context, gists []ledger.Gist) (opinion Opinion, err error) {
 	const gistsAtOnce = 256 // since each may take a read of the store
 	for some := range slices.Chunk(gists, gistsAtOnce) {
+		if err := ctx.Err(); err != nil {
+			return opinion, err
+		}
 		if opinion, err = c.opinionOf(some); err != nil || opinion.Differs != 0 {
 			break
 		}

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -35,5 +36,20 @@ func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
 	}
 	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
 		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
+	}
+}
+
+func TestKnownBug_old_study_forgets_a_deleted_job(t *testing.T) {
+	r, _, floods, _ := studyOfVersion5(t)
+	for _, name := range []string{"dee", "fay", "gus", "hal", "ivy"} {
+		r.enrol(name, "", true)
+		r.compute(floods, 1, "wrong", name)
+	}
+	if r.ledger.Job(floods).Dispute() == nil {
+		t.Fatal("the control has failed: the job is not disputed")
+	}
+	r.does(r.remove(floods))
+	if !slices.Contains(r.reportedAfterUpgrade(), floods) {
+		t.Error("the report does not rest on the disputed job, so it is shown without a notice")
 	}
 }

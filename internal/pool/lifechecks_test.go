@@ -36,8 +36,11 @@ func (l *life) checkedStep(takeStep func(*life)) {
 	takeStep(l)
 	l.checkProgress()
 	l.checkSetLists()
-	if l.ledger.RulesVersion() == schema.Version { // the earlier ones bury some jobs with their files
+	if l.ledger.RulesVersion() == schema.Version { // the earlier ones lose work, and bury some jobs with their files
 		l.checkBooks()
+		for _, had := range before {
+			l.checkKeptWork(had)
+		}
 	}
 	if index := l.ledger.Pool().Applied; l.ledger.Digest(index) != l.follower.ledger.Digest(index) {
 		l.checkStores()
@@ -45,9 +48,6 @@ func (l *life) checkedStep(takeStep func(*life)) {
 	}
 	if l.upgraded {
 		return
-	}
-	for _, had := range before {
-		l.checkKeptWork(had)
 	}
 	for _, j := range l.ledger.Jobs() {
 		l.checkWhatItReads(j)

@@ -142,3 +142,25 @@ func TestARecheckAmongTwoOwnersEndsInADoubtThatAThirdLifts(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatIsSealedOnASourceInDoubtShowsThatDoubt(t *testing.T) {
+	r := smallPool(t, true, 8)
+	workAndSeal := func() {
+		for range 700 {
+			r.answerAll("")
+		}
+		if err := r.finish(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	workAndSeal()
+	r.setBanned("ann", true)
+	if err := r.submit(2, "rests-on"); err != nil {
+		t.Fatal(err)
+	}
+	workAndSeal()
+	r.reload()
+	if reader := r.ledger.Job(r.job); !reader.Sealed() || r.ledger.Doubted(reader) != 8 {
+		t.Errorf("the reader is %v, with %d shards in doubt", reader.State(), r.ledger.Doubted(reader))
+	}
+}

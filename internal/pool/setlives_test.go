@@ -17,8 +17,6 @@ type plan struct {
 	group string
 	// places is how many jobs the run must have, or zero until that has been said.
 	places int
-	// stored says that earlier rules began the run, and so let jobs in without all of its terms.
-	stored bool
 }
 
 // A member is how one of a set's jobs stood before a step.
@@ -42,7 +40,7 @@ func (l *life) stepInSet(kind schema.SetKind) {
 		return
 	}
 	if l.ledger.RulesVersion() < schema.Version {
-		if l.plan.stored = true; kind == study && !s.Record().MoreToCome { // those rules did not note how many jobs it had had
+		if kind == study && !s.Record().MoreToCome { // see journal/bug-old-study-forgets-a-deleted-job.md
 			l.plan.places = min(l.plan.places, len(s.Current()))
 		}
 		return
@@ -187,7 +185,7 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 		was, wasMember := before[j]
 		var lacks string
 		switch group := l.ledger.GroupOf(j); {
-		case j.Unfinished() && l.plan.group != "" && group != l.plan.group && group != ledger.Nobody && (!wasMember || !l.plan.stored):
+		case j.Unfinished() && l.plan.group != "" && group != l.plan.group && group != ledger.Nobody:
 			lacks = "group"
 		case !wasMember:
 			lacks = lacksTerm(j, s, wasPaused, s.Record().Cancelled)
@@ -196,8 +194,7 @@ func (l *life) checkTerms(s *ledger.Set, before map[*ledger.Job]member, wasPause
 		case !l.upgraded && len(j.Settings().SharedWith) < len(s.Record().Settings.SharedWith):
 			lacks = "reader"
 		}
-		// A shorter job has the readers of the longer, and its assurance: see journal/bug-stop-reruns-below-a-strict-set.md.
-		inherited := isStop && (l.upgraded && lacks == "reader" || lacks == "assurance" && s.Assurance() != strict)
+		inherited := isStop && l.upgraded && lacks == "reader" // a shorter job shows the longer's outputs, so it has only that one's readers
 		if lacks != "" && !inherited {
 			l.t.Fatalf("after %v, job %d lacks its set's %s", l.asked, j.ID(), lacks)
 		}
@@ -243,7 +240,7 @@ func (l *life) checkStop(s *ledger.Set, before map[*ledger.Job]member, shards ui
 			l.t.Fatalf("a stop cut job %d, which another rests on", j.ID())
 		case shards == 0 && s.Record().Kind == study && was.current && shorter != nil && shorter.Contract().Shards < was.screened:
 			l.t.Fatalf("a stop kept %d of the %d shards that job %d had done", shorter.Contract().Shards, was.screened, j.ID())
-		case s.Record().Kind == sweep && !was.current && was.screened == j.Contract().Shards: // its seal was asked for by itself
+		case s.Record().Kind == sweep && !was.current && j.Order().Extends == 0 && was.screened == j.Contract().Shards: // its seal was asked for by itself
 		case shards > 0 && !isSource[j.ID()] && (j.Running() || was.current && j.Unfinished()) && j.Contract().Shards > shards:
 			l.t.Fatalf("a stop at %d shards succeeded, but job %d is %v with %d: it was %+v in a %v", shards, j.ID(), j.State(), j.Contract().Shards, was, s.Record().Kind)
 		}

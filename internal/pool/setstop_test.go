@@ -190,3 +190,48 @@ func TestAStopReachesTheJobsOfAStudysEarlierRuns(t *testing.T) {
 		t.Errorf("after the stop: %s", r.everything())
 	}
 }
+
+func TestAStopReachesAnExtensionWhoseSuccessorWasCancelled(t *testing.T) {
+	for shards, want := range map[uint64]string{8: "1 running 8/8, 2 running 8/8", 4: "1 sealed 4/4, 2 cancelled 4/200"} {
+		r, first, second := sealedSweep(t)
+		r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
+		r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
+		r.does(r.cancel(r.add("2", "b", 200, extending(second))))
+		for range 2 {
+			r.does(r.stopAll(shards))
+			r.stands(want)
+		}
+	}
+}
+
+func TestAStopReachesAnExtensionOfAnotherGroupThanTheCurrentJob(t *testing.T) {
+	r, first, _ := sealedSweep(t)
+	r.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: r.set, Group: "north"}}})
+	newest := r.add("1", "a", 100, extending(first))
+	r.add("1", "a", 200, extending(first))
+	r.does(r.cancel(newest))
+	r.does(r.remove(newest))
+	r.does(r.stopAll(2))
+	r.stands("1 running 0/2, 2 running 0/2")
+}
+
+func TestAStopRerunsAJobAtItsSetsAssurance(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: sweep, Assurance: strict}, r.mustComplete(r.add("", "a", 4), ""))
+	for range 2 {
+		r.does(r.stopAll(2))
+		if s := r.ledger.Set(r.set); len(s.Jobs()) != 2 || !s.Current()[0].Strict() || s.Assurance() != strict {
+			t.Errorf("after the stop: %s", r.everything())
+		}
+	}
+}
+
+func TestAStopThatCannotCutAnEarlierJobIsRefused(t *testing.T) {
+	r := newSetRig(t)
+	r.open(&schema.Set{Kind: study, Assurance: screening})
+	earlier := r.screen(r.add("years", "a", 40), "loss")
+	r.open(&schema.Set{Kind: study, Assurance: screening})
+	r.does(r.cancel(r.set))
+	r.does(r.seal(earlier))
+	r.refuses(r.stopAll(5), "takes no more jobs")
+}

@@ -227,6 +227,7 @@ func (l *Ledger) migrateGroups() {
 		if j.Deleted() {
 			j.record.FormerSet, j.record.GroupOfSet = order.Set, l.groupOfSet(j)
 			l.saveJob(j)
+			l.noteDeletedAsReported(j)
 			continue
 		}
 		kinships := []kinship{{order.Analyst, j.contractHash.String()}}

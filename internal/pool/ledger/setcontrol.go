@@ -90,6 +90,15 @@ func (s *Set) noteReportedJobs() {
 	}
 }
 
+// noteDeletedAsReported is for a job that version 5 deleted, and has kept for another's sake. If nothing has taken its place, its set's report may rest on it.
+func (book *jobBook) noteDeletedAsReported(j *Job) {
+	s, place := book.Set(j.record.Order.Set), j.record.Order.Place
+	if s != nil && len(s.record.Settings.GetReport()) > 0 && s.inLatestRun(j) && place != "" && s.holderOf(place) == nil {
+		s.record.ReportedJobs = append(s.record.ReportedJobs, j.ID())
+		book.saveSet(s)
+	}
+}
+
 func (l *Ledger) cancelSet(s *Set) error {
 	for _, j := range s.jobs {
 		if j.Unfinished() {

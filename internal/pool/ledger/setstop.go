@@ -46,7 +46,7 @@ func (book *jobBook) PlanStop(s *Set, shards uint64) (cuts []Cut, err error) {
 		if order.Group != "" && !s.allows(order.Group) && book.RulesVersion() >= termsRules {
 			return nil, s.refuseOutsider(cut.Rerun)
 		}
-		if err := cmp.Or(book.checkSources(order), s.checkTakes(true)); err != nil {
+		if err := cmp.Or(book.checkSources(book.orderOfRerun(s, cut.Rerun)), s.checkTakes(true)); err != nil {
 			return nil, err
 		}
 	}
@@ -106,14 +106,14 @@ func (book *jobBook) cutEachByItself(s *Set, shards uint64) (cuts []Cut, err err
 		}
 		cuts = append(cuts, book.planCut(s, j, length))
 	}
-	return append(cuts, book.cutEarlierJobs(s, cuts, shards)...), nil
+	return book.addEarlierJobs(s, cuts, shards)
 }
 
-// cutEarlierJobs is for a study's jobs that are running though they are not current, and that no cut has yet.
+// addEarlierJobs completes a plan with the jobs that are running though they are not current, and that no cut has yet.
 // One that would keep no shard of its own is cancelled.
-func (book *jobBook) cutEarlierJobs(s *Set, planned []Cut, shards uint64) (cuts []Cut) {
+func (book *jobBook) addEarlierJobs(s *Set, cuts []Cut, shards uint64) ([]Cut, error) {
 	hasCut := map[*Job]bool{}
-	for _, cut := range planned {
+	for _, cut := range cuts {
 		for _, j := range append(cut.ends(), cut.Kept) {
 			hasCut[j] = true
 		}
@@ -125,13 +125,22 @@ func (book *jobBook) cutEarlierJobs(s *Set, planned []Cut, shards uint64) (cuts 
 		length, base := cmp.Or(shards, book.commonLength(s, []*Job{j})), book.Job(j.record.Order.Extends)
 		switch {
 		case length >= j.contract.Shards:
+		case s.record.Kind == schema.SetKind_SET_KIND_SWEEP && book.isLeftToItsSeal(j):
 		case length == 0 || base != nil && length <= base.contract.Shards:
 			cuts = append(cuts, Cut{Shards: length, Cancelled: []*Job{j}, Earlier: true})
-		case book.checkStop(j, length) == nil:
+		default:
+			if err := book.checkStop(j, length); err != nil {
+				return nil, err
+			}
 			cuts = append(cuts, Cut{Shards: length, Stopped: j, Earlier: true})
 		}
 	}
-	return cuts
+	return cuts, nil
+}
+
+// isLeftToItsSeal is for a job that is not current. If it was screened, run again shorter, and then asked to seal, a repeated stop must not undo that.
+func (book *jobBook) isLeftToItsSeal(j *Job) bool {
+	return j.record.Order.Extends == 0 && (book.hasAllItsOutputs(j) || book.RulesVersion() < ownLengthRules)
 }
 
 // cutToOneLength is for a sweep, whose variants are compared shard for shard. Version 5 cut a study's unfinished jobs so too.
@@ -169,7 +178,10 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 			cuts = append(cuts, cut)
 		}
 	}
-	return cuts, nil
+	if book.RulesVersion() < ownLengthRules {
+		return cuts, nil
+	}
+	return book.addEarlierJobs(s, cuts, length)
 }
 
 // keepsFirstShards reports whether a job has failed, but so late that it can be cut to a length and sealed.
@@ -241,8 +253,7 @@ func (book *jobBook) planCut(s *Set, current *Job, length uint64) (cut Cut) {
 		if book.RulesVersion() >= ownLengthRules && book.CheckNoneRestsOn(j) != nil {
 			continue
 		}
-		// A screened job that was run again shorter may be being sealed since, and is left to that.
-		isLeft := j != current && j.record.Order.Extends == 0 && (book.hasAllItsOutputs(j) || book.RulesVersion() < ownLengthRules)
+		isLeft := j != current && book.isLeftToItsSeal(j)
 		if j.Unfinished() && j.contract.Shards > length && !isLeft {
 			cut.Cancelled = append(cut.Cancelled, j)
 			if cut.Kept == nil && book.checkStop(j, length) == nil && (cut.Stopped == nil || j.Done() >= cut.Stopped.Done()) {
@@ -289,7 +300,7 @@ func (l *Ledger) stopSet(request *schema.StopSet) error {
 			if shorter := l.Job(cut.Stopped.StoppedAs()); shorter != nil && !cut.Earlier && l.RulesVersion() >= termsRules {
 				l.takePlace(shorter) // even if its work is that of an earlier run's extension
 			}
-		case cut.Rerun != nil && (cut.Rerun.isLive() || l.keepsFirstShards(cut.Rerun, cut.Shards)) && l.checkSources(cut.Rerun.record.Order) == nil:
+		case cut.Rerun != nil && (cut.Rerun.isLive() || l.keepsFirstShards(cut.Rerun, cut.Shards)) && l.checkSources(l.orderOfRerun(s, cut.Rerun)) == nil:
 			l.runAgainShorter(cut.Rerun, seed, cut.Shards)
 		}
 		for _, j := range cut.Cancelled {
@@ -311,16 +322,21 @@ func (book *jobBook) freeIDAfter(seed uint64) uint64 {
 	return id
 }
 
-func (l *Ledger) runAgainShorter(j *Job, id, shards uint64) {
-	terms, order, settings := *j.contract, j.record.Order.CloneVT(), j.record.Settings.CloneVT()
-	terms.Shards = shards
-	order.Id, order.Key, order.Extends, order.Contract = id, "", 0, terms.Encode()
-	order.Group = cmp.Or(l.SetOf(j).record.Group, order.Group)
-	if l.RulesVersion() >= termsRules {
-		order, _ = l.withinSourcesGroup(order, "") // if no group suits them all, nobody runs it, and it says so
+// orderOfRerun returns a copy of a member's order, with the terms that a new job of its set has.
+func (book *jobBook) orderOfRerun(s *Set, j *Job) *schema.Order {
+	order := book.withTermsOf(s, j.record.Order, true)
+	order.Key, order.Extends = "", 0
+	if book.RulesVersion() >= termsRules {
+		order, _ = book.withinSourcesGroup(order, "") // if no group suits them all, nobody runs it, and it says so
 	}
+	return order
+}
+
+func (l *Ledger) runAgainShorter(j *Job, id, shards uint64) {
+	terms, order, settings := *j.contract, l.orderOfRerun(l.SetOf(j), j), j.record.Settings.CloneVT()
+	terms.Shards = shards
+	order.Id, order.Contract = id, terms.Encode()
 	settings.Paused, settings.Report, settings.PrivateReport = false, nil, nil
 	shorter, _ := l.newJobFor(order, settings) // fewer shards leave a contract valid
 	l.start(shorter)
-	l.raiseToItsSet(shorter)
 }

@@ -32,11 +32,7 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 	if order, err = book.withinSourcesGroup(order, s.record.Group); err != nil {
 		return order, nil, err
 	}
-	order = order.CloneVT()
-	order.Group = cmp.Or(s.record.Group, order.Group)
-	if order.Extends == 0 || book.RulesVersion() >= termsRules {
-		order.Assurance = higherAssurance(order.Assurance, s.record.Assurance)
-	}
+	order = book.withTermsOf(s, order, order.Extends != 0)
 	if order.Extends == 0 && !submit.Afresh {
 		for _, j := range slices.Backward(s.places[order.Place]) {
 			if fulfils(j.record.Order, order) && (s.inLatestRun(j) || !j.Spoilt() && book.checkSealable(j.record.Order) == nil) {
@@ -49,6 +45,16 @@ func (book *jobBook) Placed(submit *schema.Submit) (order *schema.Order, earlier
 		}
 	}
 	return order, nil, s.checkTakes(order.Extends != 0)
+}
+
+// withTermsOf returns a copy of an order, with a set's group and assurance. Version 5 gave only the group to a job that is made from a member.
+func (book *jobBook) withTermsOf(s *Set, order *schema.Order, fromMember bool) *schema.Order {
+	order = order.CloneVT()
+	order.Group = cmp.Or(s.record.Group, order.Group)
+	if !fromMember || book.RulesVersion() >= termsRules {
+		order.Assurance = higherAssurance(order.Assurance, s.record.Assurance)
+	}
+	return order
 }
 
 // higherAssurance returns the one that asks for more votes.
