@@ -6,6 +6,6 @@ An analyst ran a study, saw that it should be confidential, set `pool.group` and
 
 The leader now starts no check of a job that its set's group does not allow, and ends those under way. They go on if the set's group allows them again. The new run computes the same jobs within the group, and those get their own checks.
 
-A recheck after a catch or a ban still runs wherever the job itself did, since somebody may rely on its seal. Deleting the earlier job ends that.
+A recheck after a catch or a ban then still ran wherever the job itself did. Since 0.7.0 it keeps to the set's new group too, which `TestNoLeaseLeavesTheGroupOfItsJobOrItsSources` shows.
 
 `TestChecksStayInTheGroupToWhichAStudyHasBeenKeptSince` covers it.

@@ -16,6 +16,6 @@
 We did not double the limit without end: liars can seal a shard that never ends, and nobody can cancel a recheck.
 
 **Cost.** Each try at such an endless shard holds a slot at least 16 times as long, up to 30 days. The ledger keeps the work only of a job that fails at a shard, so the job that waited is said to fail at shard 0.
-A recheck that needs more than its limit, and that no job waits for, stays open, and `check-seal` shows that doubt.
+A recheck that needs more than its limit, and that no job waits for, stayed open. The pool has since come to double that limit each time, up to 30 days, and `check-seal` shows the doubt meanwhile.
 
 **Tests.** `internal/pool/recheck_test.go`, `TestAGatewayIsToldARechecksLongerTimeout`, and `scenarios/recheck-that-times-out-never-ends.py` on real processes.

@@ -10,4 +10,4 @@ The tester of the edges found this. Bob ran Alice's contract in a confidential g
 
 **Test.** The two tests of [the deleted twin](bug-dispute-misses-reader.md).
 
-A reader of that fix saw that someone with whom a job is shared was told what its analyst may see. A job's view now hides each source that its reader may not see, and so does the notice in place of its report, where a tester found it next. `check-seal` knows no reader, and still names the source to whoever has the job's result hash. `TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed` checks that.
+A reader of that fix saw that someone with whom a job is shared was told what its analyst may see. A job's view now hides each source that its reader may not see, and so does the notice in place of its report, where a tester found it next. `check-seal` knows no reader, and so now names no source. `TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed` checks that.

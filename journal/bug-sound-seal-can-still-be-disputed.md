@@ -18,6 +18,6 @@ that is vouched for, or has overturned the block again. The jobs that rest on it
 A tester, a model, found two faults in the first version. It listed the blocks in the job's record, and gave up past 1,024. And it left the dispute on a failed job, whose kept shards could then not be stopped.
 `TestALargeDisputeIsLiftedFromAFailedReaderToo` shows both.
 
-**Cost.** A dispute is no longer always for good. It still is once the job's votes are dropped, and a job that has failed for it stays failed.
+**Cost.** A dispute is no longer always for good. It [still is](bug-right-seal-stays-disputed.md) once the job's votes are dropped, and a job that has failed for it stays failed.
 
 **Test.** The transcripts `dispute-is-lifted.txt` and `overturned-seal-is-restored.txt`.
