@@ -6,7 +6,7 @@
 
 - A study's job was being sealed inside a group that the study had been given later. If that job was current, it was instead cancelled and run again.
 - A sweep's variant was being run again after one stop, and another job had taken its place since.
-- A variant was extended twice, and the newer extension was cancelled, or had failed.
+- A variant was extended twice, and the newer extension was cancelled, or had failed. [An earlier fix](bug-sweep-stop-cancels-only-extension.md) had left the older one running, so as not to lose its work.
 - A variant's extension had another group than its current job, since the sweep had been given one in between. That was seed 4104.
 - A cancelled study's earlier job had been asked to seal.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An earlier job is cancelled only if its variant's newest was cut.
 
-**Cost.** That extension runs on, as it did in 0.4.0, until `job stop` or `sweep cancel`.
+**Cost.** That extension ran on, as it did in 0.4.0, until `job stop` or `sweep cancel`. Since 0.7.0 it is [cut to the length of the other variants](bug-stop-leaves-a-job-running.md), and keeps its first shards.
 
-**Test.** `TestStoppingASweepKeepsTheOnlyRunningJobOfAVariantThatItDoesNotCut` failed without the fix.
+**Test.** `TestStoppingASweepKeepsTheWorkOfAnExtensionWhoseSuccessorWasCancelled`. It first asked that the extension go on, and now that its work be sealed as the variant. To cancel it fails both.

@@ -243,7 +243,7 @@ func TestEndingASweepLeavesNoEarlierExtensionRunning(t *testing.T) {
 	}
 }
 
-func TestStoppingASweepKeepsTheOnlyRunningJobOfAVariantThatItDoesNotCut(t *testing.T) {
+func TestStoppingASweepKeepsTheWorkOfAnExtensionWhoseSuccessorWasCancelled(t *testing.T) {
 	tier.Long(t)
 	p := startPool(t, smallPool(3))
 	variants := must(p.analyst.SubmitSweep(t.Context(), "s", must(jobfile.LoadSweep(writeSweep(t, 4)))[:2], client.SubmitOptions{}))
@@ -255,7 +255,10 @@ func TestStoppingASweepKeepsTheOnlyRunningJobOfAVariantThatItDoesNotCut(t *testi
 	}
 	p.analyst.run("job", "cancel", p.analyst.job("job", "extend", variants[1].ID, "--shards", "200000000").ID)
 	p.analyst.run("sweep", "stop", "s", "--shards", "8")
-	if job := p.analyst.job("status", wanted); job.State != client.Paused {
-		t.Errorf("the extension is %s", job.State)
+	shorter := must(p.analyst.Status(t.Context(), wanted)).StoppedAs
+	p.analyst.run("sweep", "table", "s", "--wait")
+	variants, _, err := p.analyst.Sweep(t.Context(), "s")
+	if err != nil || variants[1].ID != shorter || variants[1].State != client.Sealed || variants[1].Shards != 8 {
+		t.Errorf("the extension has handed its work to %q, and the sweep is %+v: %v", shorter, variants, err)
 	}
 }
