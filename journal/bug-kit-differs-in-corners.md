@@ -10,7 +10,10 @@ This bug is open.
 |---|---|---|
 | reads `-nan` into a `float`, or with `strtod` | keeps the sign | drops it |
 | asks `errno` after `sqrt(-1)`, `log`, `exp` or `pow` | finds an error | finds none |
-| asks `errno` after `strtod` has read nothing | finds none | finds `EINVAL` |
+| asks `errno` after `strtod` or `strtol` has read nothing | finds none | finds `EINVAL` |
+| calls `rand` or `random` | gets one series | gets another |
+| gives `strftime` one of GNU's extras, such as `%k` or `%^b` | gets the text | gets none |
+| scans with `%5c` where two letters are left | gets those | gets no match |
 | reads through a null pointer | crashes | reads zeros |
 | has a stray `%` in a format, or prints a buffer into itself, which C leaves undefined | mostly gets what it meant | loses text |
 
