@@ -127,3 +127,26 @@ func TestARestoreNamesASetThatHasLostItsRecordOrItsReports(t *testing.T) {
 		}
 	}
 }
+
+func TestALostOwnerCostsItsMachinesAndNoJob(t *testing.T) {
+	r := newAuditedRig(t)
+	job := r.mustComplete(r.add("", "a", 2), "")
+	r.must(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(r.ids["ann"]), Banned: true}}})
+	banned, honest := r.ledger.Worker(r.ids["ann"]).PublicKey(), r.ledger.Worker(r.ids["bob"]).PublicKey()
+	if harm := r.loseRecords('o', 'o'); !slices.Contains(harm.Records, "machines") || len(harm.Jobs)+len(harm.Spoilt) > 0 || !r.ledger.Job(job).Sealed() {
+		t.Errorf("the job is %v, and the harm %+v", r.ledger.Job(job).State(), harm)
+	}
+	if slices.ContainsFunc(r.ledger.Workers(), (*ledger.Worker).MayVote) {
+		t.Error("a machine could confirm the votes of another of its owner's")
+	}
+	if !r.ledger.KeyBanned(banned) || r.ledger.KeyBanned(honest) || r.ledger.WorkerByKey(honest) != nil {
+		t.Error("the banned machine can join again, or an honest one cannot")
+	}
+	for _, name := range []string{"di", "ed", "flo"} {
+		r.enrol(name, "", true)
+	}
+	later := r.add("", "b", 2)
+	if r.compute(later, 2, "right", "di", "ed", "flo"); r.ledger.Job(later).Accepted() != 2 {
+		t.Error("new machines cannot work")
+	}
+}

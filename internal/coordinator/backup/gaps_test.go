@@ -56,7 +56,7 @@ func TestALostRecordCostsAtMostItsOwnJob(t *testing.T) {
 			return store, harm, err
 		}
 		store, harm, err := salvage()
-		if isVital := strings.ContainsAny(key[:1], "mo"); isVital != (err != nil) {
+		if isVital := key == "m"; isVital != (err != nil) {
 			t.Fatalf("without %q: %v", key, err)
 		} else if !strings.ContainsAny(key[:1], "CXklprv") {
 			continue
@@ -95,7 +95,7 @@ func TestAJobSurvivesAnyRunOfLostRecordsOrIsNamed(t *testing.T) {
 		for _, count := range []int{1, 3, 12} {
 			lost := keys[from:min(from+count, len(keys))]
 			gaps := keyvalue.Gaps{{From: []byte(lost[0]), To: keyvalue.After([]byte(lost[len(lost)-1]))}}
-			if gaps.Touch([]byte("m")) || gaps.Touch([]byte("o")) {
+			if gaps.Touch([]byte("m")) {
 				continue
 			}
 			for _, donors := range [][]func(func(key, value []byte)){nil, {donor}} {

@@ -18,8 +18,8 @@ import (
 
 // linkedKinds names in words the kinds of record that this can make up for.
 var linkedKinds = map[byte]string{
-	accountKind: "accounts", invitationKind: "invitations", workerKind: "machines", requestKind: "answered requests", setKind: "sets", jobKind: "jobs",
-	blobKind: "files", uploadKind: "files", packKind: "files", subtreeKind: "outputs", batchKind: "outputs", crateKind: "outputs",
+	accountKind: "accounts", invitationKind: "invitations", workerKind: "machines", ownerKind: "machines", requestKind: "answered requests",
+	setKind: "sets", jobKind: "jobs", blobKind: "files", uploadKind: "files", packKind: "files", subtreeKind: "outputs", batchKind: "outputs", crateKind: "outputs",
 }
 
 // A donor visits the records of another state of the same pool, in order.
@@ -71,7 +71,7 @@ func patchRecords(store Draft, gaps keyvalue.Gaps, donors []donor) (patches, err
 	p.earlierJobs, p.deleted, p.disputes = map[uint64]bool{}, map[uint64]bool{}, map[uint64]*schema.Verdict{}
 	p.liftedAt = map[uint64]uint64{}
 	// Each step reads what the last has written.
-	for _, step := range []func(Writer) error{p.readJobs, p.takeJobs, p.takeTheirRecords, p.dropOrphans, p.replaceJobs, p.replaceWorkers} {
+	for _, step := range []func(Writer) error{p.readJobs, p.takeJobs, p.takeTheirRecords, p.dropOrphans, p.replaceJobs, p.replaceWorkers, p.replaceOwners} {
 		var err error
 		if failed := store.Change(func(w Writer) { err = step(w) }); failed != nil || err != nil {
 			return p.patches, cmp.Or(failed, err)
@@ -243,11 +243,43 @@ func (p *patcher) replaceWorkers(w Writer) error {
 	}
 	for id := uint64(1); id <= count; id++ {
 		if key := numberKey(workerKind, id); p.gaps.Have(key) {
-			nobodys := contract.HashOf(key)
-			w.Set(key, marshal(&schema.Worker{PublicKey: nobodys[:], Name: "(lost with a damaged disk)", Left: true}))
-			p.lostWorkers = append(p.lostWorkers, WorkerID(id))
+			p.replaceWorker(key, 0, w)
 		}
 	}
+	return err
+}
+
+const lostName = "(lost with a damaged disk)"
+
+func (p *patcher) replaceWorker(key []byte, owner uint32, w Writer) {
+	nobodys := contract.HashOf(key)
+	w.Set(key, marshal(&schema.Worker{PublicKey: nobodys[:], Owner: owner, Name: lostName, Left: true}))
+	p.lostWorkers = append(p.lostWorkers, WorkerID(serialIn(key)))
+}
+
+// replaceOwners keeps the others' ids too. A lost owner's machines count as lost, since its next
+// one will make a new owner of the same name, and the two would confirm each other's votes.
+func (p *patcher) replaceOwners(w Writer) error {
+	var count uint64
+	err := errors.Join(
+		p.store.Scan([]byte{ownerKind}, func(key, _ []byte) error { count = serialIn(key) + 1; return nil }),
+		loader(workerKind, func(key []byte, r *schema.Worker) error {
+			if p.gaps.Have(numberKey(ownerKind, uint64(r.Owner))) && !p.gaps.Have(key) {
+				p.replaceWorker(key, r.Owner, w)
+				if r.Banned {
+					p.pool.BannedKeys = append(p.pool.BannedKeys, r.PublicKey)
+				}
+			}
+			count = max(count, uint64(r.Owner)+1)
+			return nil
+		})(p.store),
+	)
+	for id := range count {
+		if key := numberKey(ownerKind, id); p.gaps.Have(key) {
+			w.Set(key, marshal(&schema.Owner{Name: lostName}))
+		}
+	}
+	w.Set([]byte{poolKind}, marshal(p.pool))
 	return err
 }
 

@@ -68,7 +68,7 @@ func WidenGaps(gaps keyvalue.Gaps, store Writer) (wide keyvalue.Gaps) {
 
 // Salvage makes a store with gaps fit to load. Each donor visits the records of another state of the same pool.
 func Salvage(store Draft, gaps keyvalue.Gaps, donors []func(visit func(key, value []byte))) (harm Harm, err error) {
-	if gaps.Have([]byte{poolKind}) || gaps.Touch([]byte{ownerKind}) {
+	if gaps.Have([]byte{poolKind}) {
 		return harm, errRecordsLost
 	}
 	var patched patches
