@@ -13,6 +13,8 @@
 | Go by the host's name everywhere | A container has a new name in each run, a shared folder has many hosts, and a Mac's name changes with its network. Each run would be computed afresh. |
 | Go by the file system's id | A clone has that too. |
 | Leave a new mark on the pool and in the folder at each run | That finds only the second of the two to run. If the clone runs first, the original's jobs are in its set all the same. |
+| Take a folder for a copy wherever its machine is unknown | It was tried. In a container, on macOS and on Windows a study could then never be resumed, and the known bug's test still failed. |
+| Go by the host's name on Windows | A virtual desktop mounts one profile's disk under another name each day. |
 | **Go by the machine, outside containers and on local disks** | Chosen. |
 
 **Cost.** A study is computed afresh if its Linux host is renamed, or its disk moves to another host. Its earlier set stays on the pool.

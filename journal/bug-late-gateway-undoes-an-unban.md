@@ -8,6 +8,6 @@
 
 **Fix.** Each ban and each lifting has a stamp too. A repeated ban keeps its own, and none is repeated over a later stamp.
 
-**Cost.** About 45 bytes in the pool's record for each machine that has ever been banned. A ban that is lifted before the pool has version 6 of the rules gets no stamp.
+**Cost.** About 45 bytes in the pool's record for each machine that has ever been banned. A ban that is lifted before the pool has version 6 of the rules [gets no stamp](bug-lifted-ban-returns-in-mid-upgrade.md).
 
 **Test.** `TestAListUndoesNoLaterPardonAndRepeatsALaterBan`, in `internal/pool/ledger`.
