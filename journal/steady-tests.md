@@ -52,3 +52,14 @@ Whole packages, and the scenarios, were later run in a loop on crowded cores.
 | A page did not open | The scenario gave `tidepool web` a fixed two seconds to listen | Test |
 | A job could not be paused | Its long shard had ended last, so it was sealed | Test |
 | Drains never gave the lead to one coordinator | The two others passed it between them | Test |
+
+## The order of the checks
+
+Once every test ran afresh, and over a hundred were added, a run came near 25 minutes. These changes shorten it.
+
+| Change | Why |
+|---|---|
+| The slowest packages start first | Go starts packages in the order of their names, so the machine stood idle while the last ones ran. |
+| The Windows build, the build without cgo and the operator's guide run beside the main tests, on a quarter of the cores | They keep few cores busy, but their agents starve on shared ones. |
+| The known bugs come last, on two cores each | Some overload a pool on purpose. |
+| The two known bugs that only compute take idle time on any core | On two cores, one of them took 206 s of that stage's 213. |
