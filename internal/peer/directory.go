@@ -28,6 +28,8 @@ type Directory struct {
 	keys             string
 	configured, dirs []string
 	log              *slog.Logger
+	// reused says that a folder had the notes of a pool with other keys.
+	reused bool
 	// saving is held while files are written, which mu never is.
 	saving sync.Mutex
 	saved  map[string]attempt // by path
@@ -65,6 +67,7 @@ func (d *Directory) read(dir string) {
 	var noted timeline.Timeline
 	read, err := fmt.Sscan(strings.Join(words, " "), &keys, &noted.First, &noted.Epoch, &settings)
 	if err == nil && keys != d.keys {
+		d.reused = true
 		return
 	} else if err == nil {
 		d.receipts = union(d.receipts, words[read:])
@@ -150,7 +153,14 @@ func (d *Directory) HearLeader(addresses []string, line timeline.Timeline) error
 func (d *Directory) saveTimeline() {
 	d.mu.Lock()
 	words := append([]string{d.keys, fmt.Sprint(d.timeline.First), fmt.Sprint(d.timeline.Epoch), d.settings()}, d.receipts...)
+	var list []string
+	if len(d.revocations) > 0 {
+		list = []string{d.revocations[0].Digest, d.revocations[0].Signed}
+	}
 	d.mu.Unlock()
+	if d.reused { // first, or the next start would take the other pool's list for this one's
+		d.save(revocationsFile, list)
+	}
 	d.save(timelineFile, words)
 }
 
@@ -158,8 +168,8 @@ func (d *Directory) saveTimeline() {
 func (d *Directory) save(file string, words []string) {
 	for _, dir := range d.dirs {
 		path := filepath.Join(dir, file)
-		last := d.saved[path]
-		if last.failed == nil && slices.Equal(last.words, words) {
+		last, tried := d.saved[path]
+		if tried && last.failed == nil && slices.Equal(last.words, words) {
 			continue
 		}
 		err := atomicfile.Write(path, []byte(strings.Join(words, "\n")+"\n"), 0o600)

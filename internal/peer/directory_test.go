@@ -115,3 +115,26 @@ func (silentLeader) RoundTrip(r *http.Request) (*http.Response, error) {
 	<-r.Context().Done()
 	return nil, r.Context().Err()
 }
+
+func TestAListFromUnderOtherKeysNeverPassesForThisPools(t *testing.T) {
+	settings, data := t.TempDir(), t.TempDir()
+	follow := func(keys string, dirs ...string) *Directory {
+		d := OpenDirectory(keys, nil, slog.New(slog.DiscardHandler), dirs...)
+		if err := d.HearLeader([]string{"c1"}, timeline.Timeline{Epoch: 7, First: 7}); err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	follow("old", settings).save(revocationsFile, []string{"digest", "theirs"})
+	follow("new", settings)
+	if held := follow("new", settings).revocations; len(held) > 0 {
+		t.Errorf("after a restart it holds %v", held)
+	}
+
+	follow("old", settings).save(revocationsFile, []string{"digest", "theirs"})
+	follow("new", data).save(revocationsFile, []string{"digest", "ours"})
+	follow("new", settings, data)
+	if held := follow("new", settings, data).revocations; !slices.Equal(held, []Revocations{{"digest", "ours"}}) {
+		t.Errorf("with its own list in one folder, it holds %v", held)
+	}
+}
