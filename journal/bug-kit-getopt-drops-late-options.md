@@ -8,6 +8,8 @@
 
 **Fix.** The kit wraps it, and moves each option before the names. It leaves a model's own `getopt` alone, and that of a model which asks for plain POSIX, as Linux does. To call `getopt_long` instead would have clashed with a model's own `optind`.
 
+**What failed.** The first fix moved an option at once. The tester showed that a model which takes a second value by `args[optind++]` then got the file's name. Linux moves them only at the next call, and so does the kit now. WASI's `getopt_long` had that fault too, and is wrapped as well.
+
 **Cost.** A model must be built again, and gets a new hash.
 
-**Test.** `TestOptionsAreFoundAsOnLinux`, in `kit`, compares 3,000 seeded command lines with the native build.
+**Test.** `TestOptionsAreFoundAsOnLinux`, in `kit`, compares 8,000 seeded command lines with the native build.

@@ -1,28 +1,63 @@
-/* Lets getopt find an option after a file's name, as in `model town.cfg -r 140`. Linux's does, and WASI's stops at the name. */
+/* Lets getopt find an option after a file's name, as in `model town.cfg -r 140`. Linux's does, and WASI's stops at the name.
+ * The names that were passed over move behind an option only at the next call, since a model may take more values by args[optind++]. */
 #include <string.h>
 
-/* These are weak, so that a model may bring its own getopt, or variables of these names. Only the library's has the last. */
-__attribute__((weak)) int __real_getopt(int, char *const *, const char *);
-__attribute__((weak)) extern int optind, __optpos;
+struct option;
+
+/* These are weak, so that a model may bring its own getopt, or variables of these names. Only the library's has __optpos. */
+#define WEAK __attribute__((weak))
+WEAK int __real_getopt(int, char *const *, const char *);
+WEAK int __real_getopt_long(int, char *const *, const char *, const struct option *, int *);
+WEAK int __real_getopt_long_only(int, char *const *, const char *, const struct option *, int *);
+WEAK extern int optind, __optpos;
+WEAK extern char *optarg;
+
+static int names_start, names_end;
+
+/* Moves the names up to optind, past the options that have been used since. */
+static void move_names(char **args) {
+	if (names_end > optind) /* The model has begun again. */
+		names_start = names_end = optind;
+	for (; names_end < optind; names_start++, names_end++) {
+		char *used = args[names_end];
+		memmove(args + names_start + 1, args + names_start, (names_end - names_start) * sizeof *args);
+		args[names_start] = used;
+	}
+}
+
+/* Returns getopt's answer, or 0 if the library is to read on at optind. */
+static int pass_names(int count, char **args, const char *letters) {
+	if (!&__optpos)
+		return 0;
+	if (optind == 0) /* which asks for a new start */
+		optind = 1, __optpos = names_start = names_end = 0;
+	if (optind > count) /* as the library leaves it if a value is missing */
+		optind = count;
+	if (letters[0] == '-' && optind < count && strcmp(args[optind], "-") == 0) {
+		optarg = args[optind++];
+		return 1;
+	}
+	if (letters[0] == '+' || letters[0] == '-')
+		return 0;
+	move_names(args);
+	while (optind < count && (args[optind][0] != '-' || args[optind][1] == '\0'))
+		names_end = ++optind;
+	if (optind < count && strcmp(args[optind], "--") != 0)
+		return 0;
+	optind += optind < count;
+	move_names(args);
+	optind = names_end = names_start;
+	return -1;
+}
 
 int __wrap_getopt(int count, char **args, const char *letters) {
-	if (!&__optpos || letters[0] == '+' || letters[0] == '-')
-		return __real_getopt(count, args, letters);
-	if (optind == 0) /* which asks for a new start */
-		optind = 1, __optpos = 0;
-	int first_name = optind, option = optind;
-	while (option < count && (args[option][0] != '-' || args[option][1] == '\0'))
-		option++;
-	if (option >= count)
-		return -1;
-	optind = option;
-	int letter = __real_getopt(count, args, letters);
-	/* What that has used up moves before the names. */
-	for (; option < optind && option < count; option++, first_name++) {
-		char *used = args[option];
-		memmove(args + first_name + 1, args + first_name, (option - first_name) * sizeof *args);
-		args[first_name] = used;
-	}
-	optind = first_name;
-	return letter;
+	return pass_names(count, args, letters) ?: __real_getopt(count, args, letters);
+}
+
+int __wrap_getopt_long(int count, char **args, const char *letters, const struct option *options, int *index) {
+	return pass_names(count, args, letters) ?: __real_getopt_long(count, args, letters, options, index);
+}
+
+int __wrap_getopt_long_only(int count, char **args, const char *letters, const struct option *options, int *index) {
+	return pass_names(count, args, letters) ?: __real_getopt_long_only(count, args, letters, options, index);
 }

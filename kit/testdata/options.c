@@ -1,6 +1,6 @@
 // Reads seeded command lines with getopt, and prints a hash of the options and the names that it got.
+#include <getopt.h>
 #include <stdio.h>
-#include <unistd.h>
 
 static unsigned state = 1, hash;
 
@@ -16,18 +16,23 @@ static void note(const char *text) {
 }
 
 int main(void) {
-	char *words[] = {"town.cfg", "report", "140", "-", "--", "-r", "-r5", "-v", "-vr", "-vv", "-x"};
-	const char *letters[] = {"r:v", ":r:v", "+r:v"};
+	char *words[] = {"town.cfg", "report", "140", "-", "--", "-r", "-r5", "-v", "-vr", "-vv", "-x", "-p", "--rain"};
+	const char *letters[] = {"r:vp", ":r:vp", "+r:vp", "-r:vp"};
+	const struct option rain[] = {{"rain", required_argument, NULL, 'r'}, {0}};
 	opterr = 0;
-	for (int i = 0; i < 3000; i++) {
+	for (int i = 0; i < 8000; i++) {
 		char *args[9] = {"model"};
 		int count = 1 + draw(7), letter;
 		for (int at = 1; at < count; at++)
 			args[at] = words[draw(sizeof words / sizeof *words)];
-		args[count++] = "last";
+		if (draw(4))
+			args[count++] = "last";
 		optind = 0;
-		while ((letter = getopt(count, args, letters[i % 3])) != -1)
-			note(letter == 'r' ? optarg : (char[]){letter, 0});
+		while ((letter = i % 8 < 4 ? getopt(count, args, letters[i % 4]) : getopt_long(count, args, letters[i % 4], rain, NULL)) != -1) {
+			note(letter == 'r' || letter == 1 ? optarg : (char[]){letter, 0});
+			if (letter == 'p' && optind < count) // whose value the model takes itself
+				note(args[optind++]);
+		}
 		note("names");
 		for (int at = optind; at < count; at++)
 			note(args[at]);
