@@ -88,6 +88,8 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"id,rain\nTotal,31\na,12\nb,9\nc,9\n":                    "row 2 looks like a row of totals",
 		"id,rain\na,4\nb,8\nc,9\nAverage,7\nMin,4\nMax,9\n":      "row 5 looks like a row of averages",
 		"id,rain\na,4\nb,5\nc,90\nMax,90\nMean,33\nStd dev,49\n": "row 6 looks like a row of averages",
+		"id,rain\na,4\nb,8\nc,9\nAverage rain,7\n":               "row 5 looks like a row of averages",
+		"id,rain\na,4\nb,8\nc,9\nMax,9\nMin,4\n":                 "row 6 and one above it look like the least and the greatest",
 		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":            "row 2: a quote mark joins",
 		"rain,note\n40,\"old\n50, pipe of 12\"\n":                "row 2: a quote mark joins",
 		"rain,from\n1,gauge\n2,\"\n4,\"\n":                       "row 3: a quote mark joins",
@@ -141,7 +143,8 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 	}
 	for _, text := range []string{"season,x\nwinter,10\nspring,20\nsummer,30\n", "x,breach\n5,none\n5,partial\n5,total\n", "x,note\n10,light\n20,usual\n30,\n",
 		"pumps,x\nall pumps,3\ntwo pumps,2\none pump,1\n", "year,x\ndry,10\nwet,30\naverage,20\n", "tide,x\nlow,1\nhigh,3\nspring,4\nmean,2\n", "breach,x\ntotal,100\npartial,50\nnone,0\n",
-		"year,x\ndry,5\naverage,5\nwet,5\ndry,5\naverage,5\nwet,5\n", "tide,x\nmin,1\nlow,2\nhigh,4\nmean,3\nmax,5\n"} {
+		"year,x\ndry,5\naverage,5\nwet,5\ndry,5\naverage,5\nwet,5\n", "tide,x\nmin,1\nlow,2\nhigh,4\nmean,3\nmax,5\n",
+		"run,x\na,5\nb,5\nc,5\nmin,5\nmax,5\n", "run,x\na,2\nb,3\nc,4\nmin,1\nmax,4\n", "tide,x\nlow,1\nmid,2\nhigh,3\nmean high water,2\n"} {
 		if _, err := rowsOf(text, "{x}"); err != nil {
 			t.Errorf("%q gave %v", text, err)
 		}

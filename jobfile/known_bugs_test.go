@@ -19,6 +19,12 @@ func TestKnownBug_unknown_total_runs_as_a_case(t *testing.T) {
 	if _, err := rowsOf(cases+"Average,71\n", "{rain}"); err == nil {
 		t.Error("their average by area runs as a fourth")
 	}
+	if _, err := rowsOf(cases+"Source: Met Office,\n", "{rain}"); err == nil {
+		t.Error("a footnote runs as a fourth")
+	}
+	if _, err := rowsOf("rain,n\nmm,-\n40,0.03\n90,0.05\n", "{n}"); err == nil {
+		t.Error("a row of units runs as a case")
+	}
 }
 
 func TestKnownBug_column_of_units_passes_as_names(t *testing.T) {

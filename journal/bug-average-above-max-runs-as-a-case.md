@@ -6,10 +6,10 @@
 
 **Cause.** Only the last row was judged, with no allowance for rounding, and the mean left zeros out.
 
-**Fix** (`jobfile/averages.go`). Rows such as Min and Max count neither towards the mean nor as cases below it. Zeros count, and both kinds of row may be rounded.
+**Fix** (`jobfile/averages.go`). Rows such as Min and Max count neither towards the mean nor as cases below it. Zeros count, and both kinds of row may be rounded. The tester then showed a label `Average rain`, and Min and Max with no average. Both are now refused too, the second only if those rows hold just the least and the greatest of a column.
 
 **Not chosen.** To judge every row would refuse a table with a dry, an average and a wet year for each of several sites.
 
-**Cost.** A last case that is called `average` and holds the rounded mean of three or more must be moved. [Other such rows](bug-unknown-total-runs-as-a-case.md) still run.
+**Cost.** Checking a table of two million rows takes up to a third longer. A last case that is called `average` and holds the rounded mean of three or more must be moved. [Other such rows](bug-unknown-total-runs-as-a-case.md) still run.
 
 **Test.** `TestAnUnclearTableIsRefusedWithItsCause`, in `jobfile`.
