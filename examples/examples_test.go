@@ -64,7 +64,7 @@ func TestPi(t *testing.T) {
 
 func TestHeat(t *testing.T) {
 	// Given -O2 itself, clang would also run whatever wasm-opt is on the PATH.
-	row := firstOutput(t, "heat", "clang-19", "--target=wasm32-wasi", "-Xclang", "-O2", "-msimd128", "heat.c")
+	row := firstOutput(t, "heat", "clang-19", "--target=wasm32-wasi", "-Xclang", "-O2", "-msimd128", "-Wl,--stack-first,-z,stack-size=1048576", "heat.c")
 	// One spot alone would have cooled to 1000 ÷ (2π × 200), or 0.8 degrees.
 	if hottest := math.Float64frombits(binary.LittleEndian.Uint64(row)); hottest < 0.79 || hottest > 20*0.8 {
 		t.Errorf("the hottest cell is at %v", hottest)

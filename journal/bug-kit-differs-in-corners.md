@@ -17,6 +17,8 @@ This bug is open.
 | reads through a null pointer | crashes | reads zeros |
 | has a stray `%` in a format, or prints a buffer into itself, which C leaves undefined | mostly gets what it meant | loses text |
 
+Two more fail the shard, with a message: C++'s `>>` on a number that touches a unit, as in `3.0ft`, and a rare conversion in `strptime`, such as `%U`.
+
 **Cause.** A kernel has another C library, and WebAssembly has no guard page. WebAssembly also leaves the sign of a NaN to the machine at each conversion, so the sandbox must drop it for machines to agree.
 
 **What was tried.** The kit keeps the sign for `%lf`, but cannot for a `float`, which is converted again to be printed. A check of null pointers [missed `p[5]`, and stopped sound models](bug-kit-seals-a-model-past-its-memory.md). The others were not tried.

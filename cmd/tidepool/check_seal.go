@@ -73,6 +73,6 @@ func writeSealCheck(w io.Writer, check client.SealCheck) {
 
 func writeTwoVotes(w io.Writer, shards *uint64) {
 	if shards != nil && *shards > 0 {
-		writeField(w, "two votes", count(*shards)+" shards rest on two votes, until idle machines have given them a third")
+		writeField(w, "two votes", count(*shards)+" shards rest on two votes, until the pool's checks have given them a third")
 	}
 }

@@ -101,7 +101,7 @@ func describeSecondEngine(e *client.SecondEngine) string {
 	case len(e.Faulty) > 0:
 		return fmt.Sprintf("%s gets this kernel wrong, so its votes do not count", cli.Line(strings.Join(e.Faulty, " and ")))
 	case e.Left > 0:
-		return fmt.Sprintf("it has confirmed %s shards, and idle machines have %s more to check", count(e.Confirmed), count(e.Left))
+		return fmt.Sprintf("it has confirmed %s shards, and has %s more to check", count(e.Confirmed), count(e.Left))
 	}
 	return fmt.Sprintf("it has confirmed %s shards", count(e.Confirmed))
 }

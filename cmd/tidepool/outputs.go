@@ -67,7 +67,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
 		if _, isFiles := job.Outputs[name].Digest(); isFiles && format != ".json" {
-			cmd.PrintErrf("note: %s is left out, since it is kept as files: --files FOLDER saves those\n", name)
+			cmd.PrintErrf("note: %s is left out, since it is kept as files: --files FOLDER saves those of a sealed or screened job\n", name)
 			delete(job.Outputs, name)
 		}
 	}

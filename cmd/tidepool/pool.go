@@ -52,7 +52,7 @@ func newPoolCommand() *cobra.Command {
 				return show(cmd, writePool)(pool.SetOldestAgent(cmd.Context(), version))
 			}),
 		poolCommand("found", "Start a new pool whose permit from `tidepool init` is missing", "tidepool pool found", ask((*client.Client).Found, writePool)),
-		poolCommand("idle-checks on|off", "Say whether idle machines check sealed jobs; off spares their power", "tidepool pool idle-checks off",
+		poolCommand("idle-checks on|off", "Say whether machines check sealed jobs, which can slow a busy pool", "tidepool pool idle-checks off",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				if args[0] != "on" && args[0] != "off" {
 					return fmt.Errorf("say on or off, not %.40q", args[0])

@@ -35,7 +35,7 @@ func describeEngineFault(l *ledger.Ledger, fault *schema.EngineFault) string {
 	text := fmt.Sprintf("%v is faulty: on %v of job %s it repeats an answer that the interpreter contradicts",
 		engine, ledger.SpanOf(&schema.Vote{Start: fault.Start, Level: fault.Level}), ledger.JobName(fault.Job))
 	if earlier := l.SealsRestingOn(fault.Kernel, engine); earlier > 0 {
-		text += fmt.Sprintf(", and %d earlier seals of that kernel may rest on it: idle machines check every shard of those on another engine, as `tidepool status` shows", earlier)
+		text += fmt.Sprintf(", and %d earlier seals of that kernel may rest on it: the pool checks every shard of those on another engine, as `tidepool status` shows", earlier)
 	}
 	return text
 }
