@@ -1,9 +1,13 @@
-# Floods past a fit miss a breach
+# Floods past a fit missed a breach
 
-This bug is open. A tester, which was a model, found it. It is what is left of [a bounded fit's range](bug-bounded-fit-cuts-the-range.md): one ended at 436, for 1,874.
+A tester, which was a model, found it. It was what [the fix for a bounded fit's range](bug-bounded-fit-cuts-the-range.md) left: one ended at 436, for 1,874.
 
-**Cause.** The floods past the fit's end give each reach its median strength, so one that fails there in under half of the years holds in all.
+**Cause.** The floods past the fit's end gave each reach its median strength, so one that fails there in under half of the years held in all.
 
-**A fix to try.** Divide each of those floods by the reaches' chances, as a year is. None has been tried.
+**Fix.** Each of those peaks is divided by the reaches' chances, as a year is: one flood in which all hold, and four draws of each way to fail. A refit's average and return periods take all of them by their chances. That range now ends at 1,966, and the expected loss is 410 for 424.
 
-**Test.** `scenarios/known-bug-past-fit-misses-a-breach.py` is expected to fail.
+Each shard solves one of those floods, so that a job's rows are known beforehand and a large study's can be cut into several jobs. One shard for each peak would solve half as many floods, but its rows could pass an output's limit.
+
+**Cost.** Up to 64 more floods for each reach, only where refits go past the fit's end.
+
+**Test.** `TestARangePastItsFitTakesInTheBreaches`, which has two reaches. All three of its figures failed without the fix.

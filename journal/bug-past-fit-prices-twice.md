@@ -4,6 +4,6 @@ A tester, which was a model, found it in [the fix](bug-bounded-fit-cuts-the-rang
 
 **Cause.** The fix added all that its floods cost beyond the first, though the rarest years go a little past that one.
 
-**Fix.** A return period takes the larger of the years' loss and those floods'. The average still counts that short stretch twice, for the rare years that pass it.
+**Fix.** A return period takes the larger of the years' loss and those floods'. The average takes off what the years have already priced past the first flood. Until it did, a town whose floor lay in that short stretch had an expected loss of 1,736, for 827.
 
-**Test.** `TestARangePastItsFitEndsAtTheTownsValue`.
+**Tests.** `TestARangePastItsFitEndsAtTheTownsValue` and `TestTheExpectedLossPricesNoFloodPastAFitTwice`.

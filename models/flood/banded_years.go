@@ -31,14 +31,14 @@ type bandedYears struct {
 	shares []byBand    // of each band's years that lose at least each of those
 }
 
-// finer returns the chances of passing each band, from those of passing each mark. Between two marks, they fall by equal factors.
-func finer(marks []float64) (chances []float64) {
+// finer returns the chances of passing each of some bands between two marks, from those of passing each mark. They fall by equal factors.
+func finer(marks []float64, bands int) (chances []float64) {
 	for i, rarer := range marks[1:] {
 		factor := 0.0
 		if rarer > 0 { // a refit may put a mark past its largest flood
-			factor = portable.Pow(rarer/marks[i], 1.0/bandsPerMark)
+			factor = portable.Pow(rarer/marks[i], 1/float64(bands))
 		}
-		for band, chance := 0, marks[i]; band < bandsPerMark; band, chance = band+1, chance*factor {
+		for band, chance := 0, marks[i]; band < bands; band, chance = band+1, chance*factor {
 			chances = append(chances, chance)
 		}
 	}
@@ -111,15 +111,16 @@ func (b *bandedYears) periodLoss(chances *byBand, period int) float64 {
 func (r refits) reweigh(scenarios []Scenario) []refitted {
 	chances := make([]byBand, len(r.chances))
 	for refit := range chances {
-		limits := finer(r.chances[refit])
+		limits := finer(r.chances[refit], bandsPerMark)
 		for band := range peakBands {
 			from, to := stretch(limits, band)
 			chances[refit][band] = to - from
 		}
 	}
-	all, bands := make([]refitted, len(scenarios)), bandsOfYears(&scenarios[0], finer(r.marks))
+	all, bands := make([]refitted, len(scenarios)), bandsOfYears(&scenarios[0], finer(r.marks, bandsPerMark))
 	for i := range scenarios {
 		years := newBandedYears(&scenarios[i], bands)
+		all[i].pastMarks[0] = years.means[peakBands-1]
 		all[i].periodLosses = make([][]float64, len(scenarios[i].Losses))
 		for refit := range chances {
 			all[i].averages = append(all[i].averages, years.means.times(&chances[refit]))

@@ -73,7 +73,7 @@ func (s *ScenarioJobs) Solved() []*Job {
 		jobs = append(jobs, reach.jobs...)
 	}
 	for _, past := range s.pastFit {
-		jobs = append(jobs, past.floods)
+		jobs = append(jobs, past.floods...)
 	}
 	return jobs
 }

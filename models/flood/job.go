@@ -197,7 +197,8 @@ func memoryLimit(file jobFile, inputs map[string][]byte) uint64 {
 		if file.Args[0] == sim.Split {
 			flood *= 4
 		}
-		if need += flood; site.Runoff || file.Args[0] == sim.Full && len(site.Draws.Reaches) > 0 {
+		triesReaches := (file.Args[0] == sim.Full || file.Args[0] == sim.Beyond) && len(site.Draws.Reaches) > 0
+		if need += flood; site.Runoff || triesReaches {
 			need += site.River.Terrain.SnapshotBytes()
 		}
 	}

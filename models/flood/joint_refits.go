@@ -188,8 +188,22 @@ func (j *jointRefits) reweigh(scenarios []Scenario) []refitted {
 	}
 	for i := range scenarios {
 		all[i].highError = j.errorAtTop(scenarios[i].weighted, all[i].averages)
+		for peak := range j.gauges {
+			all[i].pastMarks[peak] = j.meanPastMarks(scenarios[i].weighted, peak)
+		}
 	}
 	return all
+}
+
+// meanPastMarks returns the mean loss of the years in which a peak passes its last mark, or zero if there are none.
+func (j *jointRefits) meanPastMarks(w *weightedYears, peak int) float64 {
+	var loss, weight float64
+	for _, t := range j.tails[peak] {
+		if t.band == sim.RecordMarks {
+			loss, weight = loss+w.years[t.year].value, weight+w.years[t.year].weight
+		}
+	}
+	return loss / cmp.Or(weight, 1)
 }
 
 // errorAtTop returns the standard error of an average under the refit that ends its range. That one may rest on a few

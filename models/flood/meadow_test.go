@@ -32,8 +32,38 @@ func TestASteadyFloodGoesOnWhileAMeadowFillsByMillimetres(t *testing.T) {
 	depthAfter := func(keys string) float64 {
 		return load(t, behindARoad(0, 0, "diameter = 0.9", keys), nil).Scenarios[0].Site.Solve(85).Depths()[1]
 	}
-	if got, want := depthAfter(""), depthAfter("hydraulics = { duration_hours = 96 }"); want < 0.2 || math.Abs(got-want) > 0.02 {
-		t.Errorf("the house has %.3f m of water, and %.3f m after 96 hours", got, want)
+	if got, want := depthAfter(""), depthAfter("hydraulics = { duration_hours = 400 }"); want < 0.2 || math.Abs(got-want) > 0.02 {
+		t.Errorf("the house has %.3f m of water, and %.3f m after 400 hours", got, want)
+	}
+}
+
+// checkMeadowFills wants it as deep as behind a wide culvert, since a steady flood brings it to the river's level through any.
+func checkMeadowFills(t *testing.T, culvert string) {
+	t.Helper()
+	depthBehind := func(culvert string) float64 {
+		return load(t, behindARoad(0, 0, culvert, ""), nil).Scenarios[0].Site.Solve(85).Depths()[1]
+	}
+	if got, want := depthBehind(culvert), depthBehind("diameter = 1.5, barrels = 6"); want < 0.2 || math.Abs(got-want) > 0.05 {
+		t.Errorf("the house has %.3f m of water, and %.3f m behind a wide culvert", got, want)
+	}
+}
+
+func TestASteadyFloodGoesOnForWeeksBehindANarrowCulvert(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	checkMeadowFills(t, "diameter = 0.3")
+}
+
+func TestASteadyFloodIsAdvisedOnlyWhatGivesItMoreTime(t *testing.T) {
+	t.Parallel()
+	for keys, want := range map[string]string{
+		"hydraulics = { duration_hours = 6 }":   "leave it out",
+		"hydraulics = { duration_hours = 240 }": "raise hydraulics.duration_hours, or give the inflow a hydrograph",
+		"":                                      "for a wide polder give the inflow a hydrograph",
+	} {
+		if got := steadyRemedy(&load(t, behindARoad(0, 0, "diameter = 0.3", keys), nil).Scenarios[0].Site.River); !strings.Contains(got, want) {
+			t.Errorf("with %q the advice is to %s", keys, got)
+		}
 	}
 }
 

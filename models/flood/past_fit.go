@@ -1,7 +1,9 @@
 package flood
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -10,9 +12,13 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// A pastFit has a gauge's record job, and a job of floods that are larger than any which its fit brings. A fit with a light tail
+// A pastFit has a gauge's record job, and the jobs of floods that are larger than any which its fit brings. A fit with a light tail
 // ends near its 1,000-year peak, and so do the study's years. Many refits go on from there, and no weighing of those years can price that.
-type pastFit struct{ record, floods *Job }
+type pastFit struct {
+	gauge  int
+	record *Job
+	floods []*Job
+}
 
 // refitsGoPast reports whether enough of a record's refits do so, and often enough, to move a range.
 func refitsGoPast(record *Job) bool {
@@ -38,44 +44,74 @@ func (p planner) solvePastFits(ctx context.Context, plan *Plan) error {
 			if err != nil {
 				return err
 			}
-			plan.Scenarios[i].pastFit = append(plan.Scenarios[i].pastFit, pastFit{record, jobs[0]})
+			plan.Scenarios[i].pastFit = append(plan.Scenarios[i].pastFit, pastFit{gauge, record, jobs})
 		}
 	}
 	return nil
 }
 
 func (p planner) solvePastFit(ctx context.Context, scenario *study.Scenario, gauge int, record *Job) ([]*Job, error) {
-	file := jobFile{Args: []string{sim.Beyond, strconv.Itoa(gauge)}, Seed: "none", Shards: sim.BeyondMarks, site: &scenario.Site, Outputs: map[string]output{
+	floods := sim.BeyondMarks * sim.FloodsPerPeak(len(scenario.Site.Draws.Reaches))
+	file := jobFile{Args: []string{sim.Beyond, strconv.Itoa(gauge)}, Seed: "none", Shards: uint64(floods), site: &scenario.Site, Outputs: map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(scenario.Site.Plots), Reduce: contract.Concat},
+		sim.ChanceOutput: {Type: contract.F64, Length: 1, Reduce: contract.Concat},
 	}}
 	peaks := sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: sim.BeyondMarks, Chosen: record.Result.Outputs[sim.BeyondOutput].Floats(0)}
-	job, err := p.writeAndRun(ctx, scenario.Name+"-past_fit"+strconv.Itoa(gauge+1), file,
+	return p.runInParts(ctx, scenario.Name+"-past_fit"+strconv.Itoa(gauge+1), file,
 		map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.LadderInput: sim.Encode(&peaks)})
-	return []*Job{job}, err
 }
 
-// addTo adds to each refit's losses what those floods cost beyond the first of them, which the years have priced.
-func (p pastFit) addTo(found *refitted, portfolio *damage.Portfolio, periods []PeriodLoss) {
-	ladder := pricedLadder{floods: make([]solved, sim.BeyondMarks)}
-	first := roughLoss(p.floods.Result.Outputs[sim.DepthsOutput].Floats(0)[1:], portfolio)
-	for row := range ladder.floods {
-		ladder.losses = append(ladder.losses, max(roughLoss(p.floods.Result.Outputs[sim.DepthsOutput].Floats(row)[1:], portfolio)-first, 0)/cents)
+// stepsPerPeak is how many steps lead from one solved peak to the next.
+const stepsPerPeak = 16
+
+// A pastLoss is that of a flood past a fit's end. Its share is of the years whose peaks lie in its step.
+type pastLoss struct {
+	step        int
+	share, loss float64
+}
+
+// losses returns those of every step, largest first, and the mean loss of the first peak.
+// Between two peaks, each way for the reaches to hold or fail goes evenly from its share and its part of the mean at one to those at the other.
+func (p pastFit) losses(portfolio *damage.Portfolio) (losses []pastLoss, first float64) {
+	var shares, parts []float64
+	for _, job := range p.floods {
+		depths := job.Result.Outputs[sim.DepthsOutput]
+		for row := range depths.Rows() {
+			share := job.Result.Outputs[sim.ChanceOutput].Float(row, 0)
+			shares, parts = append(shares, share), append(parts, share*roughLoss(depths.Floats(row)[1:], portfolio)/cents)
+		}
 	}
-	for refit := range found.averages {
-		chances := p.record.Result.Outputs[sim.BeyondOutput].Floats(1 + refit)
-		for mark, chance := range chances {
-			ladder.floods[mark].chance = chance
-		}
-		found.averages[refit] += total(ladder.parts(1))
-		for mark, chance := range chances {
-			const never = 1e-12 // which has a logarithm
-			ladder.floods[mark].chance = max(chance, never)
-		}
-		for row, period := range periods {
-			// The rarest years may have gone past the first flood too, so a sum would price that stretch twice.
-			if chance := 1 / float64(period.ReturnPeriod); chance < chances[0] {
-				found.periodLosses[row][refit] = max(found.periodLosses[row][refit], first/cents+ladder.lossOfChance(chance))
+	perPeak := len(shares) / sim.BeyondMarks
+	for step := range stepsPerPeak*(sim.BeyondMarks-1) + 1 {
+		peak, along := step/stepsPerPeak, (float64(step%stepsPerPeak)+0.5)/stepsPerPeak
+		for way := range perPeak {
+			from, to := peak*perPeak+way, min(peak+1, sim.BeyondMarks-1)*perPeak+way
+			between := func(values []float64) float64 { return values[from] + float64(along*(values[to]-values[from])) }
+			if share := between(shares); share > 0 {
+				losses = append(losses, pastLoss{step, share, between(parts) / share})
 			}
 		}
+	}
+	slices.SortStableFunc(losses, func(a, b pastLoss) int { return cmp.Compare(b.loss, a.loss) })
+	return losses, total(parts[:perPeak])
+}
+
+// addTo adds to each refit's losses what those floods cost beyond what the years have priced.
+// The rarest years may have gone past the first flood too, so a plain sum would price that stretch twice.
+func (p pastFit) addTo(found *refitted, portfolio *damage.Portfolio, periods []PeriodLoss) {
+	losses, first := p.losses(portfolio)
+	priced := max(first, found.pastMarks[p.gauge])
+	for refit := range found.averages {
+		limits := finer(p.record.Result.Outputs[sim.BeyondOutput].Floats(1+refit), stepsPerPeak)
+		average, passed, row := 0.0, 0.0, len(periods)-1
+		for _, flood := range losses {
+			from, to := stretch(limits, flood.step+1)
+			chance := float64(flood.share * (to - from))
+			average, passed = average+float64(chance*flood.loss), passed+chance
+			for ; row >= 0 && passed >= 1/float64(periods[row].ReturnPeriod); row-- {
+				found.periodLosses[row][refit] = max(found.periodLosses[row][refit], flood.loss)
+			}
+		}
+		found.averages[refit] += max(average-float64(limits[0]*priced), 0)
 	}
 }

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -8,6 +9,66 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
+
+// seaRefits returns 8,000 of a sea's, which no study has drawn.
+func seaRefits(shape float64, years int) []chance.Frequency {
+	return chance.Frequency{Family: chance.GEV, Location: 1.2, Scale: 0.15, Shape: shape}.Refits(chance.NewSource([32]byte{9}), 8000, years)
+}
+
+// The sea's fit ends at 1.95 m, where two dikes have just begun to fail. Neither ever fails in half of the years.
+func TestARangePastItsFitTakesInTheBreaches(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(5, 3, 50, func(x, y float64) float64 {
+		if x > 200 && int(y/50) == 1 {
+			return 4
+		}
+		return []float64{-3, -3, 1.2, 4, 0.5}[int(x/50)]
+	}, "shed,125,75,RES,0.2,20000,0\nsouth,225,25,RES,0,2000000,0\nnorth,225,125,RES,0,2000000,0\n", oneSeries+`years = 128
+sea = { edge = "west", level = "storm_m", location = 1.2, scale = 0.15, shape = 0.2, record_years = 30, calm_level = 0 }
+reach = [
+  { name = "south", ends = [[125, 25], [225, 25]], fragility = [[1.9, 0], [2.2, 0.45]], breach_width = 50, breach_hours = 0.1 },
+  { name = "north", ends = [[125, 125], [225, 125]], fragility = [[1.9, 0], [2.2, 0.3]], breach_width = 50, breach_hours = 0.1 },
+]
+`).Append("s.csv", "hours,storm_m\n0,0\n2,2\n2.5,2\n3,0\n").Replace("curves.csv", "structure,10,", "structure,1,")
+	const town = 2_000_000 // which any breach takes
+	var averages []float64
+	for _, refit := range seaRefits(0.2, 30) {
+		average := 0.0
+		for level := 1.41; level < 3.5; level += 0.02 {
+			loss := 20_000*min(level-1.4, 1) + (0.45+0.3)*min(max(level-1.9, 0)/0.3, 1)*town
+			average += (refit.Exceedance(level-0.01) - refit.Exceedance(level+0.01)) * loss
+		}
+		averages = append(averages, average)
+	}
+	got := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
+	if want := ord.MomentsOf(averages).Mean; !(math.Abs(*got.ExpectedAnnualLoss/want-1) < 0.2) {
+		t.Errorf("the expected loss is %.0f, want %.0f", *got.ExpectedAnnualLoss, want)
+	}
+	if want := rangeOf(averages).High; got.Range.High < want {
+		t.Errorf("the range ends at %.0f, under %.0f", got.Range.High, want)
+	}
+	// Over one refit in twenty fails a dike once in 1,000 years.
+	if top := got.Losses[len(headlinePeriods)-1].Range.High; top < town {
+		t.Errorf("the 1,000-year loss's range ends at %.0f, which is less than a breach costs", top)
+	}
+}
+
+// The sea's last mark is at 3.15 m, and the rarest years go a little further. The town loses all that it can just there.
+func TestTheExpectedLossPricesNoFloodPastAFitTwice(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(4, 3, 50, func(x, _ float64) float64 { return []float64{-3, 1.2}[int(x/100)] }, "shed,125,75,RES,0.2,100,0\ntown,175,75,RES,1.96,2000000,0\n", oneSeries+`years = 1000
+sea = { edge = "west", level = "storm_m", location = 1.2, scale = 0.15, shape = 0.02, record_years = 15, calm_level = 0 }
+`).Append("s.csv", "hours,storm_m\n0,0\n2,2\n3,2\n4,0\n").Replace("curves.csv", "structure,10,", "structure,0.02,")
+	want, refits := 0.0, seaRefits(0.02, 15)
+	for _, refit := range refits {
+		want += (100*refit.Exceedance(1.41) + 2_000_000*refit.Exceedance(3.17)) / float64(len(refits))
+	}
+	if got := *run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].ExpectedAnnualLoss; !(math.Abs(got/want-1) < 0.2) {
+		t.Errorf("it is %.0f, want %.0f", got, want)
+	}
+}
 
 // The sea's fit ends at 1.95 m, where the town's floor is. Its level is the same all over this small site.
 func TestARangeGoesOnPastTheEndOfItsFit(t *testing.T) {
@@ -18,7 +79,7 @@ flows = { unit = "m3/s", log_mean = -1, log_sd = 0.1, log_skew = 0, record_years
 correlation = { river_sea = 0 }`
 	lossAt := func(level float64) float64 { return 2000*max(level-1.4, 0) + 200_000*max(level-1.95, 0) }
 	var averages, rarest []float64
-	for _, refit := range (chance.Frequency{Family: chance.GEV, Location: 1.2, Scale: 0.15, Shape: 0.2}).Refits(chance.NewSource([32]byte{9}), 8000, 30) {
+	for _, refit := range seaRefits(0.2, 30) {
 		average := 0.0
 		for level := 1.4; level < 4; level += 0.01 {
 			average += refit.Exceedance(level+0.005) * (lossAt(level+0.01) - lossAt(level))

@@ -101,6 +101,8 @@ func widenedRange(refitted []float64, figure, standardError float64) *Range {
 type refitted struct {
 	averages     []float64
 	periodLosses [][]float64
+	// pastMarks is, for each gauge, the mean loss that those give a year which passes its last mark.
+	pastMarks [sim.MostPeaks]float64
 	// highError is the standard error of the average at the top of its range, in full mode.
 	highError float64
 }

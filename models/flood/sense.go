@@ -154,12 +154,9 @@ func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs, leeway
 // unsettled tells of the flood that was furthest from having settled. The scenario's site is on the solver's cells.
 func unsettled(s *study.Study, scenario *study.Scenario, which string, flood sizedBalance, deepest string) error {
 	river := &scenario.Site.River
-	sign, remedy := fmt.Sprintf("%.1f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)),
-		"raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
+	sign, remedy := fmt.Sprintf("%.1f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)), steadyRemedy(river)
 	if !river.Steady {
 		sign, remedy = "the peak has not passed", "go on with hydraulics.series until the water has fallen, or raise hydraulics.duration_hours"
-	} else if river.MostSeconds > river.Seconds {
-		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach or a wide polder set a longer hydraulics.duration_hours"
 	}
 	column, row := flood.RisingAt%river.Terrain.Columns*s.Subgrid, flood.RisingAt/river.Terrain.Columns*s.Subgrid
 	where := fmt.Sprintf("is rising by %.2f cm an hour near %s", 100*flood.Rising, s.Place(row*s.Frame.Columns+column))
@@ -172,4 +169,18 @@ func unsettled(s *study.Study, scenario *study.Scenario, which string, flood siz
 	}
 	return fmt.Errorf("%s: the %s: after %.3g hours of the flood of %.5g %s, %s, and the water %s; %s",
 		scenario.Name, which, flood.Seconds/3600, flood.size/s.Flow.SI, s.Flow.Name, sign, where, remedy)
+}
+
+// steadyRemedy says what can give a steady flood the time that it lacked.
+func steadyRemedy(river *hydro.River) string {
+	const hydrograph = "give the inflow a hydrograph, so that a flood lasts only as long as a real one"
+	switch hours := river.MostSeconds / 3600; {
+	case hours >= study.MaxHours:
+		return "widen the [[outflow]] or look for a dam, or for a wide polder " + hydrograph
+	case river.MostSeconds > river.Seconds:
+		return "widen the [[outflow]] or look for a dam, or for a very long reach or a wide polder set a longer hydraulics.duration_hours"
+	case hours < hydro.SettlingHours:
+		return "raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
+	}
+	return "raise hydraulics.duration_hours, or " + hydrograph
 }

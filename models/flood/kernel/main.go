@@ -27,8 +27,8 @@ func main() {
 		kernel.WriteF64(sim.TilesOutput, flood.Tiles()...)
 	case len(args) == 1 && args[0] == sim.Observed:
 		solveObserved()
-	case len(args) == 2 && args[0] == sim.Beyond:
-		solveBeyond(int(number(args[1])))
+	case len(args) == 3 && args[0] == sim.Beyond:
+		solveBeyond(int(number(args[1])), number(args[2]))
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -40,7 +40,7 @@ func main() {
 	case len(args) == 4 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])), number(args[3]))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, beyond GAUGE, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, split, unsplit, observed, beyond GAUGE FIRST, grid, maps MODE FIRST, record, fast YEARS, full YEARS COUNTERS FIRST")
 	}
 }
 
@@ -79,9 +79,13 @@ func solveObserved() {
 	kernel.WriteF64(sim.NearestOutput, flood.NearestLevels()...)
 }
 
-func solveBeyond(gauge int) {
-	hazard, peak := sim.NewHazard(read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput)), read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard()))
-	kernel.WriteF64(sim.DepthsOutput, hazard.SolveWithPeak(gauge, peak).Depths()...)
+func solveBeyond(gauge int, first uint64) {
+	site, row := read[sim.Site](sim.SiteInput), int(first+kernel.Shard())
+	perPeak := sim.FloodsPerPeak(len(site.Draws.Reaches))
+	peak := read[sim.Ladder](sim.LadderInput).Size(row / perPeak)
+	flood, share := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveWithPeak(gauge, peak, row%perPeak)
+	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+	kernel.WriteF64(sim.ChanceOutput, share)
 }
 
 func solveEvent() {

@@ -33,7 +33,7 @@ const (
 	Full    = "full"
 
 	Observed = "observed" // solves an Event for a row of DepthsOutput and of NearestOutput
-	Beyond   = "beyond"   // solves one peak of BeyondOutput for a row of DepthsOutput
+	Beyond   = "beyond"   // solves one flood of a peak of BeyondOutput, for a row of DepthsOutput and ChanceOutput
 )
 
 // The kernel's inputs.

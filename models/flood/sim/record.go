@@ -67,8 +67,15 @@ func (g *Gauge) DoubtBeyond(source chance.Source) (rows []float64) {
 	return rows
 }
 
-// SolveWithPeak floods the site with a peak at one of its gauges, of which the leading one is 0. All else is at its median.
-func (h *Hazard) SolveWithPeak(gauge int, peak float64) Flood {
+// strengthDraws is how many floods stand for each way in which the reaches may fail past a fit's end.
+const strengthDraws = 4
+
+// FloodsPerPeak returns into how many [Hazard.SolveWithPeak] divides a peak.
+func FloodsPerPeak(reaches int) int { return 1 + strengthDraws*reaches }
+
+// SolveWithPeak floods the site with a peak at one of its gauges, of which the leading one is 0. All else is at its median, but for the reaches.
+// They all hold in the peak's first flood, and each further one is a draw of one of the [WaysToFail]. The chance is that of the flood, given its peak.
+func (h *Hazard) SolveWithPeak(gauge int, peak float64, number int) (flood Flood, chance float64) {
 	d := &h.site.Draws
 	e := d.Likeliest(h.peaks.Gauge.Unit * h.fitted.Flow(2))
 	if gauge == 0 {
@@ -77,8 +84,28 @@ func (h *Hazard) SolveWithPeak(gauge int, peak float64) Flood {
 		e.Companions[gauge-1] = peak
 	}
 	e.Size *= h.peaks.Factor.Quantile(0.5)
-	for _, fragility := range d.Reaches {
-		e.Strengths = append(e.Strengths, fragility.Strength(0.5))
+	solve := h.site.withAnyStrengths(e, d.strengths(make([]float64, len(d.Reaches))), &h.room)
+	held, allHold := solve(nil), 1.0
+	var chances, uniforms []float64
+	for reach, fragility := range d.Reaches {
+		chances = append(chances, fragility.Chance(held.Breaches[reach].Load))
+		uniforms = append(uniforms, (float64((number+reach)%strengthDraws)+0.5)/strengthDraws)
+		allHold *= 1 - chances[reach]
 	}
-	return h.site.SolveEvent(e)
+	if number == 0 {
+		return held, allHold
+	}
+	ways, way := WaysToFail(chances, uniforms), (number-1)/strengthDraws
+	if way >= len(ways) { // some reaches cannot fail in this flood
+		return held, 0
+	}
+	return solve(d.strengths(ways[way].Draws)), ways[way].Chance / strengthDraws
+}
+
+// strengths returns those of the reaches, from a uniform draw for each.
+func (d *Draws) strengths(uniforms []float64) (levels []float64) {
+	for reach, u := range uniforms {
+		levels = append(levels, d.Reaches[reach].Strength(u))
+	}
+	return levels
 }

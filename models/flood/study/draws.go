@@ -161,7 +161,7 @@ func (l *loader) surgeShift(site *sim.Site) (err error) {
 	if len(ends) == 2 {
 		written = []any{ends[0], (ends[0] + ends[1]) / 2, ends[1]}
 	}
-	shift, err := spread(key, written, -maxHours, maxHours, func(hours float64) float64 { return float64(hours * hour) })
+	shift, err := spread(key, written, -MaxHours, MaxHours, func(hours float64) float64 { return float64(hours * hour) })
 	if err != nil {
 		return err
 	}

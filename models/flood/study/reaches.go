@@ -165,7 +165,7 @@ func (l *loader) breach(f reachFile, bed []float64) (hydro.Breach, error) {
 			return b, fmt.Errorf("breach_bottom is %v, but must lie between the ground at its higher end, %s, and the crest, %s", *f.BreachBottom, l.height(toe), l.height(b.Crest))
 		}
 	}
-	if err := checkBounds(bound{"breach_width", f.BreachWidth, 1, l.Length.about(widestBreach)}, bound{"breach_hours", hours, 0.01, maxHours}); err != nil {
+	if err := checkBounds(bound{"breach_width", f.BreachWidth, 1, l.Length.about(widestBreach)}, bound{"breach_hours", hours, 0.01, MaxHours}); err != nil {
 		return b, err
 	}
 	b.Links = l.linksOf(opening{middle, f.Ends, b.Width, b.Bottom, b.Crest}, bed)

@@ -64,8 +64,13 @@ func (l *loader) duration(river *hydro.River) error {
 			most = hydro.SettlingEnd(hours*hour) / hour
 			extendSeries(river)
 		}
+	} else if l.file.Sea != nil && l.file.Sea.Tide != "" {
+		return errors.New("sea.tide does not go with a steady flood, whose sea.level is a number; give the ordinary high tide as sea.calm_level instead, with no hydraulics.series, or name a column in sea.level")
 	} else if l.series != nil {
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
+	} else if l.file.hasCulverts() {
+		// Over a bank, a polder fills slowly only in a narrow range of sizes. Through a culvert it may take weeks in all of them.
+		most = MaxHours
 	}
 	if h.DurationHours != nil {
 		if !river.Steady && *h.DurationHours < hours {
@@ -74,11 +79,11 @@ func (l *loader) duration(river *hydro.River) error {
 		hours, most = *h.DurationHours, *h.DurationHours
 	}
 	river.Seconds, river.MostSeconds = hours*hour, most*hour
-	longestRamp := float64(maxHours)
+	longestRamp := float64(MaxHours)
 	if slices.ContainsFunc(l.file.inflows(), inflowFile.ramps) {
 		longestRamp = hours // or the inflow would never reach its peak
 	}
-	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
+	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, MaxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
 }
 
 // film sets the depth up to which a cell counts as dry.

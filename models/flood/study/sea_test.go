@@ -35,6 +35,14 @@ func TestSeriesFollowTheFloodsSize(t *testing.T) {
 	}
 }
 
+func TestATideBesideASteadySeaIsRefusedWithWhatToState(t *testing.T) {
+	site := brook.Coast().Replace("study.toml", `level = "storm_m"`, "level = 102").
+		Replace("study.toml", "location = 102.5\nscale = 0.25\nshape = -0.1\nrecord_years = 50\n", "")
+	if _, err := Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), "as sea.calm_level instead") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestWaterThatCannotBeRightIsRefused(t *testing.T) {
 	const toml = "study.toml"
 	roughness := "ncols 16\nnrows 9\nxllcorner 0\nyllcorner 0\ncellsize 100\n" + strings.Repeat("0.03 ", 16*9-1)

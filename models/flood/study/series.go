@@ -11,8 +11,8 @@ import (
 
 const (
 	hour = 3600
-	// maxHours is the longest flood.
-	maxHours = 1000
+	// MaxHours is the longest flood.
+	MaxHours = 1000
 	// maxRain, in metres a second, is above the most that has fallen in a minute.
 	maxRain = 2.5 / hour
 )
@@ -40,7 +40,7 @@ func (l *loader) readSeries() error {
 		return err
 	}
 	l.series = &columns{Table: t}
-	l.hours = l.series.numbers("hours", 0, maxHours)
+	l.hours = l.series.numbers("hours", 0, MaxHours)
 	for row := 1; row < len(l.hours); row++ {
 		if l.hours[row] <= l.hours[row-1] {
 			l.series.fail(t.Errorf(row, "hours must rise from row to row"))

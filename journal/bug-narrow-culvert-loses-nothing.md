@@ -1,0 +1,13 @@
+# A polder behind a narrow culvert lost nothing
+
+A tester, which was a model, found it in [the fix for a slow polder](bug-slow-polder-counts-as-settled.md). Behind a culvert of 0.3 m a study stated 0 ± 0, and 34,887 with floods of 700 hours. With culverts of 0.45 to 0.9 m it was refused.
+
+**Cause.** A steady flood ended at its 96th hour, and its later loss was taken 12 hours after that. The water had yet to reach a floor.
+
+**Fix.** In a study with a culvert, a steady flood that is still rising goes on for up to 1,000 hours, the longest that a study can ask for. Other studies keep 96: over a bank a polder fills slowly only in a narrow range of sizes, and such a flood would take ten times as long for little. [A yet slower rise](bug-trickle-fills-a-polder-unseen.md) is still missed.
+
+The refusal of an unsettled flood also advised leaving `duration_hours` out, even where that gives a flood less time. It now does so only under 96 hours.
+
+**Cost.** Only a flood that is still rising at its 96th hour runs longer, by up to ten times.
+
+**Tests.** `TestASteadyFloodGoesOnForWeeksBehindANarrowCulvert` failed without the fix, and `TestASteadyFloodIsAdvisedOnlyWhatGivesItMoreTime` has the advice. `TestASteadyFloodGoesOnWhileAMeadowFillsByMillimetres` took a flood of 96 hours for the settled one, which was 5 cm short. It now takes one of 400.
