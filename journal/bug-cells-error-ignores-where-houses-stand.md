@@ -8,4 +8,18 @@ This bug is partly open. A tester, which was a model, found it. A sloping valley
 
 **What is left.** With two to six houses, 6 of 20 random steep valleys still pass their error. In one the first halving moves the loss by 4%, and the second by 50%, which no single halving can show. `scenarios/known-bug-cells-error-ignores-where-houses-stand.py` is expected to fail.
 
+**Tried.** The water's slope across a cell can cancel what the smaller cells do to its level. So I solved each building in all four quarters of its cell, on those 20 valleys. The width is the median of the stated error over what cells of an eighth of the size do.
+
+| The error | Passed on cells of a quarter | Of an eighth | Width |
+|---|---|---|---|
+| As it is | 6 | 10 | 1.1 |
+| Plus how far the building's quarter is from the four's mean | 3 | 5 | 1.4 |
+| The mean's change and that distance, each doubled | 4 | 8 | 1.4 |
+| The worst quarter's | 3 | 4 | 1.5 |
+| Plus the whole spread of the four | 2 | 4 | 1.8 |
+| Twice as large everywhere | 1 | 3 | 1.9 |
+| At least 1.5 times what quartered cells do | 0 | 2 | not measured |
+
+None ends it, so none was kept. Those that use the quarters make four times the rows, which a study of 200,000 buildings could not hold. The last makes each compared flood eight times as dear.
+
 **Tests.** `TestTheErrorOfTheCellsFollowsWhereAHouseStandsWithOrWithoutALevee` and `TestTheErrorOfTheCellsTakesInHousesThatFirstFloodBetweenTwoComparedFloods`.

@@ -8,6 +8,6 @@ The coverage test showed it: that of the 25-year loss was 3 to 16 times what sma
 
 On its six sites in fast mode, the 25-year error is now 1.4 to 3.3 times what cells of a quarter of the size do. Far smaller ones do about a third more than those.
 
-Over 200 seeds every figure still holds in at least 91.7%. With sampling, the whole 25-year error is 1.9 to 5.6 times the usual miss, and 7 to 9 times on the site with two gauges and a breach, which has only 100 or 256 years.
+Over 200 seeds every figure still holds in at least 91.7%. With sampling, the whole 25-year error is 1.9 to 5.6 times the usual miss, and 7 to 9 times on the site with two gauges and a breach, which has only 100 or 256 years. That is [an open bug](bug-period-error-misjudges-a-breach.md).
 
 **Test.** `TestAReturnPeriodsErrorOfTheCellsIsNotFarTooWide`.

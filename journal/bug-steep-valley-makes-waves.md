@@ -16,7 +16,7 @@ These are 100 valleys under rain, each on its own cells and on a sub-grid, at th
 
 **What failed.** Less inertia for fast faces, surveying at every step, and noting the peaks at every step each left the spike. Viscosity at the usual step was unstable.
 
-**What is left.** A whole river that starts at once in one cell can still overshoot there: 4,000 m³/s in a cell of 8 m peaked at twice its level.
+**What it left.** A whole river that started at once in one cell could still overshoot there: 4,000 m³/s in a cell of 8 m peaked at twice its level. [That was fixed later](bug-abrupt-inflow-overshoots.md).
 
 **Cost.** Steps are 0.3 times as long while a bore runs. Three floods of `flood init --basin` took 3 to 27% more processor time, in one run each on a busy machine, and flooded the same area. A flood takes 4 bytes more for each cell. Steady floods keep their bits.
 

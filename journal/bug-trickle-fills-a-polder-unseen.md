@@ -2,7 +2,7 @@
 
 This bug is open. It is what [the fix for a narrow culvert](bug-narrow-culvert-loses-nothing.md) left, and the model that made that fix found it.
 
-**How it shows.** Behind a pipe of 0.1 m a house stays dry, though a river that never fell would bring it 0.41 m of water.
+**How it shows.** Behind a pipe of 0.1 m a house stays dry, though a river that never fell would bring it 0.41 m of water. A meadow of 15 ha that loses about 35,000 a year behind wide culverts states 14,940 ± 3,450 behind one of 0.2 m, and 334 ± 158 behind one of 0.15 m.
 
 **Cause.** A steady flood ends once nothing rises by 0.2 mm an hour, and at the latest after 1,000 hours.
 

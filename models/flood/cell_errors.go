@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -22,13 +23,22 @@ type cellErrors struct {
 	oftener        []float64 // the factor by which the chance of the flood's water falls
 
 	ladder pricedLadder
+	// breached is the years' own losses, if levees can fail. Those leap where the ladder's, whose levees hold, do not.
+	breached ord.WeightedRanking
 	// beyond multiplies what the finer cells do to one flood, to allow for those that were not compared.
 	beyond float64
 }
 
 // onFarSmaller takes the factor by which halving the cells changes a figure, and returns the share by which far
 // smaller ones do. The solver's error halves with the cells, so all further halvings together do as much again.
-func onFarSmaller(factor float64) float64 { return float64(factor*factor) - 1 }
+// A large fall slows less than the factor's square would have it, so it counts as much as the rise that would undo it, up to the whole.
+func onFarSmaller(factor float64) float64 {
+	twice := float64(factor * factor)
+	if twice < 1 {
+		return 1 - 1/max(twice, 0.5)
+	}
+	return twice - 1
+}
 
 // ofOneFlood multiplies what halving does to a figure that rests on one flood. Twice would do for an average, but one flood's waves move less evenly.
 const ofOneFlood = 3
@@ -178,6 +188,10 @@ func (e *cellErrors) byChance(period int) (most float64) {
 	}
 	for _, factor := range factors {
 		most = max(most, math.Abs(e.ladder.lossOfChance(chance/factor)-e.ladder.lossOfChance(chance))/cents)
+		if e.breached != nil {
+			loss := e.breached.At(chance)
+			most = max(most, math.Abs(e.breached.At(chance*factor)-loss), math.Abs(e.breached.At(chance/factor)-loss))
+		}
 	}
 	return most
 }

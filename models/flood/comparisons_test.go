@@ -2,7 +2,9 @@ package flood
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
@@ -62,6 +64,36 @@ func TestTheErrorOfTheCellsTakesInHousesThatFirstFloodBetweenTwoComparedFloods(t
 		site := steepValley(metres...)
 		got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 4))[0]
 		checkError(t, fmt.Sprint(metres), got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
+	}
+}
+
+// Each halving of the cells takes half as much off its loss as the one before, and the first takes 30%.
+func TestTheErrorOfTheCellsTakesInALargeFallBehindADune(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(7, 1, 100, func(x, _ float64) float64 { return []float64{-3, -3, 1.9, 0.6, 0.8, 1, 1.3}[int(x/100)] }, "house,450,50,RES,0.2,1000000,0\n", oneSeries+`years = 20000
+sea = { edge = "west", level = "storm_m", calm_level = 0, location = 1.3, scale = 0.2, shape = 0, sizes = 16, extra_sizes = 8 }
+`).Append("s.csv", "hours,storm_m\n0,0\n2,2\n4,0\n")
+	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 6))[0]
+	checkError(t, "behind a dune", got.AverageAnnualLoss, want.AverageAnnualLoss, got.Errors, got.Errors.Cells)
+}
+
+// withDike returns a site whose polder holds nearly all of its value, behind a dike of some fragility.
+func withDike(fragility string) brook.Site {
+	return maps.Clone(coveredSites["two gauges and a levee that fails"].Site).Replace("study.toml", "[[2, 0], [3, 0.6]]", fragility).
+		Replace("buildings.csv", "RES,0,200000", "RES,0,2000")
+}
+
+// The dike fails a little less often than once in 25 years, and on smaller cells a little more often.
+func TestAReturnPeriodsErrorOfTheCellsTakesInABreachThatNearlyDecidesIt(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	const years = 512
+	site := withDike("[[2.13, 0], [2.4, 0.9]]")
+	got := run(t, load(t, site, func(f *study.File) { f.Years = years }), t.TempDir(), nil).Scenarios[0].Losses[slices.Index(headlinePeriods, 25)]
+	want := findTruth(load(t, onSmallerCells(site, 3), nil), years).figures(headlinePeriods, 3)[periodFigure("baseline", 25)][0]
+	if math.Abs(got.Loss-want) > got.Errors.Total {
+		t.Errorf("it is %.0f with the errors %+.0f, and %.0f on smaller cells", got.Loss, *got.Errors, want)
 	}
 }
 

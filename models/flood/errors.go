@@ -76,6 +76,9 @@ func (b *biases) read(plan *Plan, index int, s *Scenario) {
 		} else {
 			b.cells = findCellErrors(jobs, ladder, s.AverageAnnualLoss)
 		}
+		if len(plan.Study.Reaches) > 0 && s.weighted != nil {
+			b.cells.breached = s.weighted.ranking
+		}
 		cells, subgrid := b.cells.ofMaps(s.DepthMaps), b.subgrid.ofMaps(s.DepthMaps)
 		for i := range s.MapErrors {
 			s.MapErrors[i].Cells, s.MapErrors[i].Subgrid = cells[i], subgrid[i]

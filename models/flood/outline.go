@@ -91,7 +91,7 @@ func NewOutline(ctx context.Context, s *study.Study, size int, dir string, runne
 		brief.Buildings, baseline.Portfolio.Buildings = brief.Buildings[:plots], baseline.Portfolio.Buildings[:plots]
 		brief.Years, brief.YearsPerShard, o.Years.Times = min(s.Years, contract.MaxShards), 1, o.Flood.Times*float64(s.YearsPerShard)
 	} else {
-		moreBytes = 0
+		baseline.Site.Plots, moreBytes = s.Scenarios[0].Site.Plots, 0 // its years price every building
 	}
 	if o.Years.Job, err = yearsJob(&brief, &baseline, dir, "-years", &earlier); err == nil {
 		o.Years.MemoryBytes = withMore(o.Years.File.Contract.MemoryBytes, moreBytes)

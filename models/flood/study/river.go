@@ -58,17 +58,19 @@ func (l *loader) river() error {
 func (l *loader) duration(river *hydro.River) error {
 	h := l.file.Hydraulics
 	hours, most := float64(usualHours), float64(longestFillingHours)
-	if river.Steady = !l.file.varies(); !river.Steady {
+	river.Steady = !l.file.varies()
+	switch {
+	case !river.Steady:
 		hours = l.hours[len(l.hours)-1]
 		if most = hours; h.DurationHours == nil && l.stormHasPassed(river) {
 			most = hydro.SettlingEnd(hours*hour) / hour
 			extendSeries(river)
 		}
-	} else if l.file.Sea != nil && l.file.Sea.Tide != "" {
+	case l.file.Sea != nil && l.file.Sea.Tide != "":
 		return errors.New("sea.tide does not go with a steady flood, whose sea.level is a number; give the ordinary high tide as sea.calm_level instead, with no hydraulics.series, or name a column in sea.level")
-	} else if l.series != nil {
+	case l.series != nil:
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
-	} else if l.file.hasCulverts() {
+	case l.file.hasCulverts():
 		// Over a bank, a polder fills slowly only in a narrow range of sizes. Through a culvert it may take weeks in all of them.
 		most = MaxHours
 	}
