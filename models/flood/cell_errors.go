@@ -31,11 +31,11 @@ type cellErrors struct {
 
 // onFarSmaller takes the factor by which halving the cells changes a figure, and returns the share by which far
 // smaller ones do. The solver's error halves with the cells, so all further halvings together do as much again.
-// A large fall slows less than the factor's square would have it, so it counts as much as the rise that would undo it, up to the whole.
+// A large fall slows less than the factor's square would have it, so it goes by the logarithm, up to the whole. A small one is the same either way.
 func onFarSmaller(factor float64) float64 {
 	twice := float64(factor * factor)
 	if twice < 1 {
-		return 1 - 1/max(twice, 0.5)
+		return max(portable.Log(max(twice, 0.1)), -1)
 	}
 	return twice - 1
 }
