@@ -4,13 +4,18 @@ import "github.com/tidepool-compute/tidepool/reduce"
 
 // These rules keep a job's work of use if it is stopped early, by itself or with a sweep.
 
-// A job that will end within stoppableSeconds is not worth stopping.
-const stoppableSeconds = 30
+const (
+	// A job that will end within stoppableSeconds is not worth stopping.
+	stoppableSeconds = 30
+	// A few slow first runs make a job of short shards seem longer than that. So its first startSeconds of work are not kept for a stop.
+	startSeconds = 1
+)
 
 // keptSize bounds a block that the servers do not need to be large. One that is larger than the kept
-// subtrees of a job which ends at the next shard in order would have to be run again for that job. Short shards soon are.
+// subtrees of a job which ends at the next shard in order would have to be run again for that job.
 func (w *work) keptSize() float64 {
-	if (w.outlook.horizon < stoppableSeconds || w.hasShortShards()) && !w.job.Bulky() {
+	isStarting := w.hasShortShards() && float64(w.uncut.next())*w.outlook.shardTime < startSeconds*float64(w.slots())
+	if (w.outlook.horizon < stoppableSeconds || isStarting) && !w.job.Bulky() {
 		return never
 	}
 	return float64(uint64(1) << reduce.KeptLevel(w.contract, w.uncut.next()+1))
