@@ -67,3 +67,17 @@ func TestKnownBug_right_seal_stays_disputed(t *testing.T) {
 		t.Error("once newer jobs have taken the room for its votes, its dispute is not lifted")
 	}
 }
+
+func TestKnownBug_ban_hides_a_failed_jobs_outputs(t *testing.T) {
+	r := newSetRig(t)
+	j := r.ledger.Job(r.add("", "a", 40, assured(screening)))
+	r.compute(j.ID(), 30, "right")
+	r.failAt(j.ID(), 30)
+	if shown := len(r.ledger.FirstPieces(j)); shown != 30 || !j.FirstShardsKept() {
+		t.Fatalf("the control has failed: before the ban it shows %d shards", shown)
+	}
+	r.setBanned("ann", true)
+	if shown, kept := uint64(len(r.ledger.FirstPieces(j))), r.ledger.KeptShards(j); shown < kept {
+		t.Errorf("it keeps %d shards, and shows %d", kept, shown)
+	}
+}
