@@ -101,12 +101,12 @@ func (w *watch) Follow() {
 }
 
 func (w *watch) Propose(entry []byte, done func(any, error)) {
-	s, asked := w.p.s, w.p.s.now
+	s, asked, size := w.p.s, w.p.s.now, w.p.s.size
 	w.pending++
 	w.p.node.Propose(entry, func(result any, err error) {
 		w.pending--
 		if err == nil {
-			w.checkAnswer("acknowledged a write", asked)
+			w.checkAnswer("acknowledged a write", asked, size)
 			if w.lost {
 				s.violate("%s applied a proposal after losing an earlier one", w.p.name)
 			}
@@ -120,13 +120,13 @@ func (w *watch) Propose(entry []byte, done func(any, error)) {
 }
 
 func (w *watch) Read(done func(error)) {
-	s, asked, acknowledged := w.p.s, w.p.s.now, w.p.s.history.acknowledged
+	s, asked, size, acknowledged := w.p.s, w.p.s.now, w.p.s.size, w.p.s.history.acknowledged
 	w.p.node.Read(func(err error) {
 		if err == nil {
 			if w.applied < acknowledged {
 				s.violate("promise 4: %s was read at entry %d, after entry %d was acknowledged", w.p.name, w.applied, acknowledged)
 			}
-			w.checkAnswer("answered a read", asked)
+			w.checkAnswer("answered a read", asked, size)
 		}
 		done(err)
 	})
@@ -151,15 +151,16 @@ func (w *watch) checkSynced(m *pb.Message) {
 	}
 }
 
-// checkAnswer requires a majority to have spoken since the request.
-func (w *watch) checkAnswer(did string, asked time.Duration) {
+// checkAnswer requires a majority to have spoken since the request. size is that of the group when it was asked,
+// since a leader that is paused while the group grows has its majority already, and only answers late.
+func (w *watch) checkAnswer(did string, asked time.Duration, size int) {
 	voices := 1
 	for _, sentAt := range w.heardFrom {
 		if sentAt >= asked {
 			voices++
 		}
 	}
-	if !w.leading || 2*voices <= w.p.s.size {
-		w.p.s.violate("promise 5: %s %s with %d of %d coordinators", w.p.name, did, voices, w.p.s.size)
+	if !w.leading || 2*voices <= size {
+		w.p.s.violate("promise 5: %s %s with %d of %d coordinators", w.p.name, did, voices, size)
 	}
 }
