@@ -103,9 +103,12 @@ func (r *reign) findStall(now time.Duration) string {
 	shortest, mayBeRunning := time.Duration(math.MaxInt64), false
 	for _, s := range r.sealers {
 		j := s.job
+		// A source that is being sealed is watched itself, and one that is not waits for its analyst.
+		awaitsSource := j.Running() && j.Unsettled() == 0 && j.UnsealedSource() != nil
+		shouldMove := !j.Settings().Paused && !awaitsSource
 		// Rechecks move the first count, and all other work the second.
-		still := s.moved.stillFor(now, j.Unsettled()+j.Screened()<<32, !j.Settings().Paused)
-		if !j.Settings().Paused {
+		still := s.moved.stillFor(now, j.Unsettled()+j.Screened()<<32, shouldMove)
+		if shouldMove {
 			shortest = min(shortest, still)
 			mayBeRunning = mayBeRunning || j.Unsettled() > 0 && still < stallPatience+blockPatience(j)
 		}

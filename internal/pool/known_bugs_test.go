@@ -111,3 +111,21 @@ func TestKnownBug_right_voters_stay_caught_after_a_fault(t *testing.T) {
 		t.Errorf("%d machines stay caught on the word of an engine that is known to be faulty, after %d runs", len(catches), j.Runs())
 	}
 }
+
+func TestKnownBug_late_miscompile_stalls_a_seal(t *testing.T) {
+	const fleet = "ann bob cy dee eve"
+	endsAfter := func(pairedWork string) (*script, bool) {
+		s := scriptOf(t, "trusted "+fleet+"\nengines\nlead\nattach "+fleet+"\nstart\nwait 10\nsubmit 3 paired\n"+pairedWork+"\nfinish\nseal")
+		for range 10 {
+			s.steps("work wasmtime=wrong\nwait 600")
+		}
+		j := s.ledger.Job(1)
+		return s, !j.Running() || j.Unsettled() == 0
+	}
+	if _, ends := endsAfter("work wasmtime=wrong"); !ends {
+		t.Fatal("the control has failed: a job that was miscompiled from its start does not end")
+	}
+	if s, ends := endsAfter("work"); !ends {
+		t.Errorf("after 100 minutes it is %s, and waits for %q", describeJob(s.ledger.Job(1)), s.dispatcher.Waiting(1))
+	}
+}
