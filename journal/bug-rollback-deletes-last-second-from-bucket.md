@@ -17,3 +17,10 @@ Snapshots of whole hosts do not show as copies, but as a restart of every coordi
 **What stays.** Hosts that go back with their memory have not restarted. If the later state's floor never rose, its objects look like those of a keeper whose work was given up, which happens daily. Keeping all of those would leave parts of many deleted jobs in the bucket. Only a write to the bucket between each commit and its answer could tell them apart, and then no status could be read while the bucket is down.
 
 **Tests.** `TestAPutIsConfirmedOnlyOnceItsFloorIsMarked`, `TestARestartedPoolKeepsWhatALaterStateStoredUnderTheSameFloor` and `TestAnUnknownObjectGoesOnceNoLaterStateCanBeMeant`, in `internal/objects`. The second had demanded the deletion after a plain restart. `TestKnownBug_rollback_deletes_last_second_from_bucket` fails on what stays.
+
+**What failed.** Two wider doubts were tried, and neither was kept.
+
+| What the leader doubts at every listing | The known bug's test | Tests of `internal/objects` that then fail |
+|---|---|---|
+| Each unknown object at or above the floor | still fails, since the floor rises before the next listing | 1 |
+| Each unknown object | passes | At least 3. An object that was dropped is no longer deleted, so a deleted job's files can stay for 30 days. |

@@ -59,9 +59,8 @@ func TestARestoreThatWasGivenUpHaltsOnceItCalls(t *testing.T) {
 	p.awaitReady("c2", "c3")
 }
 
-// restoreElsewhere leaves the restored pool stopped, on c4. No node could tell it of any epoch beyond the backup's.
-func (p *pool) restoreElsewhere(backup string) {
-	const name = "c4"
+// restoreElsewhere leaves the restored pool stopped. No node could tell it of any epoch beyond the backup's.
+func (p *pool) restoreElsewhere(name, backup string) {
 	added := must(launch.LoopbackHosts(name))
 	p.check(p.Add(added, nil))
 	p.check(os.Remove(filepath.Join(p.Folder("c1"), "added.toml")))
@@ -86,7 +85,7 @@ func TestARestoreHaltsItsSourceHoweverManyEpochsThatHasHad(t *testing.T) {
 				must(p.operator(0).NewEpoch(t.Context()))
 			}
 			p.stop("c1", "g1")
-			p.restoreElsewhere(backup)
+			p.restoreElsewhere("c4", backup)
 			p.start("c1", "g1", "c4")
 			p.awaitHalt("replaced by a restore")
 			if time.Sleep(2 * time.Second); !p.isReady("c4") { // in which it has had an answer
@@ -103,7 +102,7 @@ func TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt(t *testing.T) {
 	p.awaitReady("c1", "g1")
 	backup := p.backUp()
 	p.stop("c1", "g1")
-	p.restoreElsewhere(backup)
+	p.restoreElsewhere("c4", backup)
 	time.Sleep(time.Second) // the dates are in seconds
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
@@ -111,6 +110,23 @@ func TestARestoreHaltsIfItsSourceWasChosenLaterWithoutHearingIt(t *testing.T) {
 	p.start("c4")
 	p.says("c4", "has halted")
 	p.awaitHalt("Both halt")
+}
+
+func TestARestoreThatWasUndoneOnANewHostHalts(t *testing.T) {
+	tier.Long(t)
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	backup := p.backUp()
+	p.stop("c1", "g1")
+	p.restoreElsewhere("c4", backup)
+	p.start("c1", "g1", "c4")
+	p.awaitHalt("replaced by a restore")
+	p.stop("c1", "g1", "c4")
+	p.restoreElsewhere("c7", p.config("c1").Data)
+	p.start("c4", "c7")
+	p.says("c4", "has halted")
+	p.awaitReady("c7")
 }
 
 func TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet(t *testing.T) {
@@ -122,7 +138,7 @@ func TestTwoRestoresOfOneGenerationBothHaltOnceTheyMeet(t *testing.T) {
 	p.loseAndRestore(backup)
 	p.awaitReady("c1", "g1")
 	p.stop("c1", "g1")
-	p.restoreElsewhere(backup)
+	p.restoreElsewhere("c4", backup)
 	p.start("c1", "c4")
 	p.says("c1", "has halted")
 	p.says("c4", "has halted")
@@ -144,7 +160,7 @@ func TestAPoolThatAReceiptHasHaltedRemembersItsSuccessor(t *testing.T) {
 	p.start("c1")
 	p.awaitHalt("rolled back")
 	p.stop("c1", "g1")
-	p.restoreElsewhere(backup)
+	p.restoreElsewhere("c4", backup)
 	p.start("c1", "g1", "c4")
 	p.awaitHalt("replaced by a restore")
 	p.stop("c1", "c4")

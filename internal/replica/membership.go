@@ -155,7 +155,7 @@ func (n *Node) nextRoster() *Roster {
 			return next
 		}
 	}
-	return nil
+	return n.withOtherPools(r)
 }
 
 // refill brings the address and the disk that a coordinator has now into its seat: the disk first as a

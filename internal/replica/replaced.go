@@ -32,7 +32,7 @@ func (n *Node) tellReplaced() {
 
 func (n *Node) sendClaim(to, address string) {
 	m := n.envelope()
-	m.Hello = &Hello{To: to, Address: n.cfg.Address, Leads: true, Timeline: n.cfg.Timeline(), Claim: n.claim()}
+	m.Hello = &Hello{To: to, Address: n.cfg.Address, Leads: true, Roster: n.newest, Timeline: n.cfg.Timeline(), Claim: n.claim()}
 	n.env.Send(address, m)
 }
 
@@ -50,6 +50,7 @@ func (n *Node) claim() *timeline.Claim {
 type otherPool struct {
 	group   uint64
 	leader  string
+	seats   []Seat
 	heardAt int64
 	timeline.Claim
 }
@@ -66,10 +67,27 @@ func (n *Node) hearOfOtherPool(m Message) {
 		return
 	}
 	n.otherPools = slices.DeleteFunc(n.otherPools, func(o otherPool) bool { return o.group == m.Group })
-	n.otherPools = slices.Insert(n.otherPools, 0, otherPool{m.Group, m.From + " at " + m.Hello.Address, n.now, *claim})
+	n.otherPools = slices.Insert(n.otherPools, 0, otherPool{m.Group, m.From + " at " + m.Hello.Address, m.Hello.Roster.Seats, n.now, *claim})
 	if m.Hello.To == toReplaced {
 		n.sendClaim(toCaller, m.Hello.Address)
 	}
+}
+
+// withOtherPools returns nil unless the roster lacks an address of one that has been heard. A restore of this
+// data must call those too, or it would never meet the restore that it undoes.
+func (n *Node) withOtherPools(r Roster) *Roster {
+	known := len(r.Replaced)
+	for _, other := range n.otherPools {
+		for _, s := range other.seats {
+			if other.group != n.state.Group { // which it may have joined since
+				r.Replaced = withWord(r.Replaced, s.Address)
+			}
+		}
+	}
+	if len(r.Replaced) == known {
+		return nil
+	}
+	return &r
 }
 
 // A Replacement says that an operator has chosen another group's history over this one's, or may have.

@@ -28,7 +28,7 @@ type Roster struct {
 	Former map[string]string `json:"former,omitempty"`
 	// Replaces is as in [Config], for as long.
 	Replaces bool `json:"replaces,omitempty"`
-	// Replaced has the addresses of all coordinators that the pool was known to have had when it was last restored.
+	// Replaced has the addresses of all coordinators that the pool was known to have had when it was last restored, and of each other pool that it has met.
 	Replaced []string `json:"replaced,omitempty"`
 	// Restores has the group that each restore of this data has made, oldest first.
 	Restores []uint64 `json:"restores,omitempty"`
