@@ -166,14 +166,7 @@ func TestAListUndoesNoLaterPardonAndRepeatsALaterBan(t *testing.T) {
 		if joined {
 			r.join("machine", 1)
 		}
-		setBan := func(banned bool) Revocations { // all in one second
-			command := &schema.Command{Time: 2, Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: banned}}}
-			if joined {
-				command.Op = &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(r.WorkerByKey(key).ID()), Banned: banned}}
-			}
-			r.must("operator", command)
-			return r.Revocations(nil)
-		}
+		setBan := func(banned bool) Revocations { return r.setBan(key, banned, 2) } // all in one second
 		isBannedAfter := func(list Revocations) bool {
 			own := r.heed(list, 1)
 			return len(own.Keys)+len(own.Machines) > 0
@@ -193,4 +186,44 @@ func TestAListUndoesNoLaterPardonAndRepeatsALaterBan(t *testing.T) {
 			t.Error("the second ban is not repeated")
 		}
 	}
+}
+
+// One witness is up throughout, and keeps the list that the pool gives it.
+func TestNoOrderOfRestoresLiftsTheLastBan(t *testing.T) {
+	for seed := range uint64(100) {
+		random, r, key := rand.New(rand.NewPCG(seed, 0)), newPackRig(t), keyOf("machine")
+		r.pool.Rules = 5
+		r.Checkpoint(r.records)
+		backups := []memstore.Store{maps.Clone(r.records)}
+		if seed%2 == 0 {
+			r.join("machine", 1)
+		}
+		raise := &schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}}
+		r.must("", raise)
+		var list Revocations
+		var banned bool
+		for now := int64(2); now < 16; now++ {
+			if random.IntN(2) == 0 {
+				r.goBackTo(backups[random.IntN(len(backups))])
+				list = r.heed(list, now)
+				r.must("", raise)
+			} else {
+				banned = random.IntN(2) == 0
+				r.setBan(key, banned, now)
+			}
+			if list = r.heed(list, now); banned && len(list.Keys)+len(list.Machines) == 0 {
+				t.Fatalf("seed %d: at %d the machine is let in", seed, now)
+			}
+			backups = append(backups, maps.Clone(r.records))
+		}
+	}
+}
+
+func (r *packRig) setBan(key []byte, banned bool, now int64) Revocations {
+	command := &schema.Command{Time: now, Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: banned}}}
+	if w := r.WorkerByKey(key); w != nil {
+		command.Op = &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.ID()), Banned: banned}}
+	}
+	r.must("operator", command)
+	return r.Revocations(nil)
 }
