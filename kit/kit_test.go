@@ -62,7 +62,7 @@ func TestNumbersAreScannedAsOnLinux(t *testing.T) {
 func TestDatesAreReadAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/dates.c") }
 
 func TestOptionsAreFoundAsOnLinux(t *testing.T) {
-	compareWithNative(t, "testdata/options.c")
+	compareWithNative(t, "testdata/options.c", "-lc")
 	source := filepath.Join(t.TempDir(), "model.c")
 	const late = `int main(void) { char *args[] = {"model", "town.cfg", "-v", 0}; printf("%d\n", getopt(3, args, "v")); }`
 	for _, text := range []string{
@@ -72,6 +72,16 @@ func TestOptionsAreFoundAsOnLinux(t *testing.T) {
 	} {
 		must(0, os.WriteFile(source, []byte("int printf(const char *, ...);\n"+text), 0o600))
 		compareWithNative(t, source)
+	}
+	own := filepath.Join(t.TempDir(), "own.c")
+	for caller, text := range map[string]string{
+		"#define _POSIX_C_SOURCE 200809L\n#include <unistd.h>\n" + late:        "int optind; int getopt(int count, char *const *args, const char *letters) { return 7; }",
+		`double getopt(double); int main(void) { printf("%g\n", getopt(6)); }`: "double getopt(double rain) { return rain + 1; }",
+	} {
+		must(0, errors.Join(os.WriteFile(source, []byte("int printf(const char *, ...);\n"+caller), 0o600), os.WriteFile(own, []byte(text), 0o600)))
+		if got, err := logOf(t, build(t, "./cc", source, own), "", false); got != "7\n" {
+			t.Errorf("with %s, it gave %q and %v", text, got, err)
+		}
 	}
 }
 

@@ -110,23 +110,31 @@ static bool read_format(struct reading *r, const char *format) {
 	return true;
 }
 
+/* The days of a year before a month. This file calls no timegm, since a model may have its own. */
+static int days_before(int month, int year) {
+	static const int days[] = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365};
+	return days[month] + (month > 1 && year % 4 == 0 && (year % 100 != 0 || year % 400 == 0));
+}
+
 static void fill_in_days(const struct reading *r, struct tm *date) {
+	int year = (date->tm_year % 400 + 2300) % 400; /* The calendar repeats after 400 years. */
 	if (r->has_yearday && !r->has_weekday && !(r->has_month && r->has_day)) {
-		struct tm day = {.tm_year = date->tm_year, .tm_mday = date->tm_yday + 1};
-		timegm(&day);
-		if (day.tm_year != date->tm_year) /* the 366th day of a year that has none */
+		if (date->tm_yday >= days_before(12, year))
 			__kit_stop("The model read a day of the year that %d does not have.", date->tm_year + 1900);
-		date->tm_mon = r->has_month ? date->tm_mon : day.tm_mon;
-		date->tm_mday = r->has_day ? date->tm_mday : day.tm_mday;
+		int month = 11;
+		while (days_before(month, year) > date->tm_yday)
+			month--;
+		date->tm_mon = r->has_month ? date->tm_mon : month;
+		date->tm_mday = r->has_day ? date->tm_mday : date->tm_yday - days_before(month, year) + 1;
 	}
 	if (date->tm_mon < 0 || date->tm_mon > 11)
 		return;
-	struct tm first = {.tm_year = date->tm_year, .tm_mon = date->tm_mon, .tm_mday = 1};
-	timegm(&first);
-	if (!r->has_weekday)
-		date->tm_wday = (first.tm_wday + 6 + date->tm_mday) % 7;
+	int day = days_before(date->tm_mon, year) + date->tm_mday - 1;
+	int earlier_leap_years = (year + 3) / 4 - (year + 99) / 100 + (year + 399) / 400;
+	if (!r->has_weekday) /* The year 2000 began on a Saturday. */
+		date->tm_wday = (6 + year + earlier_leap_years + day) % 7;
 	if (!r->has_yearday)
-		date->tm_yday = first.tm_yday - 1 + date->tm_mday;
+		date->tm_yday = day;
 }
 
 /* It is weak, so that a model may bring its own. */

@@ -1,17 +1,16 @@
 /* Lets getopt find an option after a file's name, as in `model town.cfg -r 140`. Linux's does, and WASI's stops at the name.
  * The names that were passed over move behind an option only at the next call, since a model may take more values by args[optind++]. */
 #include <string.h>
+#include "options.h"
 
 struct option;
 
-/* These are weak, so that a model may bring its own getopt, or variables of these names. Only the library's has __optpos. */
-#define WEAK __attribute__((weak))
-WEAK int __real_getopt(int, char *const *, const char *);
+/* These are weak, so that a model may bring its own getopt, or variables of these names. Only getopt.c has __optpos. */
 WEAK int __real_getopt_long(int, char *const *, const char *, const struct option *, int *);
 WEAK int __real_getopt_long_only(int, char *const *, const char *, const struct option *, int *);
-WEAK extern int optind, __optpos;
-WEAK extern char *optarg;
+WEAK extern int optind, __optpos, __optreset;
 
+int __kit_stops_at_a_name;
 static int names_start, names_end;
 
 /* Moves the names up to optind, past the options that have been used since. */
@@ -25,19 +24,12 @@ static void move_names(char **args) {
 	}
 }
 
-/* Returns getopt's answer, or 0 if the library is to read on at optind. */
-static int pass_names(int count, char **args, const char *letters) {
+int __kit_pass_names(int count, char **args, const char *letters) {
 	if (!&__optpos)
 		return 0;
-	if (optind == 0) /* which asks for a new start */
-		optind = 1, __optpos = names_start = names_end = 0;
-	if (optind > count) /* as the library leaves it if a value is missing */
-		optind = count;
-	if (letters[0] == '-' && optind < count && strcmp(args[optind], "-") == 0) {
-		optarg = args[optind++];
-		return 1;
-	}
-	if (letters[0] == '+' || letters[0] == '-')
+	if (optind == 0 || __optreset) /* which ask for a new start */
+		optind = 1, __optreset = __optpos = names_start = names_end = 0;
+	if (__kit_stops_at_a_name || letters[0] == '+' || letters[0] == '-')
 		return 0;
 	move_names(args);
 	while (optind < count && (args[optind][0] != '-' || args[optind][1] == '\0'))
@@ -50,14 +42,10 @@ static int pass_names(int count, char **args, const char *letters) {
 	return -1;
 }
 
-int __wrap_getopt(int count, char **args, const char *letters) {
-	return pass_names(count, args, letters) ?: __real_getopt(count, args, letters);
-}
-
 int __wrap_getopt_long(int count, char **args, const char *letters, const struct option *options, int *index) {
-	return pass_names(count, args, letters) ?: __real_getopt_long(count, args, letters, options, index);
+	return __kit_pass_names(count, args, letters) ?: __real_getopt_long(count, args, letters, options, index);
 }
 
 int __wrap_getopt_long_only(int count, char **args, const char *letters, const struct option *options, int *index) {
-	return pass_names(count, args, letters) ?: __real_getopt_long_only(count, args, letters, options, index);
+	return __kit_pass_names(count, args, letters) ?: __real_getopt_long_only(count, args, letters, options, index);
 }

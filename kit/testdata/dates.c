@@ -10,6 +10,9 @@ static unsigned draw(unsigned below) {
 	return (state >> 16) % below;
 }
 
+// A model may have its own, which strptime must not rely on.
+time_t timegm(struct tm *date) { return date->tm_sec; }
+
 int main(void) {
 	const char *formats[] = {"%F", "%Y-%m-%dT%T", "%Y%m%d%H%M", "%Y %j", "%j", "%D %r", "%e %B %Y %R", "%d-%b-%y", "%c", "%A %Y %j", "%Y-%m", "%d", "%p%n%I%%", "%w %x %X", "%FT%R%z", "%R %Z %F"};
 	for (size_t f = 0; f < sizeof formats / sizeof *formats; f++) {

@@ -16,8 +16,8 @@ static void note(const char *text) {
 }
 
 int main(void) {
-	char *words[] = {"town.cfg", "report", "140", "-", "--", "-r", "-r5", "-v", "-vr", "-vv", "-x", "-p", "--rain"};
-	const char *letters[] = {"r:vp", ":r:vp", "+r:vp", "-r:vp"};
+	char *words[] = {"town.cfg", "report", "140", "-", "--", "-r", "-r5", "-v", "-vr", "-vv", "-x", "-x3", "-vq", "-p", "--rain"};
+	const char *letters[] = {"r:vp", ":r:vpx::", "+r:vp", "-r:vp"};
 	const struct option rain[] = {{"rain", required_argument, NULL, 'r'}, {0}};
 	opterr = 0;
 	for (int i = 0; i < 8000; i++) {
@@ -30,6 +30,7 @@ int main(void) {
 		optind = 0;
 		while ((letter = i % 8 < 4 ? getopt(count, args, letters[i % 4]) : getopt_long(count, args, letters[i % 4], rain, NULL)) != -1) {
 			note(letter == 'r' || letter == 1 ? optarg : (char[]){letter, 0});
+			note(letter == 'x' && optarg ? optarg : letter == '?' && i % 8 < 4 ? (char[]){optopt, 0} : "");
 			if (letter == 'p' && optind < count) // whose value the model takes itself
 				note(args[optind++]);
 		}
