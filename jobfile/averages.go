@@ -15,40 +15,60 @@ var (
 	statisticLabel = regexp.MustCompile(`(?i)^((min|max)(imum)?|median|count|variance|sd|std\.?|st(andar)?d?\.? ?dev(iation)?)[.:]?$`)
 )
 
-// An averages finds a row that is labelled as the mean of the cases above it, holds that, and has no case below it.
-// Further up it is an ordinary case, as in a table that has a dry, an average and a wet year for each of several sites.
-// It also finds two such rows, as Min and Max, that hold just the least and the greatest of a column.
+// An averages finds a row that is labelled as the mean of the cases above it. In the last row, one cell that holds its column's mean is enough.
+// Further up all must, and it must be the first with such a label, since a table may have an average year for each of several sites.
 type averages struct {
-	means []runningMean // for each column that the job uses
-	// line is that of the average, and rangeLine that of the later of the other two.
-	line, rangeLine int
+	// all has a mean for each column that the job uses. cases lacks the latest rows if they are labelled as statistics, such as Max.
+	all, cases []runningMean
+	hasLabel   bool
+	// line is that of the row to refuse, and isSettled says that no later row can excuse it.
+	line      int
+	isSettled bool
 }
 
 type runningMean struct {
-	sum, least, greatest float64
-	cases                int
-	// These say that a statistic below the latest case has repeated that value.
-	showsLeast, showsGreatest bool
+	sum, first float64
+	cases      int
+	varies     bool
+}
+
+func newAverages(columns int) averages {
+	return averages{all: make([]runningMean, columns), cases: make([]runningMean, columns)}
 }
 
 // add takes the next row, and its cells that the job uses.
 func (a *averages) add(line int, row, used []string) {
-	if label := cmp.Or(row...); hasNoDigit(label) && statisticLabel.MatchString(label) {
-		a.addStatistic(line, used)
+	if a.isSettled {
 		return
 	}
-	isLabelled, isNear := slices.ContainsFunc(row, isAverageLabel), false
+	a.line = 0
+	if slices.ContainsFunc(row, isAverageLabel) {
+		a.judge(line, used)
+		a.hasLabel = true
+	}
 	for i, cell := range used {
 		if value, ok := finiteValue(cell); ok {
-			above := a.means[i]
-			isNear = isNear || isLabelled && value != 0 && above.isShownAs(value)
-			a.means[i] = above.with(value)
+			a.all[i].add(value)
 		}
 	}
-	a.line, a.rangeLine = 0, 0
-	if isNear {
-		a.line = line
+	if label := cmp.Or(row...); !hasNoDigit(label) || !statisticLabel.MatchString(label) {
+		copy(a.cases, a.all)
 	}
+}
+
+func (a *averages) judge(line int, used []string) {
+	allAreMeans, varies := true, false
+	for i, cell := range used {
+		value, ok := finiteValue(cell)
+		if ok && (a.all[i].isShownAs(value) || a.cases[i].isShownAs(value)) {
+			if value != 0 { // which says little
+				a.line, varies = line, varies || a.all[i].varies
+			}
+		} else if ok {
+			allAreMeans = false
+		}
+	}
+	a.isSettled = allAreMeans && varies && !a.hasLabel
 }
 
 // hasNoDigit spares most cells the patterns.
@@ -56,27 +76,15 @@ func hasNoDigit(cell string) bool { return !strings.ContainsAny(cell, digits) }
 
 func isAverageLabel(cell string) bool { return hasNoDigit(cell) && averageLabel.MatchString(cell) }
 
-func (a *averages) addStatistic(line int, used []string) {
-	for i, cell := range used {
-		m := &a.means[i]
-		if value, ok := finiteValue(cell); ok && m.cases > fewestAddends && m.least < m.greatest {
-			m.showsLeast, m.showsGreatest = m.showsLeast || value == m.least, m.showsGreatest || value == m.greatest
-			if m.showsLeast && m.showsGreatest {
-				a.rangeLine = cmp.Or(a.rangeLine, line)
-			}
-		}
-	}
-}
-
-func (m runningMean) with(value float64) runningMean {
+func (m *runningMean) add(value float64) {
 	if m.cases == 0 {
-		m.least, m.greatest = value, value
+		m.first = value
 	}
-	return runningMean{sum: m.sum + value, least: min(m.least, value), greatest: max(m.greatest, value), cases: m.cases + 1}
+	m.sum, m.cases, m.varies = m.sum+value, m.cases+1, m.varies || value != m.first
 }
 
 // isShownAs allows for a spreadsheet's rounding. It is false for two cases, since an average year may follow a dry and a wet one.
-func (m runningMean) isShownAs(value float64) bool {
+func (m *runningMean) isShownAs(value float64) bool {
 	if m.cases <= fewestAddends {
 		return false
 	}
@@ -87,11 +95,8 @@ func (m runningMean) isShownAs(value float64) bool {
 
 // checkLast comes once the table has ended.
 func (a *averages) checkLast() error {
-	switch {
-	case a.line > 0:
-		return fmt.Errorf("row %d looks like a row of averages: remove it and any below it, or if it is a case, move it to the top", a.line)
-	case a.rangeLine > 0:
-		return fmt.Errorf("row %d and one above it look like the least and the greatest of the cases: remove them, or if they are cases, move them to the top", a.rangeLine)
+	if a.line == 0 {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("row %d looks like a row of averages: remove it and any other statistics, or if it is a case, move it to the top", a.line)
 }

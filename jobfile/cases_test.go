@@ -71,28 +71,29 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"rain\nwet\n\ufeffrain\ndry\n":                   "row 3 repeats the header",
 		"id,rain\na,7\nb,5\nc,9\nd,6\ne,8\nSum,36\n":     "row 7 looks like a row of totals",
 		"id,area,rain\na,north,40\nb,all,60\nSum,,100\n": "row 4 looks like a row of totals",
-		"id,rain\na,50.0\nb,31.3\nc,18.7\ncatchment,100.0\n":     "row 5 looks like a row of totals",
-		"rain,id\n1,a\n2,b\n3,Total\n":                           "row 4 looks like a row of totals",
-		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n":          "row 4 looks like a row of totals",
-		"id,rain\n1,40\n2,60\n,100\n":                            "row 4 looks like a row of totals",
-		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":           "row 7 looks like a row of totals",
-		"id,rain\na,41.3\nb,92.7\nc,50.2\nJumla,184.2\n":         "row 5 looks like a row of totals",
-		"id,rain\na,40\nb,90\nc,50\nwhole basin,180\n":           "row 5 looks like a row of totals",
-		"id,rain\na,40\nb,60\nAll dikes,80\nTotal loss,180\n":    "row 5 looks like a row of totals",
-		"id,rain\na,0.2\nb,0.1\nc,0.3\nSum,0.7\n":                "row 5 looks like a row of totals",
-		"id,rain\nTotal,100\na,40\nb,60\n":                       "row 2 looks like a row of totals",
-		"id,rain\na,40\nb,60\nc,75\nAverage,58.3\n":              "row 5 looks like a row of averages",
-		"id,rain\na,40\nb,0\nc,80\nAverage,40\n":                 "row 5 looks like a row of averages",
-		"id,rain\na,4\nb,7\nc,9\nAverage,7\n":                    "row 5 looks like a row of averages",
-		"id,rain\na,0.2\nb,0.5\nc,0.6\nMean,0.4\n":               "row 5 looks like a row of averages",
-		"id,rain\nTotal,31\na,12\nb,9\nc,9\n":                    "row 2 looks like a row of totals",
-		"id,rain\na,4\nb,8\nc,9\nAverage,7\nMin,4\nMax,9\n":      "row 5 looks like a row of averages",
-		"id,rain\na,4\nb,5\nc,90\nMax,90\nMean,33\nStd dev,49\n": "row 6 looks like a row of averages",
-		"id,rain\na,4\nb,8\nc,9\nAverage rain,7\n":               "row 5 looks like a row of averages",
-		"id,rain\na,4\nb,8\nc,9\nMax,9\nMin,4\n":                 "row 6 and one above it look like the least and the greatest",
-		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":            "row 2: a quote mark joins",
-		"rain,note\n40,\"old\n50, pipe of 12\"\n":                "row 2: a quote mark joins",
-		"rain,from\n1,gauge\n2,\"\n4,\"\n":                       "row 3: a quote mark joins",
+		"id,rain\na,50.0\nb,31.3\nc,18.7\ncatchment,100.0\n":      "row 5 looks like a row of totals",
+		"rain,id\n1,a\n2,b\n3,Total\n":                            "row 4 looks like a row of totals",
+		"id;rain\na;1,5\nb;2\nSumme;3,5\nMittel;1,75\n":           "row 4 looks like a row of totals",
+		"id,rain\n1,40\n2,60\n,100\n":                             "row 4 looks like a row of totals",
+		"id,rain\na,1\nb,2\nc,7\nd,4\ne,5\nJumla,19\n":            "row 7 looks like a row of totals",
+		"id,rain\na,41.3\nb,92.7\nc,50.2\nJumla,184.2\n":          "row 5 looks like a row of totals",
+		"id,rain\na,40\nb,90\nc,50\nwhole basin,180\n":            "row 5 looks like a row of totals",
+		"id,rain\na,40\nb,60\nAll dikes,80\nTotal loss,180\n":     "row 5 looks like a row of totals",
+		"id,rain\na,0.2\nb,0.1\nc,0.3\nSum,0.7\n":                 "row 5 looks like a row of totals",
+		"id,rain\nTotal,100\na,40\nb,60\n":                        "row 2 looks like a row of totals",
+		"id,rain\na,40\nb,60\nc,75\nAverage,58.3\n":               "row 5 looks like a row of averages",
+		"id,rain\na,40\nb,0\nc,80\nAverage,40\n":                  "row 5 looks like a row of averages",
+		"id,rain\na,4\nb,7\nc,9\nAverage,7\n":                     "row 5 looks like a row of averages",
+		"id,rain\na,0.2\nb,0.5\nc,0.6\nMean,0.4\n":                "row 5 looks like a row of averages",
+		"id,rain\nTotal,31\na,12\nb,9\nc,9\n":                     "row 2 looks like a row of totals",
+		"id,rain\na,4\nb,8\nc,9\nAverage,7\nMin,4\nMax,9\n":       "row 5 looks like a row of averages",
+		"id,rain\na,4\nb,5\nc,90\nMax,90\nMean,33\nStd dev,49\n":  "row 6 looks like a row of averages",
+		"id,rain\na,4\nb,8\nc,9\nAverage rain,7\n":                "row 5 looks like a row of averages",
+		"id,rain\nmin,10\nlow,20\nhigh,70\nmax,100\nAverage,50\n": "row 6 looks like a row of averages",
+		"id,rain\na,4\nb,8\nc,9\nAverage,7\nRange,5\n":            "row 5 looks like a row of averages",
+		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":             "row 2: a quote mark joins",
+		"rain,note\n40,\"old\n50, pipe of 12\"\n":                 "row 2: a quote mark joins",
+		"rain,from\n1,gauge\n2,\"\n4,\"\n":                        "row 3: a quote mark joins",
 	} {
 		if _, err := rowsOf(text, "{rain}"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)
@@ -148,6 +149,13 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 		if _, err := rowsOf(text, "{x}"); err != nil {
 			t.Errorf("%q gave %v", text, err)
 		}
+	}
+}
+
+func TestAMeanTideForEachSiteIsACase(t *testing.T) {
+	const table = "tide,level,n\nmin,2,0.03\nmean,3,0.03\nmax,4,0.03\nmin,5,0.03\nmean,6,0.03\nmax,7,0.03\nmin,1,0.03\nmean,4,0.03\nmax,8,0.03\n"
+	if _, err := rowsOf(table, "{level}", "{n}"); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -19,6 +19,9 @@ func TestKnownBug_unknown_total_runs_as_a_case(t *testing.T) {
 	if _, err := rowsOf(cases+"Average,71\n", "{rain}"); err == nil {
 		t.Error("their average by area runs as a fourth")
 	}
+	if _, err := rowsOf(cases+"Min,40\nMax,90\n", "{rain}"); err == nil {
+		t.Error("their least and greatest run as cases")
+	}
 	if _, err := rowsOf(cases+"Source: Met Office,\n", "{rain}"); err == nil {
 		t.Error("a footnote runs as a fourth")
 	}

@@ -146,7 +146,7 @@ func (s *sheet) find(name string) []int {
 // eachRow calls use with each row's cells in some columns. It must not keep the slice, and must drop all after an error.
 func (s *sheet) eachRow(columns []*column, use func(cells []string) error) error {
 	cells, sums, line := make([]string, len(columns)), totals{sums: make([]runningSum, len(columns))}, 0
-	means := averages{means: make([]runningMean, len(columns))}
+	means := newAverages(len(columns))
 	for {
 		row, err := s.next()
 		if errors.Is(err, io.EOF) {

@@ -6,10 +6,10 @@
 
 **Cause.** Only the last row was judged, with no allowance for rounding, and the mean left zeros out.
 
-**Fix** (`jobfile/averages.go`). Rows such as Min and Max count neither towards the mean nor as cases below it. Zeros count, and both kinds of row may be rounded. The tester then showed a label `Average rain`, and Min and Max with no average. Both are now refused too, the second only if those rows hold just the least and the greatest of a column.
+**Fix** (`jobfile/averages.go`). The first row that is labelled as an average is refused wherever it stands, if all its numbers are their columns' means. Rows such as Max just above it may count towards those or not. Zeros count, and both kinds of row may be rounded.
 
-**Not chosen.** To judge every row would refuse a table with a dry, an average and a wet year for each of several sites.
+**What failed.** The first fix took Min and Max for no cases anywhere. A second tester showed that it refused a least, a mean and a greatest tide for each of four sites, missed the average of cases with such names, and missed one above a row `Range`. A rule for Min and Max alone could also refuse such tides, and is deleted.
 
-**Cost.** Checking a table of two million rows takes up to a third longer. A last case that is called `average` and holds the rounded mean of three or more must be moved. [Other such rows](bug-unknown-total-runs-as-a-case.md) still run.
+**Cost.** Checking a table of two million rows takes up to a third longer. A case that is called `average` and holds the rounded mean of three or more must be moved. [Other such rows](bug-unknown-total-runs-as-a-case.md) still run.
 
 **Test.** `TestAnUnclearTableIsRefusedWithItsCause`, in `jobfile`.
