@@ -14,11 +14,13 @@
 
 **Fix** (`ledger/stop.go`, `ledger/setstop.go`). From version 6 of the rules, both kinds of set end their plan with one pass over all the running jobs that it lacks. Each is cut, or cancelled if it would keep no shard of its own. If one cannot be cut, the stop is refused.
 
+At first that pass also took a variant whose newest job was cancelled. A tester, a model, showed that it then kept the wrong extension's work, or left the variant with no job, and did not count it as the slowest. Such a variant is now planned by its newest running job, as any other is by its current one.
+
 Two kinds of job go on, as the manual says: one that another rests on, and a screened variant that an earlier stop has replaced and that has been asked to seal since. A repeated stop must not undo that seal.
 
 **Cost.** None. A variant whose newest extension was cancelled now gets the older one's first shards as its current job.
 
 **The dropped errors.** A step can still be refused if an earlier one has caught a voter, and so ended that member. It then shows as failed.
 
-**Tests.** `TestAStopReachesAnExtensionWhoseSuccessorWasCancelled`, `TestAStopReachesAnExtensionOfAnotherGroupThanTheCurrentJob` and `TestAStopThatCannotCutAnEarlierJobIsRefused` failed without the fix.
+**Tests.** `TestACancelledExtensionChangesNothingInASweepsStop`, `TestAStopReachesAnExtensionOfAnotherGroupThanTheCurrentJob` and `TestAStopThatCannotCutAnEarlierJobIsRefused` failed without the fix.
 `TestLives` holds that a stop which succeeds has cut every job but those two kinds.

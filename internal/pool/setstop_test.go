@@ -191,15 +191,22 @@ func TestAStopReachesTheJobsOfAStudysEarlierRuns(t *testing.T) {
 	}
 }
 
-func TestAStopReachesAnExtensionWhoseSuccessorWasCancelled(t *testing.T) {
-	for shards, want := range map[uint64]string{8: "1 running 8/8, 2 running 8/8", 4: "1 sealed 4/4, 2 cancelled 4/200"} {
-		r, first, second := sealedSweep(t)
-		r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
-		r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
-		r.does(r.cancel(r.add("2", "b", 200, extending(second))))
-		for range 2 {
-			r.does(r.stopAll(shards))
-			r.stands(want)
+func TestACancelledExtensionChangesNothingInASweepsStop(t *testing.T) {
+	for shards, want := range map[uint64]string{
+		0: "1 running 10/10, 2 running 10/10", 8: "1 running 8/8, 2 running 8/8", 4: "1 sealed 4/4, 2 sealed 4/4", 3: "1 running 0/3, 2 running 0/3",
+	} {
+		for _, inBoth := range []bool{false, true} {
+			r, first, second := sealedSweep(t)
+			r.compute(r.add("1", "a", 100, extending(first)), 12, "right")
+			r.compute(r.add("2", "b", 100, extending(second)), 10, "right")
+			r.add("2", "b", 150, extending(second))
+			if r.does(r.cancel(r.add("2", "b", 200, extending(second)))); inBoth {
+				r.does(r.cancel(r.add("1", "a", 200, extending(first))))
+			}
+			for range 2 {
+				r.does(r.stopAll(shards))
+				r.stands(want)
+			}
 		}
 	}
 }

@@ -146,9 +146,10 @@ func (book *jobBook) isLeftToItsSeal(j *Job) bool {
 // cutToOneLength is for a sweep, whose variants are compared shard for shard. Version 5 cut a study's unfinished jobs so too.
 func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err error) {
 	isSweep := s.record.Kind == schema.SetKind_SET_KIND_SWEEP
-	live := slices.DeleteFunc(s.Current(), func(j *Job) bool { return !j.isLive() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
+	jobs := book.jobsToCut(s)
+	live := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return !j.isLive() || !isSweep && !j.Unfinished() && !s.wasCut(j) })
 	switch {
-	case slices.ContainsFunc(s.Current(), func(j *Job) bool { return book.keepsFirstShards(j, shards) }):
+	case slices.ContainsFunc(jobs, func(j *Job) bool { return book.keepsFirstShards(j, shards) }):
 	case len(live) == 0 && isSweep:
 		return nil, refuse("every variant of sweep %s has failed or been cancelled", s.record.Key)
 	case len(live) == 0:
@@ -169,7 +170,7 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 			cuts = append(cuts, book.planCut(s, j, length))
 		}
 	}
-	for _, j := range s.Current() {
+	for _, j := range jobs {
 		if book.keepsFirstShards(j, length) {
 			cut := book.planCut(s, j, length)
 			if cut.Rerun != nil && book.checkStop(j, length) == nil {
@@ -182,6 +183,22 @@ func (book *jobBook) cutToOneLength(s *Set, shards uint64) (cuts []Cut, err erro
 		return cuts, nil
 	}
 	return book.addEarlierJobs(s, cuts, length)
+}
+
+// jobsToCut returns the job by which a stop goes for each place. That is the current one or, if that has failed or been cancelled, the newest that still runs.
+func (book *jobBook) jobsToCut(s *Set) []*Job {
+	jobs := s.Current()
+	for i, current := range jobs {
+		if current.isLive() || book.RulesVersion() < ownLengthRules {
+			continue
+		}
+		for _, j := range s.places[current.record.Order.Place] {
+			if j.Running() && !book.isLeftToItsSeal(j) {
+				jobs[i] = j
+			}
+		}
+	}
+	return jobs
 }
 
 // keepsFirstShards reports whether a job has failed, but so late that it can be cut to a length and sealed.
