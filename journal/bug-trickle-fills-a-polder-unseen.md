@@ -6,7 +6,7 @@ This bug is open. It is what [the fix for a narrow culvert](bug-narrow-culvert-l
 
 **Cause.** A steady flood ends once nothing rises by 0.2 mm an hour, and at the latest after 1,000 hours.
 
-**Tried.** Two fixes have each moved the limit: from 5 mm an hour to 0.2, and from 96 hours to 1,000. No such limit can end it, since a pipe of half the area takes twice as long. This one would take about five months.
+**Tried.** Two fixes have each moved the limit: from 5 mm an hour to 0.2, and from 96 hours to 1,000. I also tried a tenth of that rise. Pipes of 0.1, 0.15 and 0.2 m then gave the house 0.07, 0.18 and 0.32 m, so it was not kept. No such limit can end it, since a pipe of half the area takes twice as long. This one would take about five months.
 
 The polder could be set to the river's level at once, but that is wrong for land that drains elsewhere, so it was not built. No real river holds its peak for months: give such a study a hydrograph.
 

@@ -54,6 +54,30 @@ func TestASteadyFloodGoesOnForWeeksBehindANarrowCulvert(t *testing.T) {
 	checkMeadowFills(t, "diameter = 0.3")
 }
 
+// The meadow fills for weeks over a low place in its road. The scenario's culvert is in the hill across the river, and passes nothing.
+func TestACulvertThatFillsNothingLengthensNoFlood(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(10, 9, 50, func(x, y float64) float64 {
+		if y > 150 {
+			return 1.5
+		} else if x == 225 && y == 125 {
+			return 1.897
+		}
+		return x/2000 + []float64{5, 0, 6}[int(y/50)]
+	}, "house,275,325,RES,0,1000000,0\n", `years = 100
+flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.1, log_skew = -0.5 }
+inflow = { edge = "east", from = 50, to = 100 }
+outflow = [{ edge = "west", from = 50, to = 100, slope = 0.0005 }]
+scenario = [{ name = "pipe", culvert = [{ ends = [[126, 26], [326, 26]], diameter = 1 }] }]
+`)
+	for _, scenario := range load(t, site, nil).Scenarios {
+		if flood := scenario.Site.Solve(85); flood.Seconds != 96*3600 {
+			t.Errorf("the flood of %s lasts %v hours", scenario.Name, flood.Seconds/3600)
+		}
+	}
+}
+
 func TestASteadyFloodIsAdvisedOnlyWhatGivesItMoreTime(t *testing.T) {
 	t.Parallel()
 	for keys, want := range map[string]string{
@@ -61,7 +85,8 @@ func TestASteadyFloodIsAdvisedOnlyWhatGivesItMoreTime(t *testing.T) {
 		"hydraulics = { duration_hours = 240 }": "raise hydraulics.duration_hours, or give the inflow a hydrograph",
 		"":                                      "for a wide polder give the inflow a hydrograph",
 	} {
-		if got := steadyRemedy(&load(t, behindARoad(0, 0, "diameter = 0.3", keys), nil).Scenarios[0].Site.River); !strings.Contains(got, want) {
+		river := &load(t, behindARoad(0, 0, "diameter = 0.3", keys), nil).Scenarios[0].Site.River
+		if got := steadyRemedy(river, river.LongestSeconds()/3600); !strings.Contains(got, want) {
 			t.Errorf("with %q the advice is to %s", keys, got)
 		}
 	}

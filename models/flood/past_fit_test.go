@@ -1,12 +1,14 @@
 package flood
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/tier"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -51,6 +53,44 @@ reach = [
 	// Over one refit in twenty fails a dike once in 1,000 years.
 	if top := got.Losses[len(headlinePeriods)-1].Range.High; top < town {
 		t.Errorf("the 1,000-year loss's range ends at %.0f, which is less than a breach costs", top)
+	}
+}
+
+// Each row of the site has a town behind two dikes. Every flood gives each dike its highest chance.
+func TestTheFloodsPastAFitGiveEachDikeItsChance(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	for _, c := range []struct {
+		towns        int
+		outer, inner float64
+	}{{1, 0.45, 0.1}, {1, 0.05, 1}, {8, 0.1, 1}} {
+		houses, keys := "", oneSeries+"years = 128\nsea = { edge = 'west', level = 'storm_m', location = 1.2, scale = 0.15, shape = 0.2, calm_level = 0 }\n"
+		for town := range c.towns {
+			houses += fmt.Sprintf("h%d,650,%d,RES,0,1,0\n", town, 50+200*town)
+			for dike, chance := range []float64{c.outer, c.inner} {
+				keys += fmt.Sprintf("[[reach]]\nname = 'r%d_%d'\nends = [[%d, %[5]d], [%[4]d, %[5]d]]\nfragility = [[1.3, 0], [1.4, %[6]v]]\nbreach_width = 100\nbreach_hours = 0.1\n",
+					town, dike, 250+200*dike, 450+200*dike, 50+200*town, chance)
+			}
+		}
+		s := load(t, madeUp(7, 2*c.towns, 100, func(x, y float64) float64 {
+			if x > 300 && int(y/100)%2 == 1 {
+				return 6
+			}
+			return []float64{-3, -3, 1.2, 6, 0.5, 6, 0.5}[int(x/100)]
+		}, houses, keys).Append("s.csv", "hours,storm_m\n0,0\n0.5,2\n1,2\n1.5,0\n"), nil).Scenarios[0]
+		hazard, all, wet := sim.NewHazard(&s.Site, &s.Peaks), 0.0, 0.0
+		for number := range sim.BeyondMarks * sim.FloodsPerPeak(2*c.towns) {
+			flood, chance := hazard.SolveWithPeak(0, 2.5, number)
+			all += chance / sim.BeyondMarks
+			for _, depth := range flood.Depths()[1:] {
+				if depth > 0 {
+					wet += chance / sim.BeyondMarks / float64(c.towns)
+				}
+			}
+		}
+		if math.Abs(all-1) > 0.01 || math.Abs(wet/(c.outer*c.inner)-1) > 0.1 {
+			t.Errorf("with %+v, the floods' chances add up to %.3f, and a town's is %.4f", c, all, wet)
+		}
 	}
 }
 

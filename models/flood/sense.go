@@ -154,7 +154,7 @@ func checkYears(s *study.Study, scenario *study.Scenario, jobs yearsJobs, leeway
 // unsettled tells of the flood that was furthest from having settled. The scenario's site is on the solver's cells.
 func unsettled(s *study.Study, scenario *study.Scenario, which string, flood sizedBalance, deepest string) error {
 	river := &scenario.Site.River
-	sign, remedy := fmt.Sprintf("%.1f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)), steadyRemedy(river)
+	sign, remedy := fmt.Sprintf("%.1f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)), steadyRemedy(river, flood.Seconds/3600)
 	if !river.Steady {
 		sign, remedy = "the peak has not passed", "go on with hydraulics.series until the water has fallen, or raise hydraulics.duration_hours"
 	}
@@ -171,10 +171,10 @@ func unsettled(s *study.Study, scenario *study.Scenario, which string, flood siz
 		scenario.Name, which, flood.Seconds/3600, flood.size/s.Flow.SI, s.Flow.Name, sign, where, remedy)
 }
 
-// steadyRemedy says what can give a steady flood the time that it lacked.
-func steadyRemedy(river *hydro.River) string {
+// steadyRemedy says what can give a steady flood more than the hours that it had.
+func steadyRemedy(river *hydro.River, hours float64) string {
 	const hydrograph = "give the inflow a hydrograph, so that a flood lasts only as long as a real one"
-	switch hours := river.MostSeconds / 3600; {
+	switch {
 	case hours >= study.MaxHours:
 		return "widen the [[outflow]] or look for a dam, or for a wide polder " + hydrograph
 	case river.MostSeconds > river.Seconds:

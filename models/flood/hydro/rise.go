@@ -56,10 +56,15 @@ func (s *solver) stillWells(l *link) {
 
 // measureRise compares the gauges with their readings of some seconds ago.
 func (f *Flood) measureRise(before []gauge, seconds float64) {
-	f.Rising, f.RisingAt = 0, 0
+	f.Rising, f.RisingAt, f.culvertRise = 0, 0, 0
+	firstOfCulverts := len(before) - 2*len(f.structures.culverts)
 	for i, now := range f.readGauges() {
-		if rise := (now.depth - before[i].depth) * 3600 / seconds; rise > f.Rising {
+		rise := (now.depth - before[i].depth) * 3600 / seconds
+		if rise > f.Rising {
 			f.Rising, f.RisingAt = rise, now.cell
+		}
+		if i >= firstOfCulverts {
+			f.culvertRise = max(f.culvertRise, rise)
 		}
 	}
 }

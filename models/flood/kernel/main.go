@@ -81,9 +81,8 @@ func solveObserved() {
 
 func solveBeyond(gauge int, first uint64) {
 	site, row := read[sim.Site](sim.SiteInput), int(first+kernel.Shard())
-	perPeak := sim.FloodsPerPeak(len(site.Draws.Reaches))
-	peak := read[sim.Ladder](sim.LadderInput).Size(row / perPeak)
-	flood, share := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveWithPeak(gauge, peak, row%perPeak)
+	peak := read[sim.Ladder](sim.LadderInput).Size(row / sim.FloodsPerPeak(len(site.Draws.Reaches)))
+	flood, share := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveWithPeak(gauge, peak, row)
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteF64(sim.ChanceOutput, share)
 }

@@ -63,12 +63,7 @@ type leveedYear struct {
 // follow divides a flood's chance between itself and the failures of the reaches that it is the first to load.
 // For an inner dike, that takes another's failure. It yields each of those floods, unless all reaches hold in it.
 func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) bool) bool {
-	chances := make([]float64, len(drawn))
-	for reach, fragility := range y.site.Draws.Reaches {
-		if drawn[reach] == undrawn {
-			chances[reach] = fragility.Chance(flood.breaches[reach].Load)
-		}
-	}
+	chances := y.chancesIn(flood.breaches, drawn)
 	ways, share := WaysToFail(chances, y.uniforms), flood.chance
 	for _, way := range ways {
 		flood.chance = max(flood.chance-share*way.Chance, 0)
@@ -77,27 +72,44 @@ func (y *leveedYear) follow(flood failure, drawn []float64, yield func(failure) 
 		return false
 	}
 	for _, way := range ways {
-		next := slices.Clone(drawn)
-		for reach, p := range chances {
-			if p > 0 {
-				next[reach] = way.Draws[reach]
-			}
-		}
-		if !y.follow(failure{y.solve(next), share * way.Chance}, next, yield) {
+		next := way.drawnAfter(drawn, chances)
+		if !y.follow(failure{outcomeOf(y.flood(y.strengths(next))), share * way.Chance}, next, yield) {
 			return false
 		}
 	}
 	return true
 }
 
-func (y *leveedYear) solve(drawn []float64) outcome {
+// chancesIn returns each reach's chance of failing in a flood, or zero if it has been drawn already.
+func (y *leveedYear) chancesIn(breaches []hydro.Failure, drawn []float64) []float64 {
+	chances := make([]float64, len(drawn))
+	for reach, fragility := range y.site.Draws.Reaches {
+		if drawn[reach] == undrawn {
+			chances[reach] = fragility.Chance(breaches[reach].Load)
+		}
+	}
+	return chances
+}
+
+// drawnAfter adds its draws for the reaches that have any chance.
+func (w WayToFail) drawnAfter(drawn, chances []float64) []float64 {
+	next := slices.Clone(drawn)
+	for reach, p := range chances {
+		if p > 0 {
+			next[reach] = w.Draws[reach]
+		}
+	}
+	return next
+}
+
+func (y *leveedYear) strengths(drawn []float64) []float64 {
 	strengths := slices.Repeat([]float64{hydro.Wall}, len(drawn))
 	for reach, u := range drawn {
 		if u != undrawn {
 			strengths[reach] = y.site.Draws.Reaches[reach].Strength(u)
 		}
 	}
-	return outcomeOf(y.flood(strengths))
+	return strengths
 }
 
 // undrawn stands for the draw of a reach that no flood has loaded yet, and that holds until one does.

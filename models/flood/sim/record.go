@@ -1,6 +1,11 @@
 package sim
 
-import "github.com/tidepool-compute/tidepool/models/flood/chance"
+import (
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+)
 
 const (
 	// Refits is how many other records a record job imagines. The ends of a range are
@@ -74,7 +79,8 @@ const strengthDraws = 4
 func FloodsPerPeak(reaches int) int { return 1 + strengthDraws*reaches }
 
 // SolveWithPeak floods the site with a peak at one of its gauges, of which the leading one is 0. All else is at its median, but for the reaches.
-// They all hold in the peak's first flood, and each further one is a draw of one of the [WaysToFail]. The chance is that of the flood, given its peak.
+// They all hold in the peak's first flood, and each further one is a draw of one of the [WaysToFail]. The floods of all peaks are numbered in one row.
+// The chance is that of the flood, given its peak.
 func (h *Hazard) SolveWithPeak(gauge int, peak float64, number int) (flood Flood, chance float64) {
 	d := &h.site.Draws
 	e := d.Likeliest(h.peaks.Gauge.Unit * h.fitted.Flow(2))
@@ -84,28 +90,72 @@ func (h *Hazard) SolveWithPeak(gauge int, peak float64, number int) (flood Flood
 		e.Companions[gauge-1] = peak
 	}
 	e.Size *= h.peaks.Factor.Quantile(0.5)
-	solve := h.site.withAnyStrengths(e, d.strengths(make([]float64, len(d.Reaches))), &h.room)
-	held, allHold := solve(nil), 1.0
-	var chances, uniforms []float64
-	for reach, fragility := range d.Reaches {
-		chances = append(chances, fragility.Chance(held.Breaches[reach].Load))
-		uniforms = append(uniforms, (float64((number+reach)%strengthDraws)+0.5)/strengthDraws)
-		allHold *= 1 - chances[reach]
+	var weakest []float64
+	for _, fragility := range d.Reaches {
+		weakest = append(weakest, fragility.Strength(0))
 	}
-	if number == 0 {
-		return held, allHold
-	}
-	ways, way := WaysToFail(chances, uniforms), (number-1)/strengthDraws
-	if way >= len(ways) { // some reaches cannot fail in this flood
-		return held, 0
-	}
-	return solve(d.strengths(ways[way].Draws)), ways[way].Chance / strengthDraws
+	y := leveedYear{site: h.site, flood: h.site.withAnyStrengths(e, weakest, &h.room)}
+	return y.pastFit(number)
 }
 
-// strengths returns those of the reaches, from a uniform draw for each.
-func (d *Draws) strengths(uniforms []float64) (levels []float64) {
-	for reach, u := range uniforms {
-		levels = append(levels, d.Reaches[reach].Strength(u))
+// pastFit returns one of a peak's floods. Each reach has strengthDraws of them: first those that the flood in which all hold
+// may break, and then the inner ones, which wait for a failure of the first kind. That one is picked by its chance.
+func (y *leveedYear) pastFit(number int) (Flood, float64) {
+	drawn := slices.Repeat([]float64{undrawn}, len(y.site.Draws.Reaches))
+	peak, own := number/FloodsPerPeak(len(drawn)), number%FloodsPerPeak(len(drawn))-1
+	slot, draw := own/strengthDraws, own%strengthDraws
+	// A slot's draws lie evenly apart. Each starts elsewhere, or every chance would be rounded to that spacing.
+	uniform := func(reach int) float64 {
+		start := float64(float64(peak)*math.Phi) + float64(float64(slot)*math.E) + float64(float64(reach)*math.Sqrt2)
+		return (float64((draw+reach)%strengthDraws) + start - math.Floor(start)) / strengthDraws
 	}
-	return levels
+	flood := y.flood(nil)
+	if own < 0 {
+		return flood, allHold(y.chancesIn(flood.Breaches, drawn))
+	}
+	for reach := range drawn {
+		y.uniforms = append(y.uniforms, uniform(reach))
+	}
+	chances := y.chancesIn(flood.Breaches, drawn)
+	outer := WaysToFail(chances, y.uniforms)
+	if len(outer) == 0 {
+		return flood, 0
+	}
+	way, anyFails := outer[min(slot, len(outer)-1)], 1-allHold(chances)
+	if slot >= len(outer) {
+		way = pickWay(outer, anyFails*uniform(len(drawn)))
+	}
+	drawn = way.drawnAfter(drawn, chances)
+	flood = y.flood(y.strengths(drawn))
+	chances = y.chancesIn(flood.Breaches, drawn)
+	if slot < len(outer) {
+		return flood, way.Chance * allHold(chances) / strengthDraws
+	}
+	inner := WaysToFail(chances, y.uniforms)
+	if slot-len(outer) >= len(inner) {
+		return flood, 0
+	}
+	way = inner[slot-len(outer)]
+	for reach, u := range drawn { // any that lie further in take their plain draws
+		if u == undrawn {
+			drawn[reach] = way.Draws[reach]
+		}
+	}
+	return y.flood(y.strengths(drawn)), anyFails * way.Chance / strengthDraws
+}
+
+func allHold(chances []float64) float64 {
+	hold := 1.0
+	for _, fails := range chances {
+		hold *= 1 - fails
+	}
+	return hold
+}
+
+// pickWay returns the one at which their chances add up to some chance.
+func pickWay(ways []WayToFail, chance float64) WayToFail {
+	for len(ways) > 1 && chance >= ways[0].Chance {
+		ways, chance = ways[1:], chance-ways[0].Chance
+	}
+	return ways[0]
 }

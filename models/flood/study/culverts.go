@@ -33,11 +33,6 @@ type culvertFile struct {
 	Flap     bool        `toml:"flap"`
 }
 
-// hasCulverts reports whether any scenario has one.
-func (f *File) hasCulverts() bool {
-	return len(f.Culverts) > 0 || slices.ContainsFunc(f.Scenarios, func(s scenarioFile) bool { return len(s.Culverts) > 0 })
-}
-
 func (l *loader) culverts(site *sim.Site) error { return l.layCulverts(site, l.file.Culverts) }
 
 // addCulverts lays the study's culverts in a scenario's terrain, and then its own.

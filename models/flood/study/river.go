@@ -70,9 +70,6 @@ func (l *loader) duration(river *hydro.River) error {
 		return errors.New("sea.tide does not go with a steady flood, whose sea.level is a number; give the ordinary high tide as sea.calm_level instead, with no hydraulics.series, or name a column in sea.level")
 	case l.series != nil:
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
-	case l.file.hasCulverts():
-		// Over a bank, a polder fills slowly only in a narrow range of sizes. Through a culvert it may take weeks in all of them.
-		most = MaxHours
 	}
 	if h.DurationHours != nil {
 		if !river.Steady && *h.DurationHours < hours {
