@@ -4,7 +4,7 @@ A tester, which was a model, found it in [the fix for a slow polder](bug-slow-po
 
 **Cause.** A steady flood ended at its 96th hour, and its later loss was taken 12 hours after that. The water had yet to reach a floor.
 
-**Fix.** A steady flood that is still rising at a culvert goes on for up to 1,000 hours, the longest that a study can ask for. Other floods keep 96: over a bank a polder fills slowly only in a narrow range of sizes, and such a flood would take ten times as long for little. That study now states 32,050 ± 4,647, and those with 0.45 and 0.9 m give 34,490 and 35,398. [A yet slower rise](bug-trickle-fills-a-polder-unseen.md) is still missed.
+**Fix.** A steady flood that is still rising at a culvert goes on for up to 1,000 hours, the longest that a study can ask for. Other floods keep 96: over a bank a polder fills slowly only in a narrow range of sizes, and such a flood would take ten times as long for little. That study now states 32,027 ± 4,541, and those with 0.45 and 0.9 m give 34,490 and 35,398. [A yet slower rise](bug-trickle-fills-a-polder-unseen.md) is still missed.
 
 The refusal of an unsettled flood also advised leaving `duration_hours` out, even where that gives a flood less time. It now does so only under 96 hours.
 

@@ -4,7 +4,7 @@ A tester, which was a model, found it. It was what [the fix for a bounded fit's 
 
 **Cause.** The floods past the fit's end gave each reach its median strength, so one that fails there in under half of the years held in all.
 
-**Fix.** Each of those peaks is divided by the reaches' chances, as a year is: one flood in which all hold, and four draws of each way to fail. A refit's average and return periods take all of them by their chances. That range now ends at 1,966, and the expected loss is 410 for 424.
+**Fix.** Each of those peaks is divided by the reaches' chances, as a year is: one flood in which all hold, and four draws of each way to fail. A refit's average and return periods take all of them by their chances. That range now ends at 1,950, and the expected loss is 408 for 424.
 
 Each shard solves one of those floods, so that a job's rows are known beforehand and a large study's can be cut into several jobs. One shard for each peak would solve half as many floods, but its rows could pass an output's limit.
 
