@@ -6,11 +6,13 @@ This bug is partly open. The coverage test showed a 25-year error that was [7 to
 
 **Causes.** A period takes the error of the floods beside it with the weakest levees, even if none fails so often. And smaller cells change how often a levee fails, which was priced only on floods whose levees hold.
 
-**Fix.** That change of chance is also priced on the years' own losses, which leap where a breach begins to count. The second figure's error is now 44,000.
+**Fix.** That change of chance is also priced on the years' own losses, which leap where a breach begins to count. It counts up to an eighth there, and the second figure's error now holds.
 
-**What is left.** The wide errors, and narrow ones where the cells change a breach's chance by more than they do that of the floods' water. One 50-year loss of 5,876 ± 13,887 is 71,400 on cells of a third of the size.
+At first it had no such limit. A tester, also a model, found that near the end of a light-tailed fit, any reach then made the error the whole loss. `TestALeveeThatNeverFailsLeavesAReturnPeriodsErrorOfTheCellsSmall` has that site.
 
-**Tried.** I also cut a breached flood's error down by the period's loss as a share of that flood's. These are 84 losses on 12 sites, with 1,024 years.
+**What is left.** The wide errors, and narrow ones where the cells change a breach's chance by over an eighth. One 50-year loss of 5,876 ± 13,887 is 71,400 on cells of a third of the size.
+
+**Tried.** I also cut a breached flood's error down by the period's loss as a share of that flood's. These are 84 losses on 12 sites, with 1,024 years, and before that limit.
 
 | The error | Passed on smaller cells | Over five times too wide |
 |---|---|---|

@@ -188,10 +188,10 @@ func (e *cellErrors) byChance(period int) (most float64) {
 	}
 	for _, factor := range factors {
 		most = max(most, math.Abs(e.ladder.lossOfChance(chance/factor)-e.ladder.lossOfChance(chance))/cents)
-		if e.breached != nil {
-			loss := e.breached.At(chance)
-			most = max(most, math.Abs(e.breached.At(chance*factor)-loss), math.Abs(e.breached.At(chance/factor)-loss))
-		}
+	}
+	if e.breached != nil { // near a fit's end, a few millimetres make any factor, which says nothing of a levee
+		loss, factor := e.breached.At(chance), min(slices.Max(factors), 1+unevenWaves)
+		most = max(most, loss-e.breached.At(chance*factor), e.breached.At(chance/factor)-loss)
 	}
 	return most
 }

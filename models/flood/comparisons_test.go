@@ -97,6 +97,23 @@ func TestAReturnPeriodsErrorOfTheCellsTakesInABreachThatNearlyDecidesIt(t *testi
 	}
 }
 
+// Near the end of this river's fit, a few millimetres change a flood's chance many times over, and its loss hardly at all.
+func TestALeveeThatNeverFailsLeavesAReturnPeriodsErrorOfTheCellsSmall(t *testing.T) {
+	tier.Numerical(t)
+	t.Parallel()
+	site := madeUp(10, 8, 50, func(x, y float64) float64 { return 10 - x/2000 + []float64{6, 0, 0, 1, 6, 1, 1, 6}[int(y/50)] }, "shed,280,180,RES,0.1,20000,0\n", `years = 128
+flows = { unit = "m3/s", log_mean = 2.0, log_sd = 0.15, log_skew = -1.6 }
+inflow = { edge = "west", from = 50, to = 150 }
+outflow = [{ edge = "east", from = 0, to = 200, slope = 0.0005 }]
+reach = [{ name = "a", ends = [[280, 180], [280, 280]], fragility = [[15, 0], [15.5, 0.4]], breach_width = 40 }]
+`)
+	for _, loss := range run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].Losses {
+		if !(loss.Errors.Cells < 0.15*loss.Loss) {
+			t.Errorf("the %d-year loss of %.0f has the errors %+.0f", loss.ReturnPeriod, loss.Loss, *loss.Errors)
+		}
+	}
+}
+
 func TestAReturnPeriodsErrorOfTheCellsIsNotFarTooWide(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
