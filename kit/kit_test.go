@@ -61,6 +61,18 @@ func TestNumbersAreScannedAsOnLinux(t *testing.T) {
 
 func TestDatesAreReadAsOnLinux(t *testing.T) { compareWithNative(t, "testdata/dates.c") }
 
+func TestAModelsLibraryComesBeforeTheKits(t *testing.T) {
+	tier.Long(t)
+	source := filepath.Join(t.TempDir(), "model.c")
+	must(0, os.WriteFile(source, []byte(`char *strptime(const char *text, const char *format, void *date) { return "own"; }`), 0o600))
+	library := "-Wl,--start-lib," + build(t, "./cc", "-c", source) + ",--end-lib"
+	must(0, os.WriteFile(source, []byte(`int puts(const char *); char *strptime(const char *, const char *, void *);
+		int main(void) { puts(strptime("kit's", "", (char[99]){0})); }`), 0o600))
+	if got, err := logOf(t, build(t, "./cc", source, library), "", false); got != "own\n" {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
 func TestOptionsAreFoundAsOnLinux(t *testing.T) {
 	compareWithNative(t, "testdata/options.c", "-lc")
 	source := filepath.Join(t.TempDir(), "model.c")

@@ -102,10 +102,15 @@ static bool read_field(struct reading *r, char letter) {
 
 static bool read_format(struct reading *r, const char *format) {
 	for (; *format; format++) {
-		if (isspace((unsigned char)*format))
+		if (*format == '%') {
+			format += 1 + strspn(format + 1, "_-^#0123456789"); /* Linux heeds no flag or width. */
+			if (!read_field(r, *format))
+				return false;
+		} else if (isspace((unsigned char)*format)) {
 			r->text += strspn(r->text, SPACES);
-		else if (*format == '%' ? !read_field(r, *++format) : *r->text++ != *format)
+		} else if (*r->text++ != *format) {
 			return false;
+		}
 	}
 	return true;
 }
@@ -137,8 +142,8 @@ static void fill_in_days(const struct reading *r, struct tm *date) {
 		date->tm_yday = day;
 }
 
-/* It is weak, so that a model may bring its own. */
-__attribute__((weak)) char *strptime(const char *text, const char *format, struct tm *date) {
+/* cc links this file only if the model has no strptime of its own. */
+char *strptime(const char *text, const char *format, struct tm *date) {
 	struct reading r = {.text = text, .date = date};
 	if (!read_format(&r, format))
 		return NULL;

@@ -56,8 +56,8 @@ static void merge_sort(struct sort *s, char *items, size_t count) {
 	merge(s, items, middle, items + count * s->size);
 }
 
-/* It is weak, so that a model may bring its own. */
-__attribute__((weak)) void qsort(void *items, size_t count, size_t size, int (*compare)(const void *, const void *)) {
+/* cc links this file only if the model has no qsort of its own. */
+void qsort(void *items, size_t count, size_t size, int (*compare)(const void *, const void *)) {
 	struct sort s = {compare, size, count / 2, NULL};
 	while (s.spare_items > 0 && !(s.spare = __real_malloc(s.spare_items * size)))
 		s.spare_items /= 2;

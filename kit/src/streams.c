@@ -5,8 +5,9 @@
 /* The linker's name for std::istream::operator>>, whose last letter stands for the number's type. */
 #define READ(prefix, letter) prefix##_ZNSt3__213basic_istreamIcNS_11char_traitsIcEEErsER##letter
 
-void *READ(, x)(void *in, long long *number);
-void *READ(, y)(void *in, unsigned long long *number);
+/* These are weak, or a model with no streams would get 750 KB of them. The library has them beside those that they replace. */
+__attribute__((weak)) void *READ(, x)(void *in, long long *number);
+__attribute__((weak)) void *READ(, y)(void *in, unsigned long long *number);
 
 void *READ(__wrap_, l)(void *in, long *number) {
 	long long wide = *number; /* which a stream that has ended leaves alone */

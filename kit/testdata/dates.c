@@ -14,7 +14,7 @@ static unsigned draw(unsigned below) {
 time_t timegm(struct tm *date) { return date->tm_sec; }
 
 int main(void) {
-	const char *formats[] = {"%F", "%Y-%m-%dT%T", "%Y%m%d%H%M", "%Y %j", "%j", "%D %r", "%e %B %Y %R", "%d-%b-%y", "%c", "%A %Y %j", "%Y-%m", "%d", "%p%n%I%%", "%w %x %X", "%FT%R%z", "%R %Z %F"};
+	const char *formats[] = {"%F", "%Y-%m-%dT%T", "%Y%m%d%H%M", "%Y %j", "%j", "%D %r", "%e %B %Y %R", "%d-%b-%y", "%c", "%A %Y %j", "%Y-%m", "%d", "%p%n%I%%", "%w %x %X", "%FT%R%z", "%R %Z %F", "%4Y%2m%2d", "%-d/%-m/%Y"};
 	for (size_t f = 0; f < sizeof formats / sizeof *formats; f++) {
 		unsigned hash = 0, matches = 0;
 		for (int i = 0; i < 3000; i++) {
