@@ -8,7 +8,9 @@
 
 **Fix** (`keptSize`, in `dispatch/stopping.go`). Short shards are now spared only for the job's first second of work. We first measured that by the shards that had been timed. We now go by those that have been handed out, which a new leader knows too.
 
-**Cost.** A job of short shards that takes over half a minute is cut into more blocks, as other jobs are: about 4,000 at first, and 2,000 for each doubling. A million shards of 10 µs take the same votes as before.
+A second tester then showed that each of a sweep's variants got such a second of the whole fleet, so the manual's sweep still kept only 690 of 3,200 shards. A job that runs abreast now gets none. `TestAStopKeepsTheWorkOfShortShardsThatRunAbreast` failed without that.
+
+**Cost.** A job of short shards that takes over half a minute is cut into more blocks, as other jobs are: about 4,000 at first, and 2,000 for each doubling. Each variant of a sweep that long pays the same, so a large one with shards of a millisecond may be held to the leader's pace of votes. We have not measured that. A million shards of 10 µs take the same votes as before.
 
 A stop still runs again what that first second has cut, which was 11% of a job of 20 s in the tester's script. So it does the last half minute of a job, and the first blocks of a fleet that the servers could not otherwise keep up with. None of these grows with the job, and the manual states them.
 

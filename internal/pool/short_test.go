@@ -101,3 +101,26 @@ func TestAStopKeepsTheWorkOfALongJobOfShortShards(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopKeepsTheWorkOfShortShardsThatRunAbreast(t *testing.T) {
+	t.Parallel()
+	const variants = 10
+	r := newShortShardsRig(t, true)
+	first := r.ledger.Job(1).Order()
+	r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: 1}})
+	for i := range uint64(variants) {
+		order := first.CloneVT()
+		order.Id, order.Abreast = 2+i, true
+		r.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	}
+	r.runFor(30*time.Second, 15*time.Millisecond)
+	for i := range uint64(variants) {
+		done := r.ledger.KeptShards(r.ledger.Job(2 + i))
+		if err := r.stop(2+i, 0); err != nil {
+			t.Fatal(err)
+		}
+		if kept := r.ledger.Job(r.job).Accepted(); kept < done*4/5 {
+			t.Errorf("of %d first shards, a stop kept %d", done, kept)
+		}
+	}
+}

@@ -8,13 +8,14 @@ const (
 	// A job that will end within stoppableSeconds is not worth stopping.
 	stoppableSeconds = 30
 	// A few slow first runs make a job of short shards seem longer than that. So its first startSeconds of work are not kept for a stop.
+	// A sweep's variants get no such start, since theirs would add up.
 	startSeconds = 1
 )
 
 // keptSize bounds a block that the servers do not need to be large. One that is larger than the kept
 // subtrees of a job which ends at the next shard in order would have to be run again for that job.
 func (w *work) keptSize() float64 {
-	isStarting := w.hasShortShards() && float64(w.uncut.next())*w.outlook.shardTime < startSeconds*float64(w.slots())
+	isStarting := w.hasShortShards() && !w.job.Order().Abreast && float64(w.uncut.next())*w.outlook.shardTime < startSeconds*float64(w.slots())
 	if (w.outlook.horizon < stoppableSeconds || isStarting) && !w.job.Bulky() {
 		return never
 	}
