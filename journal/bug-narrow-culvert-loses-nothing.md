@@ -8,7 +8,7 @@ A tester, which was a model, found it in [the fix for a slow polder](bug-slow-po
 
 The refusal of an unsettled flood also advised leaving `duration_hours` out, even where that gives a flood less time. It now does so only under 96 hours.
 
-**What failed.** The first fix gave those hours to every flood of a study that has a culvert anywhere. A tester, also a model, added a scenario with one, and the baseline was computed again and went from 453 to 504. Giving them only to that scenario would have made that the culvert's doing. `TestACulvertThatFillsNothingLengthensNoFlood` checks both.
+**What failed.** The first fix gave those hours to every flood of a study that has a culvert anywhere. A tester, also a model, added a scenario with one, and the baseline was computed again and went from 453 to 504. Giving them only to that scenario would have made that the culvert's doing. The second fix counted any rise at a culvert's ends, so a drain whose flap stays shut seemed to add 113 to 452. Only the end that water flows to counts now. `TestACulvertThatFillsNothingLengthensNoFlood` checks all three.
 
 **Cost.** Only a flood that is still rising at a culvert in its 96th hour runs longer, by up to ten times.
 

@@ -26,3 +26,5 @@ func TestKnownBug_period_error_misjudges_a_breach(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBug_cells_error_misses_a_large_fall(t *testing.T) { checkBehindADune(t, 1.9) }

@@ -71,7 +71,12 @@ func TestTheErrorOfTheCellsTakesInHousesThatFirstFloodBetweenTwoComparedFloods(t
 func TestTheErrorOfTheCellsTakesInALargeFallBehindADune(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
-	site := madeUp(7, 1, 100, func(x, _ float64) float64 { return []float64{-3, -3, 1.8, 0.6, 0.8, 1, 1.3}[int(x/100)] }, "house,450,50,RES,0.2,1000000,0\n", oneSeries+`years = 20000
+	checkBehindADune(t, 1.8)
+}
+
+func checkBehindADune(t *testing.T, crest float64) {
+	t.Helper()
+	site := madeUp(7, 1, 100, func(x, _ float64) float64 { return []float64{-3, -3, crest, 0.6, 0.8, 1, 1.3}[int(x/100)] }, "house,450,50,RES,0.2,1000000,0\n", oneSeries+`years = 20000
 sea = { edge = "west", level = "storm_m", calm_level = 0, location = 1.3, scale = 0.2, shape = 0, sizes = 16, extra_sizes = 8 }
 `).Append("s.csv", "hours,storm_m\n0,0\n2,2\n4,0\n")
 	got, want := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0], unchecked(t, onSmallerCells(site, 6))[0]

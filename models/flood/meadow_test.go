@@ -54,7 +54,7 @@ func TestASteadyFloodGoesOnForWeeksBehindANarrowCulvert(t *testing.T) {
 	checkMeadowFills(t, "diameter = 0.3")
 }
 
-// The meadow fills for weeks over a low place in its road. The scenario's culvert is in the hill across the river, and passes nothing.
+// The meadow fills for weeks over a low place in its road. One scenario's culvert is in the hill across the river, and the other's flap stays shut.
 func TestACulvertThatFillsNothingLengthensNoFlood(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
@@ -69,7 +69,10 @@ func TestACulvertThatFillsNothingLengthensNoFlood(t *testing.T) {
 flows = { unit = "m3/s", log_mean = 1.6, log_sd = 0.1, log_skew = -0.5 }
 inflow = { edge = "east", from = 50, to = 100 }
 outflow = [{ edge = "west", from = 50, to = 100, slope = 0.0005 }]
-scenario = [{ name = "pipe", culvert = [{ ends = [[126, 26], [326, 26]], diameter = 1 }] }]
+scenario = [
+  { name = "pipe", culvert = [{ ends = [[126, 26], [326, 26]], diameter = 1 }] },
+  { name = "drain", culvert = [{ ends = [[326, 176], [326, 76]], diameter = 0.9, flap = true }] },
+]
 `)
 	for _, scenario := range load(t, site, nil).Scenarios {
 		if flood := scenario.Site.Solve(85); flood.Seconds != 96*3600 {

@@ -56,41 +56,46 @@ reach = [
 	}
 }
 
-// Each row of the site has a town behind two dikes. Every flood gives each dike its highest chance.
 func TestTheFloodsPastAFitGiveEachDikeItsChance(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
-	for _, c := range []struct {
-		towns        int
-		outer, inner float64
-	}{{1, 0.45, 0.1}, {1, 0.05, 1}, {8, 0.1, 1}} {
-		houses, keys := "", oneSeries+"years = 128\nsea = { edge = 'west', level = 'storm_m', location = 1.2, scale = 0.15, shape = 0.2, calm_level = 0 }\n"
-		for town := range c.towns {
-			houses += fmt.Sprintf("h%d,650,%d,RES,0,1,0\n", town, 50+200*town)
-			for dike, chance := range []float64{c.outer, c.inner} {
-				keys += fmt.Sprintf("[[reach]]\nname = 'r%d_%d'\nends = [[%d, %[5]d], [%[4]d, %[5]d]]\nfragility = [[1.3, 0], [1.4, %[6]v]]\nbreach_width = 100\nbreach_hours = 0.1\n",
-					town, dike, 250+200*dike, 450+200*dike, 50+200*town, chance)
+	checkDikesPastAFit(t, 1, 0.45, 0.1)
+	checkDikesPastAFit(t, 1, 0.05, 1)
+	checkDikesPastAFit(t, 8, 0.1, 1)
+}
+
+// checkDikesPastAFit puts each town in a row of its own, behind a dike for each chance. Every flood gives each dike that it reaches that chance.
+func checkDikesPastAFit(t *testing.T, towns int, dikes ...float64) {
+	t.Helper()
+	houses, keys := "", oneSeries+"years = 128\nsea = { edge = 'west', level = 'storm_m', location = 1.2, scale = 0.15, shape = 0.2, calm_level = 0 }\n"
+	for town := range towns {
+		houses += fmt.Sprintf("h%d,%d,%d,RES,0,1,0\n", town, 250+200*len(dikes), 50+200*town)
+		for dike, chance := range dikes {
+			keys += fmt.Sprintf("[[reach]]\nname = 'r%d_%d'\nends = [[%d, %[5]d], [%[4]d, %[5]d]]\nfragility = [[1.3, 0], [1.4, %[6]v]]\nbreach_width = 100\nbreach_hours = 0.1\n",
+				town, dike, 250+200*dike, 450+200*dike, 50+200*town, chance)
+		}
+	}
+	s := load(t, madeUp(3+2*len(dikes), 2*towns, 100, func(x, y float64) float64 {
+		if x > 300 && int(y/100)%2 == 1 {
+			return 6
+		}
+		return []float64{-3, -3, 1.2, 6, 0.5, 6, 0.5, 6, 0.5}[int(x/100)]
+	}, houses, keys).Append("s.csv", "hours,storm_m\n0,0\n0.5,2\n1,2\n1.5,0\n"), nil).Scenarios[0]
+	hazard, all, wet, want := sim.NewHazard(&s.Site, &s.Peaks), 0.0, 0.0, 1.0
+	for number := range sim.BeyondMarks * sim.FloodsPerPeak(len(dikes)*towns) {
+		flood, chance := hazard.SolveWithPeak(0, 2.5, number)
+		all += chance / sim.BeyondMarks
+		for _, depth := range flood.Depths()[1:] {
+			if depth > 0 {
+				wet += chance / sim.BeyondMarks / float64(towns)
 			}
 		}
-		s := load(t, madeUp(7, 2*c.towns, 100, func(x, y float64) float64 {
-			if x > 300 && int(y/100)%2 == 1 {
-				return 6
-			}
-			return []float64{-3, -3, 1.2, 6, 0.5, 6, 0.5}[int(x/100)]
-		}, houses, keys).Append("s.csv", "hours,storm_m\n0,0\n0.5,2\n1,2\n1.5,0\n"), nil).Scenarios[0]
-		hazard, all, wet := sim.NewHazard(&s.Site, &s.Peaks), 0.0, 0.0
-		for number := range sim.BeyondMarks * sim.FloodsPerPeak(2*c.towns) {
-			flood, chance := hazard.SolveWithPeak(0, 2.5, number)
-			all += chance / sim.BeyondMarks
-			for _, depth := range flood.Depths()[1:] {
-				if depth > 0 {
-					wet += chance / sim.BeyondMarks / float64(c.towns)
-				}
-			}
-		}
-		if math.Abs(all-1) > 0.01 || math.Abs(wet/(c.outer*c.inner)-1) > 0.1 {
-			t.Errorf("with %+v, the floods' chances add up to %.3f, and a town's is %.4f", c, all, wet)
-		}
+	}
+	for _, chance := range dikes {
+		want *= chance
+	}
+	if math.Abs(all-1) > 0.01 || math.Abs(wet/want-1) > 0.1 {
+		t.Errorf("with %d towns behind dikes of %v, the floods' chances add up to %.3f, and a town's is %.4f", towns, dikes, all, wet)
 	}
 }
 

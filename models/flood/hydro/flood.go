@@ -82,7 +82,7 @@ type Flood struct {
 	bores   bores
 
 	structures  structures
-	culvertRise float64 // as Rising, at the ends of culverts alone
+	culvertRise float64 // as Rising, only where a culvert pours out
 }
 
 // Depth returns the water in a cell: at the end of a steady flood, or else at its highest.

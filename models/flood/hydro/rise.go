@@ -63,8 +63,11 @@ func (f *Flood) measureRise(before []gauge, seconds float64) {
 		if rise > f.Rising {
 			f.Rising, f.RisingAt = rise, now.cell
 		}
-		if i >= firstOfCulverts {
+		if end := i - firstOfCulverts; end >= 0 && f.Culverts[end/2].feeds(end%2 == 1) {
 			f.culvertRise = max(f.culvertRise, rise)
 		}
 	}
 }
+
+// feeds reports whether water last went to one of its ends. Behind a shut flap, a polder may be filling some other way.
+func (p *Passage) feeds(toEnd bool) bool { return toEnd && p.Flow > 0 || !toEnd && p.Flow < 0 }
