@@ -8,8 +8,8 @@ A tester, which was a model, found it. It was what [the fix for a bounded fit's 
 
 Each shard solves one of those floods, so that a job's rows are known beforehand and a large study's can be cut into several jobs. One shard for each peak would solve half as many floods, but its rows could pass an output's limit.
 
-**What failed.** The first fix gave an inner dike no floods of its own, and every peak the same four draws. A tester, also a model, showed that a dike's chance of 0.1 then counted as none: 441 for 754. An inner dike now has its own, after an outer failure that is picked by its chance, and each flood's draws start elsewhere. A third dike behind those two is [still misjudged](bug-past-fit-misjudges-a-third-dike.md).
+**What failed.** The first fix gave an inner dike no floods of its own, and every peak the same four draws. A tester, also a model, showed that a dike's chance of 0.1 then counted as none: 441 for 754. An inner dike now has its own, after an outer failure that is picked by its chance, and each flood's draws start elsewhere. That second fix went only one ring in, and the same tester got 3,373 for 1,224 behind a third dike. It now goes through every ring.
 
-**Cost.** Up to 64 more floods for each reach, or 96 for an inner one, only where refits go past the fit's end.
+**Cost.** Up to 64 more floods for each reach, and 32 more for each ring of dikes before it, only where refits go past the fit's end.
 
 **Test.** `TestARangePastItsFitTakesInTheBreaches`, which has two reaches. All three of its figures failed without the fix. `TestTheFloodsPastAFitGiveEachDikeItsChance` has inner dikes, and many side by side.

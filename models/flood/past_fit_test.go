@@ -60,6 +60,7 @@ func TestTheFloodsPastAFitGiveEachDikeItsChance(t *testing.T) {
 	tier.Numerical(t)
 	t.Parallel()
 	checkDikesPastAFit(t, 1, 0.45, 0.1)
+	checkDikesPastAFit(t, 1, 0.45, 1, 0.02)
 	checkDikesPastAFit(t, 1, 0.05, 1)
 	checkDikesPastAFit(t, 8, 0.1, 1)
 }

@@ -99,7 +99,7 @@ func (h *Hazard) SolveWithPeak(gauge int, peak float64, number int) (flood Flood
 }
 
 // pastFit returns one of a peak's floods. Each reach has strengthDraws of them: first those that the flood in which all hold
-// may break, and then the inner ones, which wait for a failure of the first kind. That one is picked by its chance.
+// may break, and then each ring of inner ones, which waits for a failure of the ring before. That one is picked by its chance.
 func (y *leveedYear) pastFit(number int) (Flood, float64) {
 	drawn := slices.Repeat([]float64{undrawn}, len(y.site.Draws.Reaches))
 	peak, own := number/FloodsPerPeak(len(drawn)), number%FloodsPerPeak(len(drawn))-1
@@ -116,32 +116,20 @@ func (y *leveedYear) pastFit(number int) (Flood, float64) {
 	for reach := range drawn {
 		y.uniforms = append(y.uniforms, uniform(reach))
 	}
-	chances := y.chancesIn(flood.Breaches, drawn)
-	outer := WaysToFail(chances, y.uniforms)
-	if len(outer) == 0 {
-		return flood, 0
-	}
-	way, anyFails := outer[min(slot, len(outer)-1)], 1-allHold(chances)
-	if slot >= len(outer) {
-		way = pickWay(outer, anyFails*uniform(len(drawn)))
-	}
-	drawn = way.drawnAfter(drawn, chances)
-	flood = y.flood(y.strengths(drawn))
-	chances = y.chancesIn(flood.Breaches, drawn)
-	if slot < len(outer) {
-		return flood, way.Chance * allHold(chances) / strengthDraws
-	}
-	inner := WaysToFail(chances, y.uniforms)
-	if slot-len(outer) >= len(inner) {
-		return flood, 0
-	}
-	way = inner[slot-len(outer)]
-	for reach, u := range drawn { // any that lie further in take their plain draws
-		if u == undrawn {
-			drawn[reach] = way.Draws[reach]
+	for share, skip, ring := 1.0/strengthDraws, slot, 0; ; ring++ {
+		chances := y.chancesIn(flood.Breaches, drawn)
+		ways, anyFails := WaysToFail(chances, y.uniforms), 1-allHold(chances)
+		if len(ways) == 0 {
+			return flood, 0
 		}
+		if skip < len(ways) {
+			drawn = ways[skip].drawnAfter(drawn, chances)
+			flood = y.flood(y.strengths(drawn))
+			return flood, share * ways[skip].Chance * allHold(y.chancesIn(flood.Breaches, drawn))
+		}
+		drawn = pickWay(ways, anyFails*uniform(len(drawn)+ring)).drawnAfter(drawn, chances)
+		flood, share, skip = y.flood(y.strengths(drawn)), share*anyFails, skip-len(ways)
 	}
-	return y.flood(y.strengths(drawn)), anyFails * way.Chance / strengthDraws
 }
 
 func allHold(chances []float64) float64 {
