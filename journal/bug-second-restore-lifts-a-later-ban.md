@@ -6,7 +6,7 @@
 
 **Cause.** Only a change got a stamp. The first restore had the machine banned already, so it kept the first ban's stamp, and its list replaced the gateway's. The second restore's pardon outranked that.
 
-**Fix.** Every ban and every lifting is stamped, and a later ban is repeated over an earlier one. The new test also showed that a ban with a stamp could not be repeated under earlier rules. It now goes without one until the rules are raised.
+**Fix.** Every ban is stamped, even of a banned machine, and a later ban is repeated over an earlier one. The new test also showed that a ban with a stamp could not be repeated under earlier rules. It now goes without one until the rules are raised.
 
 **Cost.** The audit log can show a repeated ban of a machine that was banned already.
 

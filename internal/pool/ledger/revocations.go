@@ -107,17 +107,18 @@ func (l *Ledger) CommandsToRepeat(later Revocations, stamped []*schema.Account) 
 	own, theirs := stampsByKey(l.pool.BanStamps), stampsByKey(later.BanStamps)
 	for _, key := range slices.Concat(later.Machines, later.Keys) {
 		w, stamp := l.WorkerByKey(key), theirs[string(key)]
+		kept := max(stamp, 1) // or a ban of earlier rules would be stamped as new
 		if l.RulesVersion() < 6 {
-			stamp = 0
+			stamp, kept = 0, 0
 		}
 		// A later ban is repeated over an earlier one too, or its stamp would be lost with the list that this ledger's replaces.
 		isBanned := l.KeyBanned(key) || w != nil && w.Banned()
 		switch {
 		case stamp < own[string(key)], stamp == own[string(key)] && isBanned:
 		case w == nil:
-			commands = append(commands, &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: true, Stamp: stamp}}})
+			commands = append(commands, &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: true, Stamp: kept}}})
 		default:
-			commands = append(commands, &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.id), Banned: true, Stamp: stamp}}})
+			commands = append(commands, &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.id), Banned: true, Stamp: kept}}})
 		}
 	}
 	for _, name := range later.Gateways {

@@ -227,3 +227,27 @@ func (r *packRig) setBan(key []byte, banned bool, now int64) Revocations {
 	r.must("operator", command)
 	return r.Revocations(nil)
 }
+
+func TestOnlyAPardonOfABannedMachineIsStamped(t *testing.T) {
+	r := newPackRig(t)
+	r.join("joined", 1)
+	for _, key := range [][]byte{keyOf("joined"), keyOf("stranger")} {
+		r.setBan(key, true, 2)
+		if first, again := r.setBan(key, false, 2), r.setBan(key, false, 2); !reflect.DeepEqual(stampsByKey(first.BanStamps), stampsByKey(again.BanStamps)) {
+			t.Error("each repeat takes its stamp further ahead of the clock, and of a later ban's")
+		}
+	}
+}
+
+func TestABanOfEarlierRulesStaysTheOldestWhenItIsRepeated(t *testing.T) {
+	r, key := newPackRig(t), keyOf("machine")
+	before := maps.Clone(r.records)
+	r.setBan(key, true, 2)
+	r.setBan(key, false, 5)
+	pardoned := maps.Clone(r.records)
+	r.goBackTo(before)
+	list := r.heed(Revocations{Keys: [][]byte{key}}, 9)
+	if r.goBackTo(pardoned); len(list.Keys) != 1 || len(r.heed(list, 10).Keys) > 0 {
+		t.Error("the ban was not repeated, or has undone its pardon")
+	}
+}

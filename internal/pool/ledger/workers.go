@@ -195,7 +195,9 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	}
 	lifted := w.record.Banned && !ban.Banned && l.RulesVersion() >= 4
 	l.stopAwaiting(w)
-	l.stampBan(w.PublicKey(), ban.Stamp)
+	if ban.Banned || w.record.Banned {
+		l.stampBan(w.PublicKey(), ban.Stamp)
+	}
 	w.record.Banned = ban.Banned
 	if ban.Banned {
 		w.record.BannedAt, w.record.Streak = l.index, 0
