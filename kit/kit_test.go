@@ -74,7 +74,7 @@ func TestAModelsLibraryComesBeforeTheKits(t *testing.T) {
 }
 
 func TestOptionsAreFoundAsOnLinux(t *testing.T) {
-	compareWithNative(t, "testdata/options.c", "-lc")
+	compareWithNative(t, "testdata/options.c", "-lc", "-l", "c", "-Wl,-lc", "-Wl,-lm,-lc", "-Xlinker", "-lc")
 	source := filepath.Join(t.TempDir(), "model.c")
 	const late = `int main(void) { char *args[] = {"model", "town.cfg", "-v", 0}; printf("%d\n", getopt(3, args, "v")); }`
 	for _, text := range []string{
