@@ -16,13 +16,14 @@ var (
 )
 
 // An averages finds a row that is labelled as the mean of the cases above it. In the last row, one cell that holds its column's mean is enough.
-// Further up all must, and it must be the first with such a label, since a table may have an average year for each of several sites.
+// Further up all must. A label that comes twice names a kind of case, as in a table with an average year for each of several sites.
 type averages struct {
 	// all has a mean for each column that the job uses. cases lacks the latest rows if they are labelled as statistics, such as Max.
 	all, cases []runningMean
-	hasLabel   bool
-	// line is that of the row to refuse, and isSettled says that no later row can excuse it.
+	labels     map[string]bool
+	// line and label are those of the row to refuse. isSettled says that it need not be the last.
 	line      int
+	label     string
 	isSettled bool
 }
 
@@ -33,18 +34,20 @@ type runningMean struct {
 }
 
 func newAverages(columns int) averages {
-	return averages{all: make([]runningMean, columns), cases: make([]runningMean, columns)}
+	return averages{all: make([]runningMean, columns), cases: make([]runningMean, columns), labels: map[string]bool{}}
 }
 
 // add takes the next row, and its cells that the job uses.
 func (a *averages) add(line int, row, used []string) {
-	if a.isSettled {
-		return
+	if !a.isSettled || slices.Contains(row, a.label) {
+		a.line, a.isSettled = 0, false
 	}
-	a.line = 0
-	if slices.ContainsFunc(row, isAverageLabel) {
-		a.judge(line, used)
-		a.hasLabel = true
+	for _, cell := range row {
+		if !a.isSettled && isAverageLabel(cell) && !a.labels[cell] && len(a.labels) < maxKnownNames {
+			a.label = strings.Clone(cell)
+			a.labels[a.label] = true
+			a.judge(line, used)
+		}
 	}
 	for i, cell := range used {
 		if value, ok := finiteValue(cell); ok {
@@ -68,7 +71,7 @@ func (a *averages) judge(line int, used []string) {
 			allAreMeans = false
 		}
 	}
-	a.isSettled = allAreMeans && varies && !a.hasLabel
+	a.isSettled = allAreMeans && varies
 }
 
 // hasNoDigit spares most cells the patterns.

@@ -91,6 +91,7 @@ func TestAnUnclearTableIsRefusedWithItsCause(t *testing.T) {
 		"id,rain\na,4\nb,8\nc,9\nAverage rain,7\n":                "row 5 looks like a row of averages",
 		"id,rain\nmin,10\nlow,20\nhigh,70\nmax,100\nAverage,50\n": "row 6 looks like a row of averages",
 		"id,rain\na,4\nb,8\nc,9\nAverage,7\nRange,5\n":            "row 5 looks like a row of averages",
+		"id,rain\nmean,4\nmean,8\nmean,9\nAverage,7\n":            "row 5 looks like a row of averages",
 		"rain, note\nwet, \"old\ndry, pipe of 12\"\n":             "row 2: a quote mark joins",
 		"rain,note\n40,\"old\n50, pipe of 12\"\n":                 "row 2: a quote mark joins",
 		"rain,from\n1,gauge\n2,\"\n4,\"\n":                        "row 3: a quote mark joins",
@@ -153,9 +154,14 @@ func TestOrdinaryColumnsPassAsTheyAreWritten(t *testing.T) {
 }
 
 func TestAMeanTideForEachSiteIsACase(t *testing.T) {
-	const table = "tide,level,n\nmin,2,0.03\nmean,3,0.03\nmax,4,0.03\nmin,5,0.03\nmean,6,0.03\nmax,7,0.03\nmin,1,0.03\nmean,4,0.03\nmax,8,0.03\n"
-	if _, err := rowsOf(table, "{level}", "{n}"); err != nil {
-		t.Error(err)
+	for _, rows := range []string{
+		"min,2,0.03\nmean,3,0.03\nmax,4,0.03\nmin,5,0.03\nmean,6,0.03\nmax,7,0.03\nmin,1,0.03\nmean,4,0.03\nmax,8,0.03\n",
+		"mean,2,0.03\nmean,3,0.03\nmean,5,0.03\nmean,9,0.03\n",
+		"low,2,0.03\nlow,1,0.03\nlow,3,0.03\nmean,2,0.03\nmean,1,0.03\nmean,3,0.03\n",
+	} {
+		if _, err := rowsOf("tide,level,n\n"+rows, "{level}", "{n}"); err != nil {
+			t.Errorf("%q gave %v", rows, err)
+		}
 	}
 }
 

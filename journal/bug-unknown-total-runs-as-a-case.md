@@ -6,7 +6,7 @@ This bug is open.
 
 **How it shows.** A row of totals runs as a case if it adds up only two cases, or round numbers that are few or rise in steps, and its label is not a word for a total that Tidepool knows.
 
-So does a first row `Total` or a last row `Average` whose figures are not the others' sum or mean, as a weighted one's are not, an average of only two cases, and rows such as `Min` and `Max` with no average beside them. [A rule for those two was taken out again](bug-average-above-max-runs-as-a-case.md). A footnote or a row of units runs if its cells in the used columns are empty or `-`, since a case may have such cells too, as `baseline,-,-` does.
+So does a first row `Total` or a last row `Average` whose figures are not the others' sum or mean, as a weighted one's are not, an average of only two cases, a row `Average` below each of several groups, and rows such as `Min` and `Max` with no average beside them. [A rule for those two was taken out again](bug-average-above-max-runs-as-a-case.md). A footnote or a row of units runs if its cells in the used columns are empty or `-`, since a case may have such cells too, as `baseline,-,-` does.
 
 **Cause.** A sum alone proves little, since durations of 1, 2, 3 and 6 hours are ordinary. This is what [an earlier fix](bug-table-runs-its-row-of-totals.md) left.
 
