@@ -182,7 +182,7 @@ func (l *life) checkKeptWork(had holding) {
 	if source := l.ledger.Job(named); source != nil {
 		analyst = source.Order().Analyst
 	}
-	// Under version 4 the test can delete a screened source, which no job of that release could have. Its readers fail only later.
+	// Under version 4 the test can end a screened source, which no job of that release could have. Its readers fail only later.
 	if named != 0 && !l.upgraded && had.underWay && j.Order().Analyst == analyst && strings.Contains(failure, "no longer") {
 		l.t.Fatalf("its own analyst's %v failed job %d: %s", asked, j.ID(), failure)
 	}
