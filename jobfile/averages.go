@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,15 +15,20 @@ var (
 )
 
 // An averages finds a row that is labelled as the mean of the cases above it. In the last row, one cell that holds its column's mean is enough.
-// Further up all must. A label that comes twice names a kind of case, as in a table with an average year for each of several sites.
+// Further up all must. A label that comes twice in a column names a kind of case, as in a table with an average year for each of several sites.
 type averages struct {
 	// all has a mean for each column that the job uses. cases lacks the latest rows if they are labelled as statistics, such as Max.
 	all, cases []runningMean
-	labels     map[string]bool
+	labels     map[placedLabel]bool
 	// line and label are those of the row to refuse. isSettled says that it need not be the last.
 	line      int
-	label     string
+	label     placedLabel
 	isSettled bool
+}
+
+type placedLabel struct {
+	place int
+	text  string
 }
 
 type runningMean struct {
@@ -34,17 +38,17 @@ type runningMean struct {
 }
 
 func newAverages(columns int) averages {
-	return averages{all: make([]runningMean, columns), cases: make([]runningMean, columns), labels: map[string]bool{}}
+	return averages{all: make([]runningMean, columns), cases: make([]runningMean, columns), labels: map[placedLabel]bool{}}
 }
 
 // add takes the next row, and its cells that the job uses.
 func (a *averages) add(line int, row, used []string) {
-	if !a.isSettled || slices.Contains(row, a.label) {
+	if !a.isSettled || a.label.place < len(row) && row[a.label.place] == a.label.text {
 		a.line, a.isSettled = 0, false
 	}
-	for _, cell := range row {
-		if !a.isSettled && isAverageLabel(cell) && !a.labels[cell] && len(a.labels) < maxKnownNames {
-			a.label = strings.Clone(cell)
+	for place, cell := range row {
+		if !a.isSettled && isAverageLabel(cell) && !a.labels[placedLabel{place, cell}] && len(a.labels) < maxKnownNames {
+			a.label = placedLabel{place, strings.Clone(cell)}
 			a.labels[a.label] = true
 			a.judge(line, used)
 		}
