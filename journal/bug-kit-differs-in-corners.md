@@ -16,6 +16,7 @@ This bug is open.
 | scans with `%5c` where two letters are left | gets those | gets no match |
 | reads through a null pointer | crashes | reads zeros |
 | has a stray `%` in a format, or prints a buffer into itself, which C leaves undefined | mostly gets what it meant | loses text |
+| names `libc.a` by its path when it is linked | gets Linux's `qsort`, `getopt` and `strptime` | probably gets WASI's, and not the kit's; this was not run |
 
 Two more fail the shard, with a message: C++'s `>>` on a number that touches a unit, as in `3.0ft`, and a rare conversion in `strptime`, such as `%U`.
 
