@@ -8,6 +8,6 @@
 
 **Fix.** At most 256 runs are out of turn at once. A process that has over 2,048 instances closes each one as its run ends.
 
-**Cost.** An overloaded fleet is slower. The day has not been run again at that size.
+**Cost.** An overloaded fleet is slower. In [nine minutes of an overloaded day](bug-leader-runs-out-of-descriptors.md) on 40,000 agents, no fleet process passed 7,600 mappings.
 
 **Test.** `TestLateRunsTakeOnlySoManyInstances` and `TestAProcessWithManyMachinesKeepsNoMore`.
