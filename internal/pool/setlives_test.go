@@ -40,7 +40,7 @@ func (l *life) stepInSet(kind schema.SetKind) {
 		return
 	}
 	if l.ledger.RulesVersion() < schema.Version {
-		if kind == study && !s.Record().MoreToCome { // see journal/bug-old-study-forgets-a-deleted-job.md
+		if kind == study && !s.Record().MoreToCome { // see journal/bugs/old-study-forgets-a-deleted-job.md
 			l.plan.places = min(l.plan.places, len(s.Current()))
 		}
 		return

@@ -10,7 +10,7 @@ import (
 //
 // A job's horizon is no such estimate. It supposes that the job has its analyst's whole share and uses all of
 // it, and that the shards to come cost what the first did. That errs on the side of haste, as a deadline
-// should. See journal/bug-time-left-is-too-short.md.
+// should. See journal/bugs/time-left-is-too-short.md.
 func (d *Dispatcher) TimeLeft(jobs ...uint64) (time.Duration, bool) {
 	asked := map[*work]bool{}
 	var last, timed *work

@@ -4,7 +4,7 @@ import "slices"
 
 // A quorum is safe only while a liar's friend is seldom drawn to confirm it. A lie that was confirmed, and then outvoted, shows
 // that this is not so in its job, and that another may have won. The job is then *alarmed*: it needs one backer more than a full quorum
-// on every block, even on those that were settled before. No machine can cause that alone. See journal/bug-budget-helps-colluders.md.
+// on every block, even on those that were settled before. No machine can cause that alone. See journal/bugs/budget-helps-colluders.md.
 
 // Alarmed reports whether each of the job's blocks needs four votes. A recheck does not, since fewer owners may be left by then.
 func (j *Job) Alarmed() bool { return j.record.Alarmed && !j.Screening() && !j.Sealed() }

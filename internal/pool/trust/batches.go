@@ -15,7 +15,7 @@ import (
 //
 // An answer wins with three more owners than dissent. Two batches hold at most two tickets, so their
 // answer leads before the last of its voters is drawn, and that one is from outside. Honest labs still
-// vote as often as a quarrel needs. See journal/bug-two-invitations-win-a-quarrel.md.
+// vote as often as a quarrel needs. See journal/bugs/two-invitations-win-a-quarrel.md.
 
 // An ask is a machine that was given the block when the log had come so far.
 type ask struct {
