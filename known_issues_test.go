@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	listedIssue = regexp.MustCompile(`(?m)^- \[([a-z0-9-]+)\]\(journal/bug-`)
+	listedIssue = regexp.MustCompile(`(?m)^- \[([a-z0-9-]+)\]\(\.\./journal/bugs/`)
 	failingTest = regexp.MustCompile(`(?m)^func TestKnownBug_(\w+)\(`)
 )
 
@@ -24,7 +24,7 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 			to[strings.ReplaceAll(match[1], "_", "-")] = true
 		}
 	}
-	addNames(listed, listedIssue, "README.md")
+	addNames(listed, listedIssue, "docs/known-issues.md")
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(file, "known_bugs_test.go") {
 			addNames(tested, failingTest, file)
@@ -38,12 +38,12 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	}
 	for name := range listed {
 		if !tested[name] {
-			t.Errorf("the README lists %s, which has no test", name)
+			t.Errorf("the known issues list %s, which has no test", name)
 		}
 	}
 	for name := range tested {
 		if !listed[name] {
-			t.Errorf("the README's known issues lack %s", name)
+			t.Errorf("the known issues lack %s", name)
 		}
 	}
 }

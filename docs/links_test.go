@@ -18,7 +18,7 @@ var (
 )
 
 func TestEveryLinkHasItsFileAndHeading(t *testing.T) {
-	for _, pattern := range []string{"../*.md", "*.md", "../journal/*.md"} {
+	for _, pattern := range []string{"../*.md", "*.md", "../journal/*.md", "../journal/bugs/*.md"} {
 		pages, err := filepath.Glob(pattern)
 		if err != nil || len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)

@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, what failed, and why one won.
 An entry records what was known when it was written, and one that was overtaken says so under its title. [The docs](../README.md#docs) have today's behaviour and figures.
 
-Each `bug-NAME.md` tells of one bug: who found it, its cause, its fix and its test. Those are not listed here.
+Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and its test. Those are not listed here.
 
 "The starting design" is the plan from before any of this code. Its figures came from throw-away trials, and entries say when they quote one.
 [unreleased-work.md](unreleased-work.md) says what was built after 0.6.0 and taken out again.

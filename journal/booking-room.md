@@ -7,7 +7,7 @@ That had three results.
 
 - One queue could book everything. With 3,000 queued jobs, 56 GiB were booked and 0.4 stored, and another analyst's tiny job was refused.
 - Any number of jobs could start, each counting on the whole of the free room for its sums.
-- A job that wrote more rows than it had declared was never stopped. [Sixteen of them](bug-accepted-jobs-lack-room.md) filled disks of 256 MiB to the last byte, or passed their analyst's quota.
+- A job that wrote more rows than it had declared was never stopped. [Sixteen of them](bugs/accepted-jobs-lack-room.md) filled disks of 256 MiB to the last byte, or passed their analyst's quota.
 
 Package `internal/pool/room` now makes all these decisions, and is pure. The ledger keeps running totals for it. Commits 93d33072, ffb54aca and 18f9613e built that, and the design before is at commit 73b69fef.
 
@@ -61,4 +61,4 @@ With the old rule back, 10 variants are accepted, and all end. When the first ha
 
 - Bookings are of uncompressed sizes, and a job cannot declare less than its contract allows. So a sweep of maps that are mostly zero is refused sooner than it must be.
 - The size of a held value is its holder's word until it has come. A liar can so make a job wait, where less than about 500 MiB of room or quota is left.
-- A paused job [keeps what it had borrowed](bug-paused-job-keeps-borrowed-room.md).
+- A paused job [keeps what it had borrowed](bugs/paused-job-keeps-borrowed-room.md).

@@ -9,7 +9,7 @@
 | Guess, and only give the loss of what is left out | The headline is still wrong, and what is wrongly priced shows nowhere. |
 | **Solve a low and a high day, and ask only if they disagree on over 1% of the loss** | It needs two keys, and a study with buildings at the water's edge may now stop once. |
 
-Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgement and were not fitted to gauges. So is the 0.75 m of yearly water by which it judges [a valley that may be dry](bug-dry-valley-is-taken-for-a-river.md), and the 4 m of [a tide that no table shows](bug-surge-over-high-tide-fills-a-lagoon.md). A sea given as one number is taken at its word, and the headline gives the loss of what that leaves out.
+Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgement and were not fitted to gauges. So is the 0.75 m of yearly water by which it judges [a valley that may be dry](bugs/dry-valley-is-taken-for-a-river.md), and the 4 m of [a tide that no table shows](bugs/surge-over-high-tide-fills-a-lagoon.md). A sea given as one number is taken at its word, and the headline gives the loss of what that leaves out.
 
 ## Reading a tide off a table
 
@@ -20,7 +20,7 @@ Only the chosen rule was built. Its shares, a fiftieth and a quarter, are judgem
 | The lowest high water | a storm with two peaks, and a ripple near low water |
 | **The lowest level, plus the deepest ebb between two high waters** | a table with only one high water, for which the study asks |
 
-A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day's tide turns between that level and the table's lowest, because one that stands still [fills a lagoon](bug-calm-level-fills-a-lagoon.md) or [keeps a flap shut](bug-still-tide-drowns-a-polder.md).
+A surge lifts low water as much as high water, so it leaves the ebb as it was. The calm day's tide turns between that level and the table's lowest, because one that stands still [fills a lagoon](bugs/calm-level-fills-a-lagoon.md) or [keeps a flap shut](bugs/still-tide-drowns-a-polder.md).
 
 ## What it costs
 

@@ -61,7 +61,7 @@ but would have made a job of near-empty shards fifty times slower, so the child 
 Bytes cost 1 to 2.5 ms a MB: 2 to 4% for a shard that reads 1 GB in a minute. Shared memory would remove that, at the price of code for each system.
 
 So agents use a child. Stand-in fleets do not, since one process holds thousands of them. `run` and `replay` did not at first,
-but [now do](bug-replay-runs-kernels-unconfined.md).
+but [now do](bugs/replay-runs-kernels-unconfined.md).
 
 ## Rights
 

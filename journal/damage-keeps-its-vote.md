@@ -5,7 +5,7 @@
 - The store's check found a bad sector on two of three, in data that nobody read. One gave up its vote. The snapshot for it then met the other's damage.
 - Nothing checked the log of a running coordinator. Two with a bad sector each, in entries that they had applied long ago, elected nobody after a power cut.
 
-Two guards had been added before, for [a peer that is down](bug-scrub-stops-pool-with-one-down.md) and for [a learner](bug-scrub-counts-a-learner.md). Both only chose the moment at which to give up.
+Two guards had been added before, for [a peer that is down](bugs/scrub-stops-pool-with-one-down.md) and for [a learner](bugs/scrub-counts-a-learner.md). Both only chose the moment at which to give up.
 
 **The idea** is TigerBeetle's. Raft's promises are the term, the vote and the entries. A store is only a cache of committed entries, so its loss breaks no promise.
 
@@ -46,7 +46,7 @@ The daily check now reads the log. It flushes the store, and drops the log up to
 
 The simulator now lets one member fall behind, and then damages each of the others in its own way. It also has checks find flaws in any number of stores. It leaves a store alone if the sound member is older than that member's log, since the pool then rightly waits.
 
-**Still open.** If the only sound store is older than the leader's log, the pool waits for a restore. [A fresh hole](bug-fresh-hole-costs-a-vote.md) costs the vote.
+**Still open.** If the only sound store is older than the leader's log, the pool waits for a restore. [A fresh hole](bugs/fresh-hole-costs-a-vote.md) costs the vote.
 
 ## Leads that were followed
 

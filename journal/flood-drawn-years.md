@@ -1,6 +1,6 @@
 # Years that each draw their own flood
 
-Since changed: [the control variate](bug-building-takes-others-luck.md) and [the skipping of years](bug-skipped-years-do-damage.md) are gone, and [the maps have more marks](bug-breach-depth-maps.md). The years now [have weights](flood-weighted-years.md).
+Since changed: [the control variate](bugs/building-takes-others-luck.md) and [the skipping of years](bugs/skipped-years-do-damage.md) are gone, and [the maps have more marks](bugs/breach-depth-maps.md). The years now [have weights](flood-weighted-years.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One list of errors, and one test of them
 
-A study stated its error of sampling, and left out biases that were often larger: from [the ladder](bug-fast-mode-misplaces-a-jump.md), [cut floods](bug-cut-floods-pass-too-low.md), [a sub-grid](bug-subgrid-misses-narrow-openings.md) and [a wall's topping](bug-walls-check-misses-topping.md).
+A study stated its error of sampling, and left out biases that were often larger: from [the ladder](bugs/fast-mode-misplaces-a-jump.md), [cut floods](bugs/cut-floods-pass-too-low.md), [a sub-grid](bugs/subgrid-misses-narrow-openings.md) and [a wall's topping](bugs/walls-check-misses-topping.md).
 
 | Option | Against it |
 |---|---|
@@ -26,7 +26,7 @@ An end must now reach the true one, which comes from 16,000 other records. Some 
 
 Two rules for the error of the cells were chosen on these sites. A figure that rests on one flood takes three times what halving does, since twice missed a coast's 25-year loss. And a map allows for a polder that fills between two of the floods, without which a quarter of one site's cells were missed.
 
-Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That has been mended](bug-rarest-map-passes-its-cell-error.md).
+Over 200 seeds, every figure then held in at least 90%, but for a coast's 1,000-year map, in 87.5% of its cells. [That has been mended](bugs/rarest-map-passes-its-cell-error.md).
 
 ## A lead that was no bug
 

@@ -71,4 +71,4 @@ Muncie's whole study took 63, 66 and 71 CPU-seconds at commit fe28ab70, against 
 ## What is left
 
 `TestDeepWaterPeaksAlikeAtAThirdOfTheStep` solves tidal and steady estuaries and wide bays, on their own cells and on a sub-grid. Of its 30 cases, 18 failed before. With `-estuaries 40`, all 120 cases on their own cells are within 1 cm, and 116 of 120 on a sub-grid.
-In the other four, at most four cells at the water's edge, under 8 cm deep, differ by 1 to 3 cm. More damping does not move them, so they are no ripples. Steep torrents are still [up to 8 cm apart](bug-steep-valley-makes-waves.md).
+In the other four, at most four cells at the water's edge, under 8 cm deep, differ by 1 to 3 cm. More damping does not move them, so they are no ripples. Steep torrents are still [up to 8 cm apart](bugs/steep-valley-makes-waves.md).

@@ -1,6 +1,6 @@
 # Where fast mode puts its floods
 
-Since changed: extra floods are now placed by the water alone, not by the buildings, and these losses are from the solver before [flood-scheme](flood-scheme.md). There are also [more of them](bug-scenario-moves-baseline.md).
+Since changed: extra floods are now placed by the water alone, not by the buildings, and these losses are from the solver before [flood-scheme](flood-scheme.md). There are also [more of them](bugs/scenario-moves-baseline.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Stratified years, and their errors
 
-Since changed: full mode has [weighted years](flood-weighted-years.md), and [each seed has its own order](bug-seeds-share-their-years.md).
+Since changed: full mode has [weighted years](flood-weighted-years.md), and [each seed has its own order](bugs/seeds-share-their-years.md).
 
 ## The problem
 

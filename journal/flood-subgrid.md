@@ -1,6 +1,6 @@
 # Solving fewer cells
 
-Since changed: [a study no longer chooses its cells](bug-scenario-on-large-cells.md). The made-up towns are in commit 9783640.
+Since changed: [a study no longer chooses its cells](bugs/scenario-on-large-cells.md). The made-up towns are in commit 9783640.
 
 ## The problem
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-A scenario's levee raised every cell that its line touched. A wall half a metre thick became one of 30 m. That filled [narrow channels](bug-bank-wall-fills-the-channel.md), also
-[those with no inflow](bug-bank-wall-fills-a-stream-with-no-inflow.md), took away [the strip below a slope](bug-open-wall-spares-houses.md), and left [buildings at joints](bug-levee-sections-misplace-buildings.md) on the wrong side.
+A scenario's levee raised every cell that its line touched. A wall half a metre thick became one of 30 m. That filled [narrow channels](bugs/bank-wall-fills-the-channel.md), also
+[those with no inflow](bugs/bank-wall-fills-a-stream-with-no-inflow.md), took away [the strip below a slope](bugs/open-wall-spares-houses.md), and left [buildings at joints](bugs/levee-sections-misplace-buildings.md) on the wrong side.
 Each fix had added a rule: to tell dams from banks, outlines from rings, and to lengthen culverts. They refused 47 of 60 walls 30 ft from Muncie's channel, and still missed cases.
 
 ## The design
@@ -75,4 +75,4 @@ At Muncie I drew 12 lines and rings round buildings picked at random. The study 
 **Cost.** A site without walls has the same figures. Muncie's whole study took 65.5 CPU-seconds before and 66.4 after, on a quiet machine, in five runs each that spanned 63.8 to 69.9.
 The check adds 20 floods on whole cells, and up to 6 on halves that each cost about 8.
 
-**What it cannot see.** Three floods can miss a change in how often a wall is topped, so [that is found apart](bug-walls-check-misses-topping.md). And it cuts the ground that it has, so it cannot say what a finer survey would find.
+**What it cannot see.** Three floods can miss a change in how often a wall is topped, so [that is found apart](bugs/walls-check-misses-topping.md). And it cuts the ground that it has, so it cannot say what a finer survey would find.

@@ -131,7 +131,7 @@ Rounds used to start from year 0. Going on instead saves a third to a half of th
 
 ## The range
 
-See [the bug](bug-correlated-peaks-narrow-the-range.md). With weighted years, raking made every range too narrow, and is gone.
+See [the bug](bugs/correlated-peaks-narrow-the-range.md). With weighted years, raking made every range too narrow, and is gone.
 
 ## A region, and floods that are solved once
 

@@ -49,4 +49,4 @@ I took every cut to be of an address or a condition, and every address to be loa
 
 ## What is left
 
-The release for macOS has only wazero, so [the limit stays there](bug-old-study-cannot-be-exported.md). A native program would be five times as quick, and is the next step if exports of this size become common.
+The release for macOS has only wazero, so [the limit stays there](bugs/old-study-cannot-be-exported.md). A native program would be five times as quick, and is the next step if exports of this size become common.

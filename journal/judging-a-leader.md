@@ -4,7 +4,7 @@
 
 - A leader of five was cut off from two, beside one full disk. It heard a majority, and could store on none.
 - A proxy answered 404 in the bucket's place. That was neither a denial nor a failed probe.
-- Its host [lost large packets, or let in no new connection](bug-quiet-leader-loses-large-packets.md), while no job ran.
+- Its host [lost large packets, or let in no new connection](bugs/quiet-leader-loses-large-packets.md), while no job ran.
 
 **The rule** (`replica/duty.go`). A leader whose work keeps failing gives way, if another says that it is fit. The work is requests, objects and the log. The cause of a failure does not matter, except that full disks are nobody's fault.
 

@@ -73,4 +73,4 @@ tidelab sim trust plotter --tactics tail-wave --fleet brisk --max-block 16 --cla
 | 6bd92a14, just before the budget | 7 | 5 | 4.47 | 96 |
 | 3f6ebb85, the budget | 36 | 17 | 3.36 | 93 |
 
-Over 300 jobs the colluders spoilt 76 before, and 202 with all of the later changes too. Their odds in the draws have not risen. [The cause was found later](bug-budget-helps-colluders.md), and the rise is mended.
+Over 300 jobs the colluders spoilt 76 before, and 202 with all of the later changes too. Their odds in the draws have not risen. [The cause was found later](bugs/budget-helps-colluders.md), and the rise is mended.

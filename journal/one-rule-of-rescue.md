@@ -4,7 +4,7 @@ This follows [the-tail](the-tail.md) and [what-each-rule-is-worth](what-each-rul
 
 ## The problems
 
-- A job of unknown cost had a rule of its own, which [stranded small jobs in the evening](bug-evening-strands-jobs.md).
+- A job of unknown cost had a rule of its own, which [stranded small jobs in the evening](bugs/evening-strands-jobs.md).
 - Once a block had had its six candidates, nothing could rescue it for twice its time on *one* slot. A block of 16 shards so held a job of 8 s up for seconds more.
 
 ## The design (6bd92a14)

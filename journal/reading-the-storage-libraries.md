@@ -27,7 +27,7 @@ A panic in one of Pebble's goroutines cannot be recovered, and no later release 
 | Check each block as the file system returns it | We built this. The rewrite then failed cleanly, and panicked over the buffers that it still held. |
 | **Check the whole file before its rewrite begins** | Kept. It reads the file twice, and knows the layout of its index. |
 
-A write that fails during a rewrite [does not panic](bug-pebble-panics-in-a-rewrite.md).
+A write that fails during a rewrite [does not panic](bugs/pebble-panics-in-a-rewrite.md).
 
 **The check was then heard by nobody.** We took it that a rewrite's error becomes a background error, as a compaction's does. Pebble gives it only to
 `BlobFileRewriteEnd`, and tries again at once. Our test listened to that event itself, so it passed. An independent fault run flipped a bit in a blob file, and saw the store

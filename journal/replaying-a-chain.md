@@ -17,7 +17,7 @@ Nobody knows which file a shard will open next, so none can be dropped for certa
 
 ## Processes
 
-Each loaded source is [a confined process](bug-replay-runs-kernels-unconfined.md), so only eight idle ones are kept. Each tile of a long chain would then start every step's process again. So a source that had to be loaded again runs its next shards too, for eight times as long as the loading took.
+Each loaded source is [a confined process](bugs/replay-runs-kernels-unconfined.md), so only eight idle ones are kept. Each tile of a long chain would then start every step's process again. So a source that had to be loaded again runs its next shards too, for eight times as long as the loading took.
 
 ## Cost
 

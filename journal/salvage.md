@@ -21,6 +21,6 @@ Only the last was built. The other figures are computed.
 3. Any other store gives an earlier state of a lost job, file or account.
 4. The index is made anew. A job gives up its votes if it has lost any.
 
-If a job is then harmed, the restore tries the other stores first. If the ledger cannot be loaded, it gives that store up, which is [a known bug](bug-damaged-record-voids-a-store.md).
+If a job is then harmed, the restore tries the other stores first. If the ledger cannot be loaded, it gives that store up, which is [a known bug](bugs/damaged-record-voids-a-store.md).
 
 **The test.** `TestARestoreSavesAllThatIsSoundAndNamesTheRest` flips, zeroes and cuts backups, logs, stores and objects, then restores, starts the pool and reads every job. A job must be whole or named, and may be named only if some object of its has no sound copy, or the ledger may have none. Its first 1,000 cases found one fault: an object was lost with its heading. The restore now finds such an object by its size. All 1,000 then passed. In 545 every job came back whole, in 297 some were named, in 82 the restore named a source whose later changes were lost, and in 76 no source had a usable ledger. Now that the folders in a third of the cases have [spares](spares.md), those figures are 570, 307, 89 and 34. CI runs eight, and `-damage-cases` asks for more.

@@ -1,6 +1,6 @@
 # One harness for the scripts of past bugs
 
-**The problem.** Sixty-one scripts had over 11,000 lines, mostly copies of a few preambles, and nothing ran those of fixed bugs. Their first run together found [a real fault](bug-ban-leaves-dissenters-caught.md).
+**The problem.** Sixty-one scripts had over 11,000 lines, mostly copies of a few preambles, and nothing ran those of fixed bugs. Their first run together found [a real fault](bugs/ban-leaves-dissenters-caught.md).
 
 **The design.** They are now the [scenarios](../scenarios/README.md), with a third of the lines. Commit aabc3a51 replaced the old ones. They stayed in Python, since a rewrite in Go would have changed every assertion. Ports are claimed across processes, so that all can run at once.
 

@@ -1,6 +1,6 @@
 # A second engine checks the first
 
-**The problem.** Nearly all of a real fleet runs one compiler. In the simulator, a miscompile that all machines share was sealed every time, and where a few machines had another engine, they were the ones caught ([the largest class](bug-largest-class-confirms-its-bug.md)).
+**The problem.** Nearly all of a real fleet runs one compiler. In the simulator, a miscompile that all machines share was sealed every time, and where a few machines had another engine, they were the ones caught ([the largest class](bugs/largest-class-confirms-its-bug.md)).
 No rule on votes can tell which side is right. But every agent carries a second compiler and an interpreter, so the pool can ask for knowledge from outside the vote. [engines.md](../docs/engines.md) has the rules that came of it.
 
 ## A run on an assigned engine is no vote

@@ -1,6 +1,6 @@
 # A follower confirms what the leader shows
 
-[Samples](comparing-states.md) find a leader whose state differs only after it [has answered](bug-differing-coordinator-answers.md).
+[Samples](comparing-states.md) find a leader whose state differs only after it [has answered](bugs/differing-coordinator-answers.md).
 
 | Option | Outcome |
 |---|---|

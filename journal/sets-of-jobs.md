@@ -5,9 +5,9 @@
 A study or a sweep existed only in its client. `flood run` kept a key and a list of ids in each job's folder, and a sweep was three kinds of label.
 Testers found one bug after another in that bookkeeping, and each fix made the next. Three could not be fixed in a client at all:
 
-- [A job whose answer was lost](bug-changed-study-runs-on-outside-its-group.md) was in no list, and ran on outside the study's new group.
-- [A stop at the length of a base](bug-sweep-stop-refused-at-base.md) had no way to say that the base stood for its variant again.
-- [A screened job](bug-screened-study-shares-no-dispute.md) has no result hash, and that was the only way to name a source.
+- [A job whose answer was lost](bugs/changed-study-runs-on-outside-its-group.md) was in no list, and ran on outside the study's new group.
+- [A stop at the length of a base](bugs/sweep-stop-refused-at-base.md) had no way to say that the base stood for its variant again.
+- [A screened job](bugs/screened-study-shares-no-dispute.md) has no result hash, and that was the only way to name a source.
 
 ## The design
 

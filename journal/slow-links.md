@@ -27,4 +27,4 @@ These are single runs of real processes on a busy machine, through a relay that 
 | A gateway on 50 KB/s | 6.0 MiB | 140 s, 6.4 MiB | 161 s, 7.5 MiB |
 
 Neighbouring sums that are fetched together go to two keepers, and so cross the gateway's link twice.
-These runs came before the pool learnt to [go round a slow server](bug-one-slow-link-holds-up-jobs.md), which costs a slow gateway some more bytes.
+These runs came before the pool learnt to [go round a slow server](bugs/one-slow-link-holds-up-jobs.md), which costs a slow gateway some more bytes.

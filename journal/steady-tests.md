@@ -43,8 +43,8 @@ Whole packages, and the scenarios, were later run in a loop on crowded cores.
 
 | Symptom | Cause | Whose fault |
 |---|---|---|
-| A pool that had just grown was lost with its founder | [Gateways heard of new coordinators late](bug-gateway-misses-new-coordinators.md) | Product |
-| A drain got no answer | [Nobody asked again](bug-drain-gets-no-answer.md) | Product |
+| A pool that had just grown was lost with its founder | [Gateways heard of new coordinators late](bugs/gateway-misses-new-coordinators.md) | Product |
+| A drain got no answer | [Nobody asked again](bugs/drain-gets-no-answer.md) | Product |
 | The pools of the volunteers' tests fell silent | An agent inside the test's process lowered its priority, and every later pool inherited that | Test |
 | An agent needed minutes for seconds of work, or did not start | It ran at the lowest priority, in a test of something else | Test |
 | A node seemed to outlive `up` | It had been killed a minute before, and its process id was in use again | Test |

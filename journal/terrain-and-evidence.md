@@ -2,7 +2,7 @@
 
 ## The problem
 
-Muncie loses 10 times too much if its terrain is [smoothed](bug-smoothed-or-misnamed-terrain.md), 50 times if its metres are called feet, and 15 times with [one lowland tile in metres](bug-lowland-tile-in-metres.md).
+Muncie loses 10 times too much if its terrain is [smoothed](bugs/smoothed-or-misnamed-terrain.md), 50 times if its metres are called feet, and 15 times with [one lowland tile in metres](bugs/lowland-tile-in-metres.md).
 Each such grid is the true terrain of some other valley. Those two entries list the guesses that were tried: each missed about half, or refused sound land with no way past.
 
 ## What was built

@@ -53,5 +53,5 @@ Jobs of ten shards took 0.7 to 1.2 s, and 0.5 to 1.2 s. There 28,830 shards got 
 
 ## What is left
 
-- Release 0.7.0 mended three gaps: [a pool that is never idle](bug-busy-pool-checks-nothing.md), [a checker who is caught](bug-caught-checker-reopens-nothing.md), and [the archives of 0.5.0](bug-old-jobs-get-no-checks.md).
+- Release 0.7.0 mended three gaps: [a pool that is never idle](bugs/busy-pool-checks-nothing.md), [a checker who is caught](bugs/caught-checker-reopens-nothing.md), and [the archives of 0.5.0](bugs/old-jobs-get-no-checks.md).
 - A new leader repeats the pages that were open. With three changes of leader, `TestChecksGoOnUnderNewLeaders` allows a quarter more runs.

@@ -6,10 +6,10 @@ The same keys can come to sign for several histories: a restore, a second foundi
 
 | Bug | What the servers could not tell apart |
 |---|---|
-| [unheard-restore-takes-over](bug-unheard-restore-takes-over.md) | a restore that was left behind, and one that is meant with a host dead |
-| [damaged-rival-lets-restore-take-over](bug-damaged-rival-lets-restore-take-over.md) | the same, beside a damaged disk |
-| [first-coordinator-founds-again](bug-first-coordinator-founds-again.md) | a first set-up, and a repeated one |
-| [future-epoch-voids-old-receipts](bug-future-epoch-voids-old-receipts.md) | a thief's receipt, and one from a clock that was ahead |
+| [unheard-restore-takes-over](bugs/unheard-restore-takes-over.md) | a restore that was left behind, and one that is meant with a host dead |
+| [damaged-rival-lets-restore-take-over](bugs/damaged-rival-lets-restore-take-over.md) | the same, beside a damaged disk |
+| [first-coordinator-founds-again](bugs/first-coordinator-founds-again.md) | a first set-up, and a repeated one |
+| [future-epoch-voids-old-receipts](bugs/future-epoch-voids-old-receipts.md) | a thief's receipt, and one from a clock that was ahead |
 
 In the first three, the servers have the same bytes and hear the same in both cases. The difference is in the operator's head, so the operator has to say it, and at the moment when it takes effect.
 
@@ -45,7 +45,7 @@ Only the chosen design was built. The others were weighed on paper.
 
 ## What stays
 
-[copy-from-before-growth-leads-alone](bug-copy-from-before-growth-leads-alone.md) and [rollback-undoes-revocation](bug-rollback-undoes-revocation.md) need no operator's act: a plain restart and a host that went back whole have the same bytes. Only state outside that host can tell. So `tally.v1`, `members.toml`, `added.toml` and the receipts that gateways and keepers keep all stay, with the protection that they gave. The estimate that this work would delete 1,000 lines had counted on deleting those.
+[copy-from-before-growth-leads-alone](bugs/copy-from-before-growth-leads-alone.md) and [rollback-undoes-revocation](bugs/rollback-undoes-revocation.md) need no operator's act: a plain restart and a host that went back whole have the same bytes. Only state outside that host can tell. So `tally.v1`, `members.toml`, `added.toml` and the receipts that gateways and keepers keep all stay, with the protection that they gave. The estimate that this work would delete 1,000 lines had counted on deleting those.
 
 Two dates are left near receipts, and neither orders histories. The receipt for a change names its entry in the audit log by index and time, which must both be equal. A client keeps the receipt of the job whose seal has the latest date, so after a seal from a fast clock it keeps later seals' receipts only until it asks about another job.
 
@@ -66,7 +66,7 @@ The pool simulator now draws growth, backups, unused restores and the loss of mo
 | The same with `--log-only --seeds 3000` | 520 | 197 | 329 | 0 |
 | `tidelab faults --for 3m --agents 40 --analysts 3`, with `--only` these and a few other kinds: seeds 1 and 5 on three coordinators, and seed 9 on five | 8 | 10 | 8 | 0 |
 
-Those are the runs after the last fix. Earlier ones found the note that is described above, [values on two of five disks](bug-growth-thins-a-majority.md) after a growth, and a `recover` that waited for a coordinator which had just been removed. That last one took the former members from the restored store, whose last flush can be older than the log's last change of members.
+Those are the runs after the last fix. Earlier ones found the note that is described above, [values on two of five disks](bugs/growth-thins-a-majority.md) after a growth, and a `recover` that waited for a coordinator which had just been removed. That last one took the former members from the restored store, whose last flush can be older than the log's last change of members.
 
 The simulator notices each of three planted faults within 200 seeds: a restore that needs no confirmation, a survey that ignores silent coordinators, and an epoch that ignores the generations before it.
 

@@ -1,6 +1,6 @@
 # Which token counts after a restore
 
-[The first list of revocations](bug-restore-revives-revoked-tokens.md) had each account's ended tokens, and counted only in a later epoch. Testers found four holes in it. Three rules replaced that.
+[The first list of revocations](bugs/restore-revives-revoked-tokens.md) had each account's ended tokens, and counted only in a later epoch. Testers found four holes in it. Three rules replaced that.
 
 1. Each change of a token has a stamp: its date, or one more than the last stamp. The later stamp counts, and a revocation wins a tie.
 2. A leader heeds any signed list, whatever the epoch, and in a halt too. If its history has the list's last change, it repeats a ban only of a machine whose record it has lost.

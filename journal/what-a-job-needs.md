@@ -13,7 +13,7 @@ Deletion, eviction and rechecks each had their own test of what a job must keep,
 
 ## The votes of screened jobs
 
-Memory has those of the newest 3,000 jobs or 3 million blocks. Older ones [stay on disk](bug-screening-costs-anothers-votes.md).
+Memory has those of the newest 3,000 jobs or 3 million blocks. Older ones [stay on disk](bugs/screening-costs-anothers-votes.md).
 
 ## The seeded test
 

@@ -15,6 +15,6 @@
 
 **What counts as a loss.** A job's kernel, inputs, report or result, or later entries that no store can be found for. An open job's own values do not count, since their shards run again. Nor does an upload that no job uses.
 
-**What is left.** A bucket's objects are listed, and not read. An older folder of a pool with a bucket may name a job whose inputs were [only moved](bug-shared-pack-keeps-deleted-files.md#in-a-bucket). Telling those apart takes the job's indexes, so the restore names them too, and says that they may come back.
+**What is left.** A bucket's objects are listed, and not read. An older folder of a pool with a bucket may name a job whose inputs were [only moved](bugs/shared-pack-keeps-deleted-files.md#in-a-bucket). Telling those apart takes the job's indexes, so the restore names them too, and says that they may come back.
 
 **Test.** `TestARestoreIsWholeOrNamesTheJobsThatItLacks`. Three older tests restored from incomplete sources without a word, and now have to accept the loss.

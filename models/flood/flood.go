@@ -79,7 +79,7 @@ func (s *ScenarioJobs) Solved() []*Job {
 }
 
 // ladder returns the jobs whose floods rise from a yearly one to a very rare one. In each, all the peaks have one
-// chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bug-ladder-follows-one-peak.md.
+// chance. Were the others at their medians, a sea that does the damage would go unseen: see journal/bugs/ladder-follows-one-peak.md.
 func (s *ScenarioJobs) ladder() []*Job {
 	if len(s.Flows) > 0 {
 		return s.Flows

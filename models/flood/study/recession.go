@@ -8,7 +8,7 @@ import (
 )
 
 // stormHasPassed reports whether a river's series all end near their lowest. They then show how they would go on,
-// so water that is still spreading behind a bank may do so until it has settled. See journal/bug-large-basin-is-refused.md.
+// so water that is still spreading behind a bank may do so until it has settled. See journal/bugs/large-basin-is-refused.md.
 func (l *loader) stormHasPassed(river *hydro.River) bool {
 	const (
 		mostLeft, midTide = 0.1, 0.5 // of a series' range

@@ -1,9 +1,0 @@
-# Any levee borrowed other houses' error of the cells
-
-A tester, which was a model, found it. A wall that clearly saves was said to make no clear difference.
-
-**Cause.** [A scenario with levees](bug-scenario-borrows-the-baselines-cell-error.md) placed its buildings on split cells in one way, and the baseline in another.
-
-**Fix.** [Both place them alike](bug-cells-error-ignores-where-houses-stand.md).
-
-**Test.** `TestTheErrorOfTheCellsFollowsWhereAHouseStandsWithOrWithoutALevee`.

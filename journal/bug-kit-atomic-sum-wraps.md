@@ -1,9 +1,0 @@
-# An atomic sum wrapped
-
-A tester, a model, found this in an unreleased fix. A `long` that was added up under `omp atomic` went negative.
-
-**Cause.** Once [the pragmas were compiled](bug-kit-drops-openmps-private-copies.md), that sum was an instruction which clang does not check.
-
-**Fix.** One thread needs no atomics, so clang reads copies of the files without that pragma. `omp.h` also has more of the calls that models make under `#ifdef _OPENMP`.
-
-**Test.** `TestOpenMPKeepsItsMeaning`.

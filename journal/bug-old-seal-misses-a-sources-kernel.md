@@ -1,11 +1,0 @@
-# An old seal misses a source's kernel
-
-**Found by** a model, in reading what a fix had left. This bug is open.
-
-**How it shows.** In the export of a job that 0.6.0 sealed, the names and debugging data of a source's kernel can be altered unseen. What it computes cannot.
-
-**Cause.** That seal [does not name them](bug-altered-source-kernel-passes.md).
-
-**Why it is open.** A seal never changes, and nothing else that is signed has those bytes. Running the job again gives a seal that covers them.
-
-**Test.** `TestKnownBug_old_seal_misses_a_sources_kernel`, in `bundle`, is expected to fail.

@@ -1,3 +1,0 @@
-# A job waited for a third owner who gave its work back
-
-**Found by** a tester of the trust and ledger fixes, a model. Its cause, fix, cost and test are told with [the bug whose fix it followed](bug-two-crashes-strand-small-pool.md).

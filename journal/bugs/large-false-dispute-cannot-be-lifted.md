@@ -1,0 +1,3 @@
+# A large false dispute could not be lifted
+
+A tester, a model, found this in an unreleased fix. It is fixed. Its cause, fix and test are under [sound-seal-can-still-be-disputed](sound-seal-can-still-be-disputed.md).

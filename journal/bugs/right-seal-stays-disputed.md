@@ -1,0 +1,18 @@
+# A right seal can stay disputed
+
+This bug is open. It is what [an earlier fix](sound-seal-can-still-be-disputed.md) left.
+
+**Found by** a reviewer, a model, in reading that fix's record.
+
+**How it shows.** Wrong machines dispute a right seal. The operator replays it, bans them and vouches for a sound machine, but the dispute stays, and the job must be submitted again. That happens in three cases:
+
+- Newer jobs have since taken the room for its votes, which is 3 million blocks.
+- The dispute is from before release 0.7.0.
+- The dispute came as its lost files were made again.
+
+**Cause.** A dispute is lifted by counting its contradicted blocks again. `forgetOldestSealed`, in `ledger/archive.go`, drops a disputed job's votes in their turn, and in the other cases nothing marks those blocks.
+
+**What was weighed.** No code was tried. Keeping the votes of every disputed job would let liars fill the coordinators' memory, since nobody need ever lift a dispute. They would have to be stored on disk, with their contradictions, as a screened job's are.
+Earlier releases noted only a job's first contradicted block, so their disputes could be lifted only by checking the whole job again.
+
+**Test.** `TestKnownBug_right_seal_stays_disputed`, in `internal/pool`, is expected to fail. It shows the first case.
