@@ -40,6 +40,9 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.migrateSets()
 		l.migrateGroups()
 	}
+	if l.pool.Rules == 6 && version >= 7 {
+		l.pool.Rules = 7
+	}
 }
 
 // VersionNeeded returns the version of contract that an agent or a keeper must say that it reads, or zero if all of them do.

@@ -34,7 +34,11 @@ type release struct {
 }
 
 // releases starts at [OldestVersion]. Whatever is in none of them is new in [Version].
-var releases = []release{{rules: 4, newestContract: 2, added: addedUpTo4}, {rules: 5, newestContract: 3, added: addedIn5}}
+var releases = []release{
+	{rules: 4, newestContract: 2, added: addedUpTo4},
+	{rules: 5, newestContract: 3, added: addedIn5},
+	{rules: 6, newestContract: 4, added: addedIn6},
+}
 
 var addedUpTo4 = map[protoreflect.Name][]int32{
 	"Account":       {1, 2, 3, 4, 5, 6, 20},
@@ -111,4 +115,24 @@ var addedIn5 = map[protoreflect.Name][]int32{
 	"Submit":       {240},
 	"Vote":         {15, 220, 230, 320, 321, 322},
 	"Widening":     {1, 2, 3, 4, 5, 6},
+}
+
+var addedIn6 = map[protoreflect.Name][]int32{
+	"Absence":         {1, 2},
+	"Account":         {720},
+	"AddedReader":     {1, 2},
+	"ArchivedVotes":   {700, 701},
+	"Ban":             {3},
+	"Carried":         {1, 2},
+	"CheckKind":       {2},
+	"Checked":         {420, 430, 431},
+	"Command":         {460, 480, 700, 720},
+	"Configure":       {400},
+	"KeyBan":          {3},
+	"LoseCrates":      {4},
+	"ReadersProgress": {1, 2},
+	"Recall":          {700},
+	"Set":             {13, 14, 15, 16, 17, 18, 19, 20, 21},
+	"Upheld":          {1, 2, 3, 4},
+	"Votes":           {430},
 }

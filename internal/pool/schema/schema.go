@@ -6,7 +6,7 @@ package schema
 
 // Version is the newest version of the rules, and so of the commands and records,
 // that this program knows. A coordinator refuses a ledger of a later one.
-const Version = 6
+const Version = 7
 
 // OldestVersion is that of release 0.5.0, the oldest whose coordinators can run beside this program.
 // The ledger still applies the entries of earlier versions that a stored log ends with, but no leader works by them.
