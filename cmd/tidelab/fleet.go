@@ -23,9 +23,9 @@ import (
 const fleetGarbageBytes, agentGarbageBytes, fleetGarbagePercent = 256 << 20, 300 << 10, 25
 
 type fleetCommand struct {
-	dir, operator, invitation, profile string
-	part                               fleet.Part
-	reportEvery                        time.Duration
+	dir, operator, invitation, profile, traces string
+	part                                       fleet.Part
+	reportEvery                                time.Duration
 }
 
 func newFleetCommand() *cobra.Command {
@@ -46,6 +46,7 @@ starts with "ready" once all have connected. docs/fleet.md describes the profile
 	cmd.Flags().StringVar(&f.profile, "profile", "", "the fleet `file`")
 	cmd.Flags().TextVar(&f.part, "part", f.part, "run only part `K/N` of the fleet, to spread it over N processes or machines")
 	cmd.Flags().DurationVar(&f.reportEvery, "report-every", 0, "print the fleet's figures this often, as lines of JSON")
+	cmd.Flags().StringVar(&f.traces, "traces", "", "write what became of each lease to a new file in this `folder`, for a benchmark")
 	cmd.MarkFlagsOneRequired("dir", "operator", "invitation")
 	cmd.MarkFlagsMutuallyExclusive("dir", "operator", "invitation")
 	_ = cmd.MarkFlagRequired("profile")
@@ -105,6 +106,11 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	if err := f.invite(cmd, &config); err != nil {
 		return nil, err
 	}
+	if f.traces != "" {
+		if config.Trace, err = os.CreateTemp(f.traces, ""); err != nil {
+			return nil, err
+		}
+	}
 	heap.Allow(heap.Allowance{LeastBytes: fleetGarbageBytes + agentGarbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), LeastPercent: fleetGarbagePercent})
 	return fleet.Start(cmd.Context(), config)
 }
@@ -118,7 +124,7 @@ func (f *fleetCommand) startParts(cmd *cobra.Command, profile fleet.Profile) (ru
 	if f.invitation != "" {
 		pool = "--invitation=" + f.invitation
 	}
-	parts, err := fleet.Spawn(self, profile.Agents, cmd.ErrOrStderr(), pool, "--profile="+f.profile)
+	parts, err := fleet.Spawn(self, profile.Agents, cmd.ErrOrStderr(), pool, "--profile="+f.profile, "--traces="+f.traces)
 	for ; err == nil && !parts.Ready(); time.Sleep(fleet.ReportEvery) {
 		err = cmp.Or(cmd.Context().Err(), parts.Err())
 	}

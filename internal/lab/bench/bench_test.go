@@ -38,11 +38,14 @@ func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
 		if run.Check != "equals replay" || run.Stretch < 2 || run.RunsPerShard < 2 || run.BytesPerShard == 0 || len(run.Usage) != 3 {
 			t.Errorf("%+v", run)
 		}
+		if b := run.Breakdown; b.Slots["computing"] == 0 || b.Phases[secondVote].Last < b.Phases[firstVote].Last || b.Phases[secondVote].Last > run.WallSeconds || len(b.LastShards) == 0 {
+			t.Errorf("%+v", b)
+		}
 	}
 	var text strings.Builder
 	result.WriteText(&text)
-	if lines := strings.Split(strings.TrimSpace(text.String()), "\n"); !strings.HasPrefix(lines[len(lines)-1], "stretch") {
-		t.Errorf("stretch is not last:\n%s", &text)
+	if _, table, found := strings.Cut(text.String(), "Where the time goes"); !found || len(table) > 1950 {
+		t.Errorf("the breakdown is missing, or not short and last:\n%s", &text)
 	}
 }
 

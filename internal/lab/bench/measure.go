@@ -71,9 +71,13 @@ type Run struct {
 	// Stretch is the wall time over the ideal, or zero for a fleet that runs flat out.
 	Stretch float64 `json:"stretch"`
 
-	job   kernels.Job
-	began time.Time
-	polls []float64 // seconds
+	// Breakdown is nil unless the fleet ran on this machine, and at a pace.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
+
+	watched watched
+	job     kernels.Job
+	began   time.Time
+	polls   []float64 // seconds
 }
 
 // Measure submits a job, and follows it to its end.
@@ -91,11 +95,13 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	defer storage(&run)
 	steps := r.watchSteps()
 	defer r.openPages(ctx)()
+	run.watched.servers, run.watched.seed = r.watchServers(), file.Contract.Seed
 	run.began = time.Now()
 	submitted, err := r.Analyst.Submit(ctx, file, options)
 	if err != nil {
 		return Run{}, err
 	}
+	run.watched.submitSeconds = time.Since(run.began).Seconds()
 	ended, err := r.follow(ctx, submitted, step, &run)
 	if err != nil {
 		return Run{}, err
@@ -184,6 +190,7 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, run *Run) (
 		for uint64(len(run.Tenths)) < 10*done/job.Shards {
 			run.Tenths = append(run.Tenths, run.WallSeconds)
 		}
+		run.watched.see(r, job, run.WallSeconds)
 		if nearlyDone == 0 && 100*done >= 99*job.Shards {
 			nearlyDone = run.WallSeconds
 		}

@@ -7,10 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
+
+// metricsPatience keeps a node that has collapsed from holding up a run.
+const metricsPatience = 5 * time.Second
 
 // watchSteps returns a function that counts the steps since now, and those over 50 ms, of the coordinator that then leads.
 func (r *Rig) watchSteps() func() (all, long uint64) {
@@ -56,7 +60,7 @@ func histogram(n launch.Node, name, bound string) (all, within float64) {
 }
 
 func metricsOf(n launch.Node) string {
-	response, err := http.Get("http://" + n.Monitor + node.MetricsPath)
+	response, err := (&http.Client{Timeout: metricsPatience}).Get("http://" + n.Monitor + node.MetricsPath)
 	if err != nil {
 		return ""
 	}

@@ -48,9 +48,10 @@ func (r *Result) note(name string, value float64) {
 	r.Figures = append(r.Figures, Figure{name, value})
 }
 
-// WriteText writes a column for each run, down to its stretch, and then what a study found.
+// WriteText writes a column for each run, down to its stretch, then what a study found, and last where the time went.
 func (r Result) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s shards on %s agents, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), r.Seed)
+	defer r.writeBreakdowns(w)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	defer table.Flush()
 	if len(r.Runs) > 0 {

@@ -47,6 +47,9 @@ type Setup struct {
 
 	// Progress may be nil.
 	Progress io.Writer
+
+	// traced has the fleet keep a trace, from which each run gets its [Breakdown].
+	traced bool
 }
 
 // within returns the setup for one of a study's several pools.
@@ -183,7 +186,14 @@ func (r *Rig) spawnFleet() (err error) {
 	if err := r.Profile.Save(r.path("fleet.toml")); err != nil {
 		return err
 	}
-	r.fleet, err = fleet.Spawn(r.setup.Tidelab, r.Profile.Agents, r.setup.Progress, "--profile", r.path("fleet.toml"), "--operator", r.operatorFile)
+	args := []string{"--profile", r.path("fleet.toml"), "--operator", r.operatorFile}
+	if r.setup.traced {
+		if err := os.MkdirAll(r.path(tracesFolder), 0o755); err != nil {
+			return err
+		}
+		args = append(args, "--traces", r.path(tracesFolder))
+	}
+	r.fleet, err = fleet.Spawn(r.setup.Tidelab, r.Profile.Agents, r.setup.Progress, args...)
 	return err
 }
 

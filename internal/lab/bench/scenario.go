@@ -33,6 +33,8 @@ type Scenario struct {
 	study func(context.Context, Scenario, Setup) (Result, error)
 	// asClients says that the study touches no node, and so can watch a pool elsewhere.
 	asClients bool
+	// traced says that its runs are to show where their time goes.
+	traced bool
 }
 
 // Step is one job of a scenario.
@@ -57,7 +59,7 @@ func Series(run fleet.Run) Scenario {
 	s := Scenario{
 		Name: run.Name, Fleet: run.Fleet.SpedUp(run.SpeedUp),
 		Job:        kernels.Job{Shards: run.Shards, Sums: kernels.MainRun, Top: true, Unread: true},
-		InputBytes: int(run.InputBytes),
+		InputBytes: int(run.InputBytes), traced: true,
 	}
 	for _, name := range run.JobNames() {
 		s.Steps = append(s.Steps, Step{Name: name})
@@ -74,6 +76,7 @@ func undisturbed(s Scenario) Scenario {
 // Run measures the scenario, and checks every result.
 func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
 	if s.study == nil {
+		setup.traced = s.traced && !setup.FleetElsewhere
 		return s.onRig(ctx, setup, nil)
 	}
 	if !s.asClients && (setup.AnalystFile != "" || setup.FleetElsewhere) {
@@ -108,6 +111,9 @@ func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Resul
 		}
 	}
 	rig.StopFleet() // the checks want the cores
+	if err := rig.breakDown(result.Runs); err != nil {
+		return result, err
+	}
 	for i := range result.Runs {
 		if err := rig.Check(ctx, &result.Runs[i]); err != nil {
 			return result, fmt.Errorf("checking the %s run: %w", result.Runs[i].Name, err)

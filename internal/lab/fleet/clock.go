@@ -27,6 +27,14 @@ func (c *clock) now() time.Time {
 	return later(time.Now(), c.frozenUntil).Add(-c.lost)
 }
 
+func (c *clock) frozen() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Before(c.frozenUntil)
+}
+
+func (c *clock) frozenSoFar() time.Duration { return -time.Until(c.now()) }
+
 // sleepUntil returns once the clock is running, and shows due or later.
 func (c *clock) sleepUntil(ctx context.Context, due time.Time) error {
 	for {

@@ -58,6 +58,9 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 		frame.Hello.Cached = c.in.fleet.config.Profile.Links.HasCache(c.in.seat)
 	}
 	c.in.watch.start(frame.Answers)
+	c.in.tracer.sent(frame)
+	c.in.sending.Store(true)
+	defer c.in.sending.Store(false)
 	return c.socket.Send(frame)
 }
 
@@ -76,7 +79,11 @@ func (c *conn) Receive(func()) (*wire.ToAgent, error) {
 func (c *conn) read() (*wire.ToAgent, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	return c.socket.Receive(func() {})
+	frame, err := c.socket.Receive(func() {})
+	if err == nil {
+		c.in.tracer.received(frame)
+	}
+	return frame, err
 }
 
 // Close leaves the socket of a vanished stand-in open until the gateway gives up on it.

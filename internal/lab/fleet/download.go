@@ -58,6 +58,8 @@ func (in *standIn) awaitInputs(ctx context.Context, job *agent.Job) error {
 	default:
 	}
 	defer agent.Loading(ctx)()
+	in.downloading.Add(1)
+	defer in.downloading.Add(-1)
 	select {
 	case <-arrived:
 		return nil

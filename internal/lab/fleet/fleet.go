@@ -7,11 +7,13 @@
 package fleet
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"os"
@@ -51,6 +53,8 @@ type Config struct {
 	Salt []byte
 	// Tamper, if set, wraps each connection of the agent with a key.
 	Tamper func(key ed25519.PrivateKey, conn agent.Conn) agent.Conn
+	// Trace, if set, gets each [Lease] as it ends. It has them all once the fleet has stopped.
+	Trace io.Writer
 	// OnTrouble, if set, hears why agents cannot connect while the fleet starts.
 	OnTrouble func(error)
 }
@@ -69,7 +73,8 @@ type Fleet struct {
 	downloads pacedDownloads
 	secrets   [][]byte // of the invitations: the one for machines with their own owner, and then each office's
 
-	size    int
+	seated  []atomic.Pointer[standIn]
+	trace   *trace // nil unless the config asks for one
 	joining chan struct{}
 	waiting atomic.Int64 // seats that have not been welcomed yet
 	ready   chan struct{}
@@ -120,13 +125,16 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		return nil, err
 	}
 	f.ctx, f.stop = context.WithCancelCause(ctx)
-	f.size, f.plot = len(seats), newConspiracy()
+	f.seated, f.plot = make([]atomic.Pointer[standIn], len(seats)), newConspiracy()
+	if config.Trace != nil {
+		f.trace = &trace{buffer: bufio.NewWriter(config.Trace)}
+	}
 	f.paceDownloads()
 	f.waiting.Store(int64(len(seats)) + 1)
-	for _, s := range seats {
+	for i, s := range seats {
 		select {
 		case f.joining <- struct{}{}:
-			f.agents.Go(func() { f.fill(s) })
+			f.agents.Go(func() { f.fill(s, &f.seated[i]) })
 		case <-f.ctx.Done():
 		}
 	}
@@ -188,6 +196,9 @@ func (f *Fleet) Stop() {
 	f.stop(nil)
 	f.agents.Wait()
 	f.kernels.Close()
+	if f.trace != nil {
+		f.trace.flush()
+	}
 	_ = os.RemoveAll(f.dir)
 }
 
@@ -209,11 +220,16 @@ func (f *Fleet) sinceReady() time.Duration {
 }
 
 // fill keeps an agent in a seat, until the fleet stops or the seat's exodus comes.
-func (f *Fleet) fill(s Seat) {
+func (f *Fleet) fill(s Seat, seated *atomic.Pointer[standIn]) {
 	fate := f.config.Profile.random(forFate, uint64(s.Number))
 	seed := contract.HashOf(fmt.Appendf(nil, "tidelab/key/%x/%d/%d", f.config.Salt, f.config.Profile.Seed, s.Number))
 	key := ed25519.NewKeyFromSeed(seed[:])
-	for generation := 0; f.newStandIn(s, generation, key).live(fate); generation++ {
+	for generation := 0; ; generation++ {
+		in := f.newStandIn(s, generation, key)
+		seated.Store(in)
+		if !in.live(fate) {
+			return
+		}
 		f.left.Add(1)
 		_, key, _ = ed25519.GenerateKey(nil) // at random, or a second run's newcomers would have records
 	}

@@ -79,6 +79,12 @@ func (s *stopwatch) start(answers []*wire.Answer) {
 	}
 }
 
+func (s *stopwatch) isTiming() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.sentAt) > 0
+}
+
 func (s *stopwatch) stop(acks []*wire.Ack, waits *waitCounter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -13,6 +13,8 @@ type Report struct {
 	// Slots are on offer now, and BusySlots of them run a shard.
 	Slots     int64 `json:"slots"`
 	BusySlots int64 `json:"busy_slots"`
+	// Census is of a sample of the slots on offer.
+	Census Census `json:"census"`
 	// Bytes were sent and received, counting TLS but not TCP.
 	Bytes uint64 `json:"bytes"`
 	// Shards were run to their end, whether or not an answer came of them.
@@ -29,7 +31,7 @@ type Report struct {
 func (r Report) Plus(other Report) Report {
 	return Report{
 		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
-		Slots: r.Slots + other.Slots, BusySlots: r.BusySlots + other.BusySlots,
+		Slots: r.Slots + other.Slots, BusySlots: r.BusySlots + other.BusySlots, Census: r.Census.Plus(other.Census),
 		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
 		Waits: r.Waits.Plus(1, other.Waits), Liars: slices.Concat(r.Liars, other.Liars),
 	}
@@ -47,7 +49,7 @@ type Liar struct {
 // Report returns the fleet's figures.
 func (f *Fleet) Report() Report {
 	report := Report{
-		Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
+		Agents: len(f.seated), Census: f.takeCensus(), Bytes: f.bytes.Load(), Shards: f.shards.Load(),
 		Slots: f.slots.offered.Load(), BusySlots: f.slots.busy.Load(),
 		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(),
 	}

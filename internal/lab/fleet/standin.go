@@ -37,6 +37,11 @@ type standIn struct {
 	worker atomic.Uint32
 	watch  stopwatch
 	slots  slotMeter
+	tracer *tracer
+
+	// These are for the census.
+	connected, sending atomic.Bool
+	downloading        atomic.Int32
 
 	joining bool // it holds a turn to join; only OnLink touches this
 }
@@ -45,6 +50,9 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
 	in.slots.totals = &f.slots
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
+	if f.trace != nil {
+		in.tracer = &tracer{in: in}
+	}
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
 	}
@@ -85,6 +93,7 @@ func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 	defer in.agent.Interrupt() // its reader may be slow to notice
 	defer in.vanish()
 	defer in.slots.offer(0)
+	defer in.tracer.vanish()
 	f.agents.Go(func() { in.agent.Run(in.ctx) })
 	select {
 	case <-f.ready:
@@ -134,6 +143,7 @@ func gap(fate *rand.Rand, perHour float64) time.Duration {
 
 func (in *standIn) noteLink(link agent.Link) {
 	f := in.fleet
+	in.connected.Store(link.Err == nil)
 	if link.Err == nil {
 		in.worker.Store(link.Welcome.Worker)
 		if in.joining {
