@@ -35,6 +35,8 @@ type Submission struct {
 	Workdir    bool                     `json:"workdir,omitempty"`
 	// RevisedSandbox asks for a contract of version 4. The pool never adds it, since its caller may not read one.
 	RevisedSandbox bool `json:"revised_sandbox,omitempty"`
+	// ShardClocks asks for one of version 5, in the same way.
+	ShardClocks bool `json:"shard_clocks,omitempty"`
 	// Table describes the input [contract.TableInput], and Templates names the inputs that it fills in.
 	Table     *contract.Table `json:"table,omitempty"`
 	Templates []string        `json:"templates,omitempty"`
@@ -155,8 +157,8 @@ func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options S
 	for round := 1; ; round++ {
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)
-		if ok && strings.HasSuffix(refused.Message, `unknown field "revised_sandbox"`) {
-			return job, errors.New("the pool is too old for this program's jobs with workdir: its operator must upgrade it first")
+		if ok && strings.HasSuffix(refused.Message, `unknown field "shard_clocks"`) {
+			return job, errors.New("the pool is too old for a kernel that reads the clock: its operator must upgrade it first")
 		}
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
 			return job, err
@@ -194,7 +196,7 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, seal
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, KeptInputs: map[string]KeptInput{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
-		Table: terms.Table, RevisedSandbox: terms.RevisedSandbox, SubmitOptions: options,
+		Table: terms.Table, RevisedSandbox: terms.RevisedSandbox, ShardClocks: terms.ShardClocks, SubmitOptions: options,
 	}
 	if s.Workdir = terms.HasWorkdir(); s.Workdir {
 		s.Limits.Scratch = Scalar(fmt.Sprint(terms.ScratchBytes))

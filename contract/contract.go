@@ -24,12 +24,17 @@ type Contract struct {
 	ScratchBytes uint64 `json:"scratch_bytes,omitempty"`
 	// RevisedSandbox makes it a contract of version 4, whose sandbox lacks faults that earlier versions must keep.
 	RevisedSandbox bool `json:"revised_sandbox,omitempty"`
+	// ShardClocks makes it one of version 5, in which each shard's clock starts at a second of its own. Set it with [Contract.UseShardClocks].
+	ShardClocks bool `json:"shard_clocks,omitempty"`
 	// Inputs and Outputs are each sorted by name.
 	Inputs  []Input  `json:"inputs,omitempty"`
 	Outputs []Output `json:"outputs"`
 	// Table is nil unless each shard has a row of its own.
 	Table *Table `json:"table,omitempty"`
 }
+
+// UseShardClocks makes c a contract of version 5, which has the revisions of version 4 too.
+func (c *Contract) UseShardClocks() { c.RevisedSandbox, c.ShardClocks = true, true }
 
 // Input is a file or a folder that every shard can read as /in/NAME.
 type Input struct {

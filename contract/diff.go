@@ -64,7 +64,9 @@ func (c *Contract) Fields() map[string]string {
 	if c.HasWorkdir() {
 		fields["workdir"] = fmt.Sprintf("with %d bytes of scratch", c.ScratchBytes)
 	}
-	if c.RevisedSandbox {
+	if c.ShardClocks {
+		fields["sandbox"] = "with a clock for each shard, as in version 5"
+	} else if c.RevisedSandbox {
 		fields["sandbox"] = "as revised in version 4"
 	}
 	if c.Table != nil {

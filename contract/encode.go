@@ -10,12 +10,15 @@ import (
 
 // A magic starts every encoding. Its number is the version of the whole answer: this layout,
 // the seeds, the sandbox and the tree. Version 2 adds the kind of each input, and version 3 clauses.
-// Version 4 has the layout of version 3, and revises the sandbox.
-var magics = []string{1: "tidepool/1/contract/", 2: "tidepool/2/contract/", 3: "tidepool/3/contract/", 4: "tidepool/4/contract/"}
+// Versions 4 and 5 have the layout of version 3. One revises the sandbox, and the other adds clocks that differ by shard.
+var magics = []string{1: "tidepool/1/contract/", 2: "tidepool/2/contract/", 3: "tidepool/3/contract/", 4: "tidepool/4/contract/", 5: "tidepool/5/contract/"}
 
-// Version returns the first that can hold the contract: 4 for the revised sandbox, 3 if it has a clause,
-// 2 if an input is not whole, and otherwise 1.
+// Version returns the first that can hold the contract: 5 for shards' own clocks, 4 for the revised sandbox,
+// 3 if it has a clause, 2 if an input is not whole, and otherwise 1.
 func (c *Contract) Version() int {
+	if c.ShardClocks {
+		return 5
+	}
 	if c.RevisedSandbox {
 		return 4
 	}
@@ -82,10 +85,10 @@ func Decode(encoded []byte) (*Contract, error) {
 	}
 	version := VersionOf(encoded)
 	if version < 0 {
-		return nil, fmt.Errorf("not a contract of version 1 to 4: it starts with %.20q", encoded)
+		return nil, fmt.Errorf("not a contract of version 1 to 5: it starts with %.20q", encoded)
 	}
 	d := Decoder{Rest: encoded[len(magics[version]):]}
-	c := &Contract{Kernel: d.Hash(), Seed: d.Text(), Shards: d.Number(), MemoryBytes: d.Number(), RevisedSandbox: version >= 4}
+	c := &Contract{Kernel: d.Hash(), Seed: d.Text(), Shards: d.Number(), MemoryBytes: d.Number(), RevisedSandbox: version >= 4, ShardClocks: version >= 5}
 	for n := d.Number(); n > 0 && !d.Short; n-- {
 		c.Args = append(c.Args, d.Text())
 	}

@@ -47,6 +47,8 @@ type Spec struct {
 	// Workdir starts each shard in a writable folder that shows its inputs, and ScratchBytes then bounds what it writes.
 	Workdir      bool
 	ScratchBytes uint64
+	// ShardClocks says whether each shard's clock starts at a second of its own. With nil, it does if the kernel asks the time.
+	ShardClocks *bool
 	// Each input is either in memory, or a file or folder at a path, or an earlier result.
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
@@ -124,6 +126,9 @@ func New(spec Spec) (*Job, error) {
 		Contract:     spec.Outline(),
 	}
 	job.Contract.Table = table
+	if spec.needsShardClocks() {
+		job.Contract.UseShardClocks()
+	}
 	// The outline is checked first, since hashing and admission can take seconds.
 	describeInputs := func() error { return job.describeInputs(spec) }
 	checkColumns := func() error { return CheckColumns(job.Contract, job.Columns) }
@@ -172,6 +177,14 @@ func (s Spec) Outline() *contract.Contract {
 		c.Inputs = append(c.Inputs, contract.Input{Name: name, Template: isTemplate})
 	}
 	return c
+}
+
+// needsShardClocks leaves other jobs their hashes, and their older agents. See journal/shard-clocks.md.
+func (s Spec) needsShardClocks() bool {
+	if s.ShardClocks != nil {
+		return *s.ShardClocks
+	}
+	return sandbox.AsksTheTime(s.Kernel)
 }
 
 func (j *Job) checkLabels() error {

@@ -77,6 +77,7 @@ func TestAFileAndGoGiveOneContract(t *testing.T) {
 			{Name: "worst", Type: contract.F64, Length: 2, Reduce: contract.Top, Keep: 1000},
 		},
 	}
+	want.UseShardClocks() // since this kernel reads the clock
 	fromGo := must(New(Spec{
 		Name: "levee", Kernel: kernel(), Args: want.Args, Seed: "16", Shards: 2_000_000,
 		Inputs: map[string][]byte{"terrain.asc": []byte("dem")}, Outputs: []contract.Output{want.Outputs[1], want.Outputs[0]},

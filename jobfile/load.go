@@ -125,7 +125,7 @@ func parseFile(text []byte, path string) (f file, err error) {
 		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "text_columns", "workdir", "sweep")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "table", "text_columns", "workdir", "shard_clocks", "sweep")
 	top.require("kernel", "seed")
 	if f.tablePath = top.text("table"); f.tablePath == "" {
 		top.refuse("table", "the path of a CSV file")
@@ -148,6 +148,9 @@ func parseFile(text []byte, path string) (f file, err error) {
 		Workdir:      top.flag("workdir"),
 		ScratchBytes: readSize(limits, "scratch", ParseScratch, ScratchForm),
 		WholeInputs:  top.flag("whole_inputs"),
+	}
+	if values["shard_clocks"] != nil {
+		f.ShardClocks = new(top.flag("shard_clocks"))
 	}
 	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
 	f.InputPaths, f.templatePaths, f.InputResults = readInputs(top.table("inputs"), path)

@@ -14,6 +14,7 @@ Each file in [bugs](bugs) tells of one bug: who found it, its cause, its fix and
 | The answer | [fixed-tree-and-blocks](fixed-tree-and-blocks.md) | How can a sum of floats not depend on who ran what? |
 | | [value-encoding](value-encoding.md) | How does a value get exactly one small encoding? |
 | | [nan-rewrite](nan-rewrite.md) | What do canonical NaNs have to cost? |
+| | [shard-clocks](shard-clocks.md) | How does `srand(time(0))` differ by shard, while other jobs keep their hashes? |
 | | [admission-on-the-server](admission-on-the-server.md) | Who may be trusted to rewrite a kernel? |
 | The sandbox | [engine](engine.md) | Which engines, and how is a kernel stopped? |
 | | [instance-reset](instance-reset.md) | How does each shard get a fresh state in microseconds? |

@@ -8,7 +8,7 @@ import { Reader, demand, sha256, u64 } from "./bytes.js";
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number, maxBytes?: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
  *   args: string[], inputs: Input[], outputs: Output[], scratchBytes?: number, revisedSandbox?: true,
- *   table?: {rows: number, columns: string[]}}} Contract
+ *   shardClocks?: true, table?: {rows: number, columns: string[]}}} Contract
  * @typedef {{start: number, size: number}} Span Adjacent shards.
  */
 
@@ -17,7 +17,7 @@ export const PAGE_BYTES = 65536;
 export const MAX_VALUES = 2 ** 23;
 /** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
 const MAX_EQUAL_SUBTREES = 4066;
-const MAGICS = [1, 2, 3, 4].map((version) => `tidepool/${version}/contract/`);
+const MAGICS = [1, 2, 3, 4, 5].map((version) => `tidepool/${version}/contract/`);
 export const [TABLE, MAX_TEMPLATE_BYTES] = [".table", 2 ** 24];
 const MAX_FILE_BYTES = 2 ** 26;
 
@@ -25,7 +25,7 @@ const MAX_FILE_BYTES = 2 ** 26;
 export function decodeContract(bytes) {
   const r = new Reader(bytes);
   const version = 1 + MAGICS.indexOf(r.take(MAGICS[0].length).toString("latin1"));
-  demand(version > 0, "it is not a contract of version 1 to 4");
+  demand(version > 0, "it is not a contract of version 1 to 5");
   /** A kept input's size can pass 2⁵³. @type {Map<string, bigint>} */
   const exactSizes = new Map();
   const contract = {
@@ -37,6 +37,7 @@ export function decodeContract(bytes) {
     inputs: list(r, () => readInput(r, version, exactSizes)),
     outputs: list(r, () => ({ name: r.text(), type: r.text(), length: r.u64(), reduce: r.text(), keep: r.u64() })),
     ...(version >= 4 && { revisedSandbox: /** @type {const} */ (true) }),
+    ...(version >= 5 && { shardClocks: /** @type {const} */ (true) }),
   };
   if (version >= 3) readClauses(r, contract, exactSizes);
   r.end();

@@ -67,9 +67,23 @@ function stringCalls(memory, prefix, texts) {
   };
 }
 
-/** @param {Memory} memory @returns {Calls} */
-export function timeCalls(memory) {
-  let now = 0n;
+/** @param {string} seed @param {number} shard */
+function startOfClock(seed, shard) {
+  const key = sha256("tidepool/5/clock/", jobSeed(seed));
+  let x = BigInt(shard);
+  for (let at = 0; at < key.length; at += 4) {
+    x = ((x + BigInt(key.readUInt32BE(at))) * 625341585n) % 2n ** 30n;
+    x ^= x >> 15n;
+  }
+  return 10n ** 18n + x * 1001001001n;
+}
+
+/**
+ * @param {Memory} memory @param {import("./contract.js").Contract} contract @param {number} shard
+ * @returns {Calls}
+ */
+export function timeCalls(memory, { seed, shardClocks }, shard) {
+  let now = shardClocks ? startOfClock(seed, shard) : 0n;
   return {
     clock_res_get(id, p) {
       need(id <= MAX_CLOCK_ID, INVAL);

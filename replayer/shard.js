@@ -57,7 +57,7 @@ export function runShard({ contract, module, inputs }, shard) {
   const fs = new FileSystem(inputs, contract.scratchBytes);
   const calls = {
     ...processCalls(memory, fillIn(contract, inputs, shard), contract, shard),
-    ...timeCalls(memory),
+    ...timeCalls(memory, contract, shard),
     ...descriptorCalls(memory, fs),
     ...transferCalls(memory, fs),
     ...(contract.scratchBytes ? workdirCalls(memory, fs, contract.revisedSandbox) : folderCalls(memory, fs)),

@@ -28,10 +28,10 @@ func keptValues(t *testing.T, runner *compute.Runner) [][]byte {
 	return values
 }
 
-// runJob runs kernel.wasm in one of its modes.
-func runJob(t *testing.T, mode string, shards uint64) exporttest.Job {
+// kernelSpec is for kernel.wasm in one of its modes.
+func kernelSpec(mode string, shards uint64) jobfile.Spec {
 	spec := jobfile.Spec{
-		Kernel: must(os.ReadFile("kernel/kernel.wasm")), Args: []string{mode, "0"}, Seed: "vectors", Shards: shards,
+		Kernel: must(os.ReadFile("kernel/kernel.wasm")), Args: []string{mode, "0"}, Seed: "vectors", Shards: shards, ShardClocks: new(false),
 		Inputs: map[string][]byte{"salt": []byte("sea salt\n"), "unused": {}}, Outputs: plainContract(1, contract.F64, 1, contract.Sum).Outputs,
 	}
 	if mode == "all" {
@@ -44,6 +44,11 @@ func runJob(t *testing.T, mode string, shards uint64) exporttest.Job {
 			}
 		}
 	}
+	return spec
+}
+
+func runJob(t *testing.T, mode string, shards uint64) exporttest.Job {
+	spec := kernelSpec(mode, shards)
 	job := must(jobfile.New(spec))
 	runner := must(compute.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, job.Local.Set()))
 	defer runner.Close()
@@ -94,6 +99,7 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	keptExportVectors(t, save)
 	tableExportVectors(t, save)
 	workdirExportVectors(t, save)
+	clockExportVectors(t, save)
 	return vectors
 }
 

@@ -20,7 +20,7 @@ func TestFreeze(t *testing.T) {
 	if !*freeze {
 		t.Skip("the vectors are frozen")
 	}
-	vectors := index{Version: 4, Contracts: contractVectors(), Indexes: indexVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
+	vectors := index{Version: 5, Contracts: contractVectors(), Indexes: indexVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
 	for i, seed := range []string{"", "16", "-1", "20270104", "crue centennale ≈ 水 🌊"} {
 		vectors.Seeds = append(vectors.Seeds, computeSeeds(seed, []uint64{0, 1, 258, 1_999_999, contract.MaxShards - 1}[i]))
 	}
@@ -96,7 +96,7 @@ func contractVectors() (vectors []contractVector) {
 	refuse("version 2 with no input", bytes.Replace(plainContract(1, contract.I64, 1, contract.Sum).Encode(), []byte("/1/"), []byte("/2/"), 1))
 	spoil("an unknown kind", func(c *contract.Contract) { c.Inputs[0].Kind = "link" })
 	spoil("too many bytes in folders", func(c *contract.Contract) { c.Inputs[1].Kind, c.Inputs[1].Size = contract.Folder, 1<<38 })
-	return slices.Concat(vectors, clauseVectors(), tableVectors(), workdirVectors())
+	return slices.Concat(vectors, clauseVectors(), tableVectors(), workdirVectors(), clockVectors())
 }
 
 func raw[T int64 | float64](values ...T) hexBytes {

@@ -37,7 +37,6 @@ func workdirVectors() (vectors []contractVector) {
 		c.RevisedSandbox = true
 		vectors = append(vectors, contractVector{Why: fmt.Sprintf("version 4, with %d of the clauses", scratch), Contract: c.Encode(), Fields: c, Hash: c.Hash()})
 	}
-	refuse("version 5", bytes.Replace(least, []byte("/3/"), []byte("/5/"), 1))
 	return vectors
 }
 

@@ -33,7 +33,7 @@ PASSING = {429, 502, 503, 504}
 PATIENCE_SECONDS, QUICK_SECONDS = 60, 5
 MAX_BATCH_BYTES, MAX_BATCH_CHUNKS = 8 << 20, 1024
 UPLOAD_ROUNDS = 3
-KEYS = set("name kernel args seed shards assurance timeout group vouched inputs whole_inputs limits outputs workdir".split())
+KEYS = set("name kernel args seed shards assurance timeout group vouched inputs whole_inputs limits outputs workdir shard_clocks".split())
 
 
 class Missing(OSError):
@@ -118,7 +118,11 @@ class Pool:
             uploads[digest] = upload
             return digest
 
-        job["kernel"] = send(functools.partial(self.upload, (job_file.parent / job["kernel"]).read_bytes()))
+        kernel = (job_file.parent / job["kernel"]).read_bytes()
+        job["kernel"] = send(functools.partial(self.upload, kernel))
+        asks_the_time = b"preview1\x0eclock_time_get" in kernel and b"runtime.goexit" not in kernel
+        if job.pop("shard_clocks", asks_the_time):
+            job["shard_clocks"] = True
         whole, job["input_kinds"] = job.pop("whole_inputs", False), {}
         for name, path in paths.items():
             if path.is_dir() or path.stat().st_size > chunks.MAX_WHOLE_BYTES and not whole:
@@ -154,8 +158,9 @@ def check_job_file(job: Json) -> None:
     """Refuse what `tidepool submit` does and the pool would not. It has more keys, and takes an empty value for the default."""
     for key in sorted(job.keys() - KEYS):
         sys.exit(f"unknown key {key}: a table or a sweep needs the tidepool command, and options are no part of a job file")
-    if not isinstance(job.get("whole_inputs", False), bool):
-        sys.exit("whole_inputs must be true or false, with no quotes")
+    for key in ("whole_inputs", "shard_clocks"):
+        if not isinstance(job.get(key, False), bool):
+            sys.exit(f"{key} must be true or false, with no quotes")
     for table in [job, job.get("limits", {}), *job.get("outputs", {}).values()]:
         for key in ("timeout", "memory", "scratch", "max_size", "length", "keep"):
             if key in table and not table[key]:

@@ -58,6 +58,9 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 		terms.Inputs[i].Template = true
 	}
 	terms.Table, terms.RevisedSandbox = submission.Table, submission.RevisedSandbox
+	if submission.ShardClocks {
+		terms.UseShardClocks()
+	}
 	return terms, invalidIf(terms.Validate())
 }
 

@@ -29,6 +29,17 @@ func TestAJobOfVersion3KeepsItsSandbox(t *testing.T) {
 	if fresh := must(u.Submit(ctx, load(true), client.SubmitOptions{})); must(u.Contract(ctx, fresh.ID)).Version() != 4 {
 		t.Error("a new job has the old sandbox")
 	}
+	clocked := load(true)
+	clocked.Contract.UseShardClocks()
+	for key, want := range map[string]int{"old": 3, "revised": 4, "new": 5} {
+		if want == 4 {
+			must(u.Submit(ctx, load(true), client.SubmitOptions{Key: key}))
+		}
+		job := must(u.Submit(ctx, clocked, client.SubmitOptions{Key: key}))
+		if version := must(u.Contract(ctx, job.ID)).Version(); version != want || must(u.Wait(ctx, job.ID, nil)).State != client.Sealed {
+			t.Errorf("the job with the key %q has version %d, or is not sealed", key, version)
+		}
+	}
 	body := fmt.Sprintf(`{"kernel": "%v", "seed": "", "shards": 4, "workdir": true, "outputs": {"x": {"type": "i64", "length": 1, "reduce": "sum"}}}`, contract.HashOf(load(false).Submitted))
 	if unasked := decode[client.Job](t, u.send("POST", "/jobs", body).body); unasked.ContractHash != stored.ContractHash {
 		t.Error("a caller who knows only version 3 got another contract")

@@ -139,21 +139,24 @@ func (s *server) submit(c *call, terms *contract.Contract, submit *schema.Submit
 	return s.command(c, 0, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
 }
 
-// keepEarlierSandbox makes an order the repeat of a stored job that differs only in having the sandbox of version 3.
+// keepEarlierSandbox makes an order the repeat of a stored job that differs only in having an earlier version's sandbox.
 // Otherwise a key or a sweep from before an upgrade would be refused as another job's.
 func keepEarlierSandbox(l *ledger.Ledger, terms *contract.Contract, submit *schema.Submit) {
 	if !terms.RevisedSandbox || submit.Order.Extends != 0 {
 		return
 	}
-	unrevised, repeat := *terms, submit.CloneVT()
-	unrevised.RevisedSandbox = false
-	repeat.Order.Contract = unrevised.Encode()
-	earlier := l.JobByKey(repeat.Order.Analyst, repeat.Order.Key)
-	if earlier == nil {
-		_, earlier, _ = l.Placed(repeat)
-	}
-	if earlier != nil && earlier.State() != schema.State_STATE_DELETED && earlier.Contract().Hash() == unrevised.Hash() {
-		submit.Order.Contract = repeat.Order.Contract
+	for _, revised := range []bool{true, false} {
+		older, repeat := *terms, submit.CloneVT()
+		older.RevisedSandbox, older.ShardClocks = revised, false
+		repeat.Order.Contract = older.Encode()
+		earlier := l.JobByKey(repeat.Order.Analyst, repeat.Order.Key)
+		if earlier == nil {
+			_, earlier, _ = l.Placed(repeat)
+		}
+		if earlier != nil && earlier.State() != schema.State_STATE_DELETED && earlier.Contract().Hash() == older.Hash() {
+			submit.Order.Contract = repeat.Order.Contract
+			return
+		}
 	}
 }
 

@@ -72,7 +72,7 @@ func TestAContractIsLoggedOnlyOnceEveryCoordinatorReadsIt(t *testing.T) {
 	for _, release := range []struct {
 		rules          uint32
 		newestContract int
-	}{{4, 2}, {5, 3}, {schema.Version, math.MaxInt}} {
+	}{{4, 2}, {5, 3}, {6, 4}, {schema.Version, math.MaxInt}} {
 		log.other = release.rules
 		for range 3 * memberTicks {
 			r.tick()
@@ -80,7 +80,7 @@ func TestAContractIsLoggedOnlyOnceEveryCoordinatorReadsIt(t *testing.T) {
 		if got := r.core.Ledger().RulesVersion(); got != release.rules {
 			t.Fatalf("beside version %d the rules are at %d", release.rules, got)
 		}
-		for _, terms := range []contract.Contract{{}, {Inputs: []contract.Input{{Kind: contract.Folder}}}, {Table: &contract.Table{}}, {ScratchBytes: 1}} {
+		for _, terms := range []contract.Contract{{}, {Inputs: []contract.Input{{Kind: contract.Folder}}}, {Table: &contract.Table{}}, {ScratchBytes: 1}, {RevisedSandbox: true}, {ShardClocks: true}} {
 			submit := &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Contract: terms.Encode()}}}}
 			if err := r.core.mayLog(encodeCommand(submit, time.Unix(1, 0))); (err == nil) != (terms.Version() <= release.newestContract) {
 				t.Errorf("under rules %d, a contract of version %d gave %v", release.rules, terms.Version(), err)

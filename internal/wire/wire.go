@@ -45,7 +45,7 @@ const (
 	// MaxFailureBytes bounds a failure's reason and log, which are untrusted text.
 	MaxFailureBytes = 8 << 10
 	// ContractVersion is the newest that this release's agents, gateways and keepers can read.
-	ContractVersion = 4
+	ContractVersion = 5
 	// MaxFrameBytes bounds an agent's frame.
 	MaxFrameBytes = 256 << 10
 	// MaxLinkFrameBytes holds the contracts of many jobs, since a leader before 0.5.0 greets a gateway with all in one frame.

@@ -28,7 +28,7 @@ const checks = {
   contracts(v) {
     if (v.refuse) return assert.throws(() => decodeContract(unhex(v.contract)), Invalid);
     const { memory_bytes: memoryBytes, scratch_bytes: scratchBytes, ...others } = v.fields;
-    const { revised_sandbox: revisedSandbox, outputs, ...fields } = others;
+    const { revised_sandbox: revisedSandbox, shard_clocks: shardClocks, outputs, ...fields } = others;
     const withKeep = outputs.map((/** @type {any} */ { max_bytes: maxBytes, ...output }) =>
       maxBytes ? { type: "", length: 0, keep: 0, maxBytes, ...output } : { keep: 0, ...output },
     );
@@ -38,6 +38,7 @@ const checks = {
       ...fields,
       ...(scratchBytes && { scratchBytes }),
       ...(revisedSandbox && { revisedSandbox }),
+      ...(shardClocks && { shardClocks }),
       memoryBytes,
       outputs: withKeep,
     });

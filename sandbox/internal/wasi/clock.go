@@ -1,6 +1,13 @@
 package wasi
 
-import "math"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
 
 const (
 	// tick is how far each reading moves the clock, in nanoseconds, so that a
@@ -11,6 +18,25 @@ const (
 	// endOfTime is where the clock stops: the most that a signed count can hold.
 	endOfTime = math.MaxInt64
 )
+
+func clockKey(jobSeed [32]byte) [32]byte {
+	return sha256.Sum256(append([]byte("tidepool/5/clock/"), jobSeed[:]...))
+}
+
+// startOfClock returns where a shard's clock starts under version 5, so that srand(time(0)) differs in every shard.
+//
+// Each round can be undone, so the rounds shuffle all possible shards, and no two share a place. Places are over a
+// second apart, from 2001 to 2035, so their seconds differ and fit a signed 32 bits. The step's odd digits also vary
+// each fraction of a second, and the low 32 bits of the nanoseconds, from which other programs take their seeds.
+func startOfClock(key [32]byte, shard uint64) uint64 {
+	const first, step, multiplier = 1e18, 1_001_001_001, 625_341_585
+	place := shard
+	for word := range slices.Chunk(key[:], 4) {
+		place = (place + uint64(binary.BigEndian.Uint32(word))) * multiplier % contract.MaxShards
+		place ^= place >> 15
+	}
+	return first + place*step
+}
 
 func later(t, by uint64) uint64 { return min(t+min(by, endOfTime), endOfTime) }
 
